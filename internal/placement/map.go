@@ -1,0 +1,111 @@
+// Package placement owns the cluster map: which stores exist, how they are
+// doing, and which three form each replica group. It also plans changes to the
+// map. It does no I/O; the timeline keeps the map, and everyone else a copy.
+package placement
+
+import (
+	"slices"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// Replicas is the size of a group.
+	Replicas = 3
+	// Quorum is how many members must hold a version before it is committed.
+	Quorum = 2
+)
+
+// Map is the cluster map at one position. It never changes, nor do the records
+// in it, so it can be shared freely. The zero value is the empty map.
+type Map struct {
+	Position realm.Position
+	Stores   []*pb.Store // Ids count from 1, without gaps.
+	Groups   []*pb.Group // Likewise.
+}
+
+// With returns the map after a change. One that is not newer is ignored.
+func (m *Map) With(change *pb.MapChange) *Map {
+	if realm.Position(change.GetPosition()) <= m.Position {
+		return m
+	}
+	return &Map{
+		Position: realm.Position(change.Position),
+		Stores:   merge(m.Stores, change.Stores),
+		Groups:   merge(m.Groups, change.Groups),
+	}
+}
+
+// merge relies on new records coming in the order of their ids.
+func merge[R interface{ GetId() uint32 }](records, changed []R) []R {
+	records = slices.Clone(records)
+	for _, record := range changed {
+		if i := int(record.GetId()) - 1; i == len(records) {
+			records = append(records, record)
+		} else if i >= 0 && i < len(records) {
+			records[i] = record
+		}
+	}
+	return records
+}
+
+// Since returns what the holder of an older map lacks.
+func (m *Map) Since(known realm.Position) *pb.MapChange {
+	change := &pb.MapChange{Position: uint64(m.Position)}
+	if known >= m.Position {
+		return change
+	}
+	for _, store := range m.Stores {
+		if realm.Position(store.Changed) > known {
+			change.Stores = append(change.Stores, store)
+		}
+	}
+	for _, group := range m.Groups {
+		if realm.Position(group.Changed) > known {
+			change.Groups = append(change.Groups, group)
+		}
+	}
+	return change
+}
+
+// Store returns a store, or nil if the map has none with that id.
+func (m *Map) Store(id uint32) *pb.Store {
+	if id == 0 || int(id) > len(m.Stores) {
+		return nil
+	}
+	return m.Stores[id-1]
+}
+
+// Group returns a group, or nil if the map has none with that id.
+func (m *Map) Group(id uint32) *pb.Group {
+	if id == 0 || int(id) > len(m.Groups) {
+		return nil
+	}
+	return m.Groups[id-1]
+}
+
+// Durable reports whether enough of a staged version's holders still count: they
+// are members of its group, and have not restarted since they acknowledged it.
+func (m *Map) Durable(staged *pb.Staged) bool {
+	count := 0
+	for _, member := range m.Group(staged.GetObject().GetVersion().GetGroup()).GetMembers() {
+		if slices.ContainsFunc(staged.Holders, func(h *pb.Staged_Holder) bool {
+			return h.GetStore() == member && h.GetIncarnation() == m.Store(member).GetIncarnation()
+		}) {
+			count++
+		}
+	}
+	return count >= Quorum
+}
+
+// Up returns how many members of a group are not down.
+func (m *Map) Up(group *pb.Group) int {
+	count := 0
+	for _, member := range group.GetMembers() {
+		if !m.Store(member).GetDown() {
+			count++
+		}
+	}
+	return count
+}

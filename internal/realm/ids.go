@@ -1,0 +1,95 @@
+// Package realm is the pure logic of snapshots: the numbers that name things,
+// the table of live snapshots, and the question of which snapshot holds what.
+// It does no I/O and keeps nothing across a crash.
+package realm
+
+import (
+	"bytes"
+	"syscall"
+)
+
+// Position counts the entries of the timeline, from 1. A snapshot's sequence is
+// the position of the entry that made it.
+type Position uint64
+
+// Live stands in for a snapshot's sequence to mean the present tree.
+const Live Position = 0
+
+// Session names one run of a client's log. It is the position of the entry that
+// opened it, so a shard can tell one that has ended from one that it has yet to
+// hear of.
+type Session uint64
+
+// Shard numbers the metadata shards from 1. It is also their Raft group.
+type Shard uint32
+
+// Timeline is the Raft group of the timeline.
+const Timeline Shard = 0
+
+// Ino is an inode number. It is never used twice, and tells where the inode
+// lives:
+//
+//	| 0 | serial (52 bits) | is a directory (1) | shard (10) |
+//
+// A file's serial comes from its shard. A directory's is the position of the
+// entry that made it.
+type Ino uint64
+
+const (
+	shardBits = 10
+	dirBit    = 1 << shardBits
+
+	// MaxShards is the most shards that inode numbers can tell apart.
+	MaxShards = 1<<shardBits - 1
+	// Root is the top directory.
+	Root Ino = dirBit | 1
+)
+
+// FileIno returns the number of anything but a directory.
+func FileIno(shard Shard, serial uint64) Ino { return Ino(serial<<(shardBits+1)) | Ino(shard) }
+
+// DirIno returns the number of the directory that is made at a position.
+func DirIno(shard Shard, made Position) Ino { return FileIno(shard, uint64(made)) | dirBit }
+
+// Shard returns where the inode lives, and a directory's entries with it.
+func (i Ino) Shard() Shard { return Shard(i & MaxShards) }
+
+// IsDir reports whether the inode is a directory.
+func (i Ino) IsDir() bool { return i&dirBit != 0 }
+
+const (
+	// ObjectSize is the length of the slices into which files are cut.
+	ObjectSize = 1 << 20
+	// MaxFileSize keeps offsets far from overflow.
+	MaxFileSize = 1 << 50
+	// MaxName is the longest name in a directory.
+	MaxName = 255
+	// MaxSnapshotName leaves room for the form _NAME_INODE.
+	MaxSnapshotName = MaxName - len("__") - len("9223372036854775807")
+	// SnapDir is the hidden directory through which snapshots are reached.
+	SnapDir = ".snap"
+)
+
+// CheckName returns why a directory cannot have such an entry, or 0.
+func CheckName(name []byte) syscall.Errno {
+	switch s := string(name); {
+	case len(s) > MaxName:
+		return syscall.ENAMETOOLONG
+	case s == SnapDir:
+		return syscall.EEXIST
+	case s == "" || s == "." || s == ".." || bytes.ContainsAny(name, "/\x00"):
+		return syscall.EINVAL
+	}
+	return 0
+}
+
+// CheckSnapshotName returns why a snapshot cannot be called so, or 0.
+func CheckSnapshotName(name []byte) syscall.Errno {
+	switch {
+	case len(name) > MaxSnapshotName:
+		return syscall.ENAMETOOLONG
+	case CheckName(name) != 0 || name[0] == '_':
+		return syscall.EINVAL
+	}
+	return 0
+}

@@ -1,0 +1,78 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Error is a failed call. The codes are explained at pb.Failure.
+type Error struct {
+	Code    pb.Failure_Code
+	Errno   syscall.Errno
+	Message string
+	Leader  string
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Unwrap lets errors.Is and errors.As find the errno of a refusal.
+func (e *Error) Unwrap() error {
+	if e.Errno == 0 {
+		return nil
+	}
+	return e.Errno
+}
+
+// Errorf returns an error with the given code.
+func Errorf(code pb.Failure_Code, format string, args ...any) error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// Unavailable tells the caller to try again.
+func Unavailable(format string, args ...any) error {
+	return Errorf(pb.Failure_UNAVAILABLE, format, args...)
+}
+
+// Malformed tells the caller that its request makes no sense.
+func Malformed(format string, args ...any) error {
+	return Errorf(pb.Failure_MALFORMED, format, args...)
+}
+
+// Refused is the final answer that a local file system would give.
+func Refused(errno syscall.Errno) error {
+	return &Error{Code: pb.Failure_REFUSED, Errno: errno, Message: errno.Error()}
+}
+
+// NotLeader sends the caller to another meta node: to leader, if that is known.
+func NotLeader(leader string) error {
+	return &Error{Code: pb.Failure_NOT_LEADER, Leader: leader, Message: "this node does not lead the group"}
+}
+
+// Is reports whether err is a failed call with the given code.
+func Is(err error, code pb.Failure_Code) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Code == code
+}
+
+// failed encodes an error. One without a code, such as a disk's own errno, is
+// trouble at the server and no answer to the request, so it is UNAVAILABLE.
+func failed(err error) Reply {
+	failure := &pb.Failure{Message: strings.ToValidUTF8(err.Error(), "?")}
+	if e, ok := errors.AsType[*Error](err); ok {
+		failure.Code, failure.Errno, failure.Leader = e.Code, uint32(e.Errno), e.Leader
+	}
+	message, _ := encode(failure) // An empty message still reads as UNAVAILABLE.
+	return Reply{Failed: true, Message: message}
+}
+
+func decodeFailure(message []byte) error {
+	failure, err := decode[pb.Failure](message)
+	if err != nil {
+		return err
+	}
+	return &Error{Code: failure.Code, Errno: syscall.Errno(failure.Errno), Message: failure.Message, Leader: failure.Leader}
+}

@@ -1,0 +1,211 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// suspectAfter is how long a call may go unanswered before the router asks
+	// around for a new leader. A paused leader closes no connection, and a plain
+	// timeout could not tell it from a long poll.
+	suspectAfter = 250 * time.Millisecond
+	// attemptLimit ends a call whose request or reply was lost.
+	attemptLimit = 2*LongPoll + time.Second
+	probeLimit   = 200 * time.Millisecond
+	minBackoff   = 2 * time.Millisecond
+	maxBackoff   = 200 * time.Millisecond
+)
+
+// Router sends calls to the leaders of Raft groups, wherever they are now.
+type Router struct {
+	Node    *Node
+	Cluster *pb.Cluster
+
+	mu     sync.Mutex
+	routes map[realm.Shard]*route
+}
+
+// route is a guess at a group's leader. It is replaced, never changed.
+type route struct {
+	address string
+	wrong   context.Context // Ends when the guess is given up.
+	giveUp  context.CancelFunc
+	heard   time.Time // Of the last answer or probe; guarded by Router.mu.
+}
+
+// NewRouter returns a router for a known cluster.
+func NewRouter(node *Node, cluster *pb.Cluster) *Router {
+	return &Router{Node: node, Cluster: cluster, routes: map[realm.Shard]*route{}}
+}
+
+// Discover asks the given meta nodes which cluster they form, until one answers
+// or the context ends. It fails at once if they all refuse for good.
+func Discover(ctx context.Context, node *Node, metas []string) (*Router, error) {
+	if len(metas) == 0 {
+		return nil, errors.New("no meta address was given")
+	}
+	for backoff := (Backoff{}); ; {
+		var failures []error
+		for _, address := range metas {
+			attempt, cancel := context.WithTimeout(ctx, time.Second)
+			cluster, err := Hello.Call(attempt, node, address, &pb.Empty{})
+			cancel()
+			if err == nil {
+				node.SetCluster(cluster.Id)
+				return NewRouter(node, cluster), nil
+			}
+			failures = append(failures, err)
+		}
+		if !slices.ContainsFunc(failures, passing) || backoff.Wait(ctx) != nil {
+			return nil, fmt.Errorf("reaching the cluster at %s: %w", strings.Join(metas, ", "), errors.Join(failures...))
+		}
+	}
+}
+
+// Ask calls the leader of a group, again and again until it gets a final answer
+// or the context ends. So the request must be safe to repeat.
+func (m Method[Q, R]) Ask(ctx context.Context, r *Router, group realm.Shard, request *Q) (*R, error) {
+	for backoff := (Backoff{}); ; {
+		route := r.route(group)
+		attempt, done := r.watch(ctx, group, route)
+		reply, err := m.Call(attempt, r.Node, route.address, request)
+		done()
+		if err == nil || !passing(err) {
+			r.confirm(route)
+			return reply, err
+		}
+		if ctx.Err() == nil {
+			r.reroute(ctx, group, route, err)
+		}
+		if backoff.Wait(ctx) != nil {
+			return nil, fmt.Errorf("%w: %w", context.Cause(ctx), err)
+		}
+	}
+}
+
+func passing(err error) bool {
+	return Is(err, pb.Failure_UNAVAILABLE) || Is(err, pb.Failure_NOT_LEADER)
+}
+
+func (r *Router) route(group realm.Shard) *route {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.routes[group] == nil {
+		// Groups prefer this leader, so the first guess is usually right.
+		r.routes[group] = newRoute(r.Cluster.Metas[int(group)%len(r.Cluster.Metas)])
+	}
+	return r.routes[group]
+}
+
+func newRoute(address string) *route {
+	wrong, giveUp := context.WithCancel(context.Background())
+	return &route{address: address, wrong: wrong, giveUp: giveUp}
+}
+
+func (r *Router) confirm(route *route) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	route.heard = time.Now()
+}
+
+// watch returns the context of one attempt. It ends early if the leader turns
+// out to be elsewhere.
+func (r *Router) watch(ctx context.Context, group realm.Shard, route *route) (attempt context.Context, done func()) {
+	attempt, cancel := context.WithTimeout(ctx, attemptLimit)
+	unhook := context.AfterFunc(route.wrong, cancel)
+	timer := time.AfterFunc(suspectAfter, func() {
+		for attempt.Err() == nil {
+			if r.claimProbe(route) && !r.leads(attempt, group, route.address) {
+				r.search(attempt, group, route)
+			}
+			_ = Sleep(attempt, suspectAfter)
+		}
+	})
+	return attempt, func() { timer.Stop(); unhook(); cancel() }
+}
+
+// claimProbe lets one of the calls that wait on a silent route probe it.
+func (r *Router) claimProbe(route *route) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(route.heard) < suspectAfter {
+		return false
+	}
+	route.heard = time.Now()
+	return true
+}
+
+func (r *Router) reroute(ctx context.Context, group realm.Shard, from *route, cause error) {
+	if e, _ := errors.AsType[*Error](cause); slices.Contains(r.Cluster.Metas, e.Leader) {
+		r.replace(group, from, e.Leader)
+	} else if from.wrong.Err() == nil {
+		r.search(ctx, group, from)
+	}
+}
+
+// search asks the other meta nodes at once whether they lead the group.
+func (r *Router) search(ctx context.Context, group realm.Shard, from *route) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var probes sync.WaitGroup
+	for _, address := range r.Cluster.Metas {
+		if address != from.address {
+			probes.Go(func() {
+				if r.leads(ctx, group, address) {
+					r.replace(group, from, address)
+					cancel()
+				}
+			})
+		}
+	}
+	probes.Wait()
+}
+
+func (r *Router) leads(ctx context.Context, group realm.Shard, address string) bool {
+	// A slow network must not hide the leader for good, so some probes wait longer.
+	ctx, cancel := context.WithTimeout(ctx, probeLimit<<max(0, rand.IntN(8)-5))
+	defer cancel()
+	_, err := Leader.Call(ctx, r.Node, address, &pb.Header{Shard: uint32(group)})
+	return err == nil
+}
+
+func (r *Router) replace(group realm.Shard, from *route, address string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.routes[group] == from && address != from.address {
+		r.routes[group] = newRoute(address)
+		from.giveUp()
+	}
+}
+
+// Backoff spaces out retries, with jitter so that many callers don't move in
+// step. The zero value is ready, and its first wait is short.
+type Backoff struct{ next time.Duration }
+
+// Wait sleeps before the next try. It fails if the context ends first.
+func (b *Backoff) Wait(ctx context.Context) error {
+	b.next = min(max(2*b.next, minBackoff), maxBackoff)
+	return Sleep(ctx, b.next/2+rand.N(b.next/2))
+}
+
+// Sleep waits for a while. It fails if the context ends first.
+func Sleep(ctx context.Context, d time.Duration) error {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return ctx.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,172 @@
+// Package wire is the protocol: which calls exist, how they are encoded, how
+// they fail, and how a caller finds the leader of a Raft group. It moves no
+// bytes itself. A Network does, over sockets or in a simulation.
+package wire
+
+import (
+	"context"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Lane keeps small, urgent calls from queueing behind file data: a Network
+// gives each lane to a peer a connection of its own.
+type Lane uint8
+
+// The lanes.
+const (
+	Control Lane = iota
+	Bulk
+)
+
+// Request is an encoded call. The Network does not touch Message or Bulk after
+// Call has returned.
+type Request struct {
+	Method  uint16
+	Lane    Lane
+	Cluster uint64 // The caller's, or 0 if it does not know yet.
+	Message []byte
+	Bulk    [][]byte // Sent as one run of bytes.
+}
+
+// Reply is an encoded answer.
+type Reply struct {
+	Failed  bool // Message is a pb.Failure.
+	Message []byte
+	Bulk    []byte // The receiver owns it.
+}
+
+// Handler answers a request, whose Bulk has at most one piece. The Network may
+// reuse that piece once the handler has returned. The context ends when the
+// caller gives up or goes away.
+type Handler func(context.Context, Request) Reply
+
+// Network carries calls. It may lose, delay, repeat or reorder them.
+type Network interface {
+	// Call returns an error only if no reply came.
+	Call(ctx context.Context, address string, request Request) (Reply, error)
+	// Listen serves calls, each in a goroutine of its own, until stop is called.
+	// Stop ends the handlers' contexts and waits for them.
+	Listen(address string, handler Handler) (stop func(), err error)
+}
+
+// Node is one process's end of the network: what it calls through, and what it
+// serves. It refuses calls from other clusters once it knows its own.
+type Node struct {
+	network  Network
+	cluster  atomic.Uint64
+	handlers map[uint16]Handler // Filled before Listen.
+}
+
+// NewNode returns a node that serves nothing yet.
+func NewNode(network Network) *Node {
+	return &Node{network: network, handlers: map[uint16]Handler{}}
+}
+
+// SetCluster records which cluster the node belongs to.
+func (n *Node) SetCluster(id uint64) { n.cluster.Store(id) }
+
+// Cluster returns the node's cluster, or 0.
+func (n *Node) Cluster() uint64 { return n.cluster.Load() }
+
+// Listen serves the methods that have been given handlers.
+func (n *Node) Listen(address string) (stop func(), err error) {
+	return n.network.Listen(address, n.Serve)
+}
+
+// Serve answers one request.
+func (n *Node) Serve(ctx context.Context, request Request) Reply {
+	if own := n.Cluster(); own != 0 && request.Cluster != 0 && own != request.Cluster {
+		return failed(Errorf(pb.Failure_WRONG_CLUSTER,
+			"this node belongs to cluster %016x, and the caller to %016x", own, request.Cluster))
+	}
+	handler, ok := n.handlers[request.Method]
+	if !ok {
+		return failed(Malformed("this node does not serve method %d: is the address that of another kind of node?", request.Method))
+	}
+	return handler(ctx, request)
+}
+
+// Method is one kind of call, with request Q and reply R, both protobuf messages.
+type Method[Q, R any] struct {
+	ID   uint16
+	Lane Lane
+}
+
+// Call makes one attempt at a call. Every error is an *Error.
+func (m Method[Q, R]) Call(ctx context.Context, n *Node, address string, request *Q) (*R, error) {
+	reply, _, err := m.CallBulk(ctx, n, address, request, nil)
+	return reply, err
+}
+
+// CallBulk is Call with file data beside the request and the reply.
+func (m Method[Q, R]) CallBulk(ctx context.Context, n *Node, address string, request *Q, bulk [][]byte) (*R, []byte, error) {
+	message, err := encode(request)
+	if err != nil {
+		return nil, nil, err
+	}
+	answer, err := n.network.Call(ctx, address,
+		Request{Method: m.ID, Lane: m.Lane, Cluster: n.Cluster(), Message: message, Bulk: bulk})
+	if err != nil {
+		return nil, nil, Unavailable("no answer from %s: %v", address, err)
+	}
+	if answer.Failed {
+		return nil, nil, decodeFailure(answer.Message)
+	}
+	reply, err := decode[R](answer.Message)
+	return reply, answer.Bulk, err
+}
+
+// Handle makes the node serve the method.
+func (m Method[Q, R]) Handle(n *Node, handle func(context.Context, *Q) (*R, error)) {
+	m.HandleBulk(n, func(ctx context.Context, request *Q, _ []byte) (*R, []byte, error) {
+		reply, err := handle(ctx, request)
+		return reply, nil, err
+	})
+}
+
+// HandleBulk is Handle with file data. The handler must not keep the bytes that
+// it is given, nor change those that it returns.
+func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byte) (*R, []byte, error)) {
+	n.handlers[m.ID] = func(ctx context.Context, call Request) Reply {
+		request, err := decode[Q](call.Message)
+		if err != nil {
+			return failed(err)
+		}
+		var in []byte
+		if len(call.Bulk) > 0 {
+			in = call.Bulk[0]
+		}
+		reply, out, err := handle(ctx, request, in)
+		if err != nil {
+			return failed(err)
+		}
+		message, err := encode(reply)
+		if err != nil {
+			return failed(err)
+		}
+		return Reply{Message: message, Bulk: out}
+	}
+}
+
+func encode(message any) ([]byte, error) {
+	data, err := proto.Marshal(message.(proto.Message))
+	if err != nil {
+		return nil, Malformed("encoding a %T: %v", message, err)
+	}
+	if len(data) > MaxMessage {
+		return nil, Malformed("a %T of %d bytes is over the limit of %d", message, len(data), MaxMessage)
+	}
+	return data, nil
+}
+
+func decode[M any](data []byte) (*M, error) {
+	message := new(M)
+	if err := proto.Unmarshal(data, any(message).(proto.Message)); err != nil {
+		return nil, Malformed("decoding a %T: %v", message, err)
+	}
+	return message, nil
+}
