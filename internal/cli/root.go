@@ -1,0 +1,82 @@
+// Package cli is the command line: one file for each command, which turns flags
+// into a call to another package and prints the result. Commands return their
+// errors, and their context ends on SIGINT or SIGTERM.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// The headings under which the help lists commands.
+const (
+	groupLocal    = "local"
+	groupSnapshot = "snapshot"
+	groupNode     = "node"
+	groupAdmin    = "admin"
+	groupLab      = "lab"
+)
+
+// Main runs one command and returns the process's exit code.
+func Main(args []string) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	// The first signal asks for a clean stop; a second one then kills.
+	context.AfterFunc(ctx, stop)
+
+	root := newRoot()
+	root.SetArgs(args)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "realmfs:", err)
+		return 1
+	}
+	return 0
+}
+
+func newRoot() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "realmfs",
+		Short: "A distributed file system with instant, consistent snapshots of any directory",
+		Example: `  realmfs up                      # a cluster on this machine, mounted
+  mkdir SHOT/.snap/before-review  # a snapshot, from any mount
+  realmfs status                  # is all well?`,
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see '%s --help')", err, cmd.CommandPath())
+	})
+	add := func(id, title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: id, Title: title})
+		for _, command := range commands {
+			command.GroupID = id
+			root.AddCommand(command)
+		}
+	}
+
+	add(groupLocal, "A cluster on this machine:")
+
+	add(groupSnapshot, "Snapshots:")
+
+	add(groupNode, "The processes of a cluster:")
+
+	add(groupAdmin, "Looking after a cluster:")
+
+	add(groupLab, "Measuring and testing:")
+
+	return root
+}
+
+// printJSON is the output of every command's --json.
+func printJSON(cmd *cobra.Command, value any) error {
+	encoder := json.NewEncoder(cmd.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
