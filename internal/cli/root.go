@@ -32,6 +32,7 @@ func Main(args []string) int {
 
 	root := newRoot()
 	root.SetArgs(args)
+	root.SetOut(os.Stdout)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "realmfs:", err)
 		return 1
@@ -61,7 +62,7 @@ func newRoot() *cobra.Command {
 		}
 	}
 
-	add(groupLocal, "A cluster on this machine:")
+	add(groupLocal, "A cluster on this machine:", newUp(), newDown())
 
 	add(groupSnapshot, "Snapshots:")
 

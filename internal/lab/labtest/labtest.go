@@ -1,0 +1,168 @@
+// Package labtest gives tests a cluster of real processes with real mounts. A
+// package that uses it needs
+//
+//	func TestMain(m *testing.M) { labtest.Main(m) }
+package labtest
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/lab/local"
+)
+
+// binDir holds the program for as long as Main runs.
+var binDir string
+
+// Main runs a package's tests, and then removes the program that they shared.
+func Main(m *testing.M) {
+	var err error
+	if binDir, err = os.MkdirTemp("", "realmfs-bin"); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+	defer os.RemoveAll(binDir)
+	m.Run()
+}
+
+var build = sync.OnceValue(func() error {
+	args := []string{"build", "-buildvcs=false", "-ldflags=-w", "-o", filepath.Join(binDir, "realmfs")}
+	if Race() {
+		args = append(args, "-race")
+	}
+	if output, err := exec.Command("go", append(args, "github.com/realmfs/realmfs/cmd/realmfs")...).CombinedOutput(); err != nil {
+		return fmt.Errorf("building realmfs: %w\n%s", err, output)
+	}
+	return os.Chmod(binDir, 0o755) // Some tests run it as another user.
+})
+
+// Race reports whether the race detector is on. If so, it is on in the nodes too.
+func Race() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+// Binary returns the path of the realmfs program, built once from this tree.
+func Binary(t testing.TB) string {
+	t.Helper()
+	if binDir == "" {
+		t.Fatal("this package's TestMain must call labtest.Main")
+	}
+	if err := build(); err != nil {
+		t.Fatal(err)
+	}
+	return filepath.Join(binDir, "realmfs")
+}
+
+// Skip skips a test that this machine cannot run. In CI that is a failure.
+func Skip(t testing.TB, format string, args ...any) {
+	t.Helper()
+	if os.Getenv("CI") == "true" {
+		t.Fatalf("CI skips nothing: "+format, args...)
+	}
+	t.Skipf(format, args...)
+}
+
+// NeedFUSE skips the test if this user cannot mount.
+func NeedFUSE(t testing.TB) {
+	t.Helper()
+	if err := local.CheckFUSE(); err != nil {
+		Skip(t, "%v", err)
+	}
+}
+
+// NeedTool skips the test unless the program is installed.
+func NeedTool(t testing.TB, name string) {
+	t.Helper()
+	if _, err := exec.LookPath(name); err != nil {
+		Skip(t, "this test needs %s, which is not installed", name)
+	}
+}
+
+// Start runs a cluster until the test ends. Dir and Binary may be left out.
+func Start(t testing.TB, options local.Options) *local.Cluster {
+	t.Helper()
+	if options.Mounts > 0 {
+		NeedFUSE(t)
+	}
+	if options.Dir == "" {
+		options.Dir = Dir(t)
+	}
+	if options.Binary == "" {
+		options.Binary = Binary(t)
+	}
+	cluster, err := local.Prepare(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	Adopt(t, cluster.Dir)
+	if err := cluster.Up(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return cluster
+}
+
+// Dir returns a new directory through which, unlike t.TempDir, other users can
+// reach a mount.
+func Dir(t testing.TB) string {
+	t.Helper()
+	dir, err := os.MkdirTemp("", "realmfs-test") //nolint:usetesting // See above.
+	if err == nil {
+		t.Cleanup(func() { _ = os.RemoveAll(dir) })
+		err = os.Chmod(dir, 0o755)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+var crash = regexp.MustCompile(`(?ms)^(panic: |fatal error: |WARNING: DATA RACE).{0,1000}.{0,1000}.{0,1000}`)
+
+// Adopt stops whatever cluster is in dir when the test ends, and fails the test
+// if a node crashed or raced. The logs are shown if the test has failed.
+func Adopt(t testing.TB, dir string) {
+	t.Cleanup(func() {
+		cluster, err := local.Open(dir)
+		if err != nil {
+			return // The test never got as far as starting one.
+		}
+		if err := cluster.Down(); err != nil {
+			t.Error(err)
+		}
+		for _, node := range cluster.Nodes() {
+			log, _ := os.ReadFile(cluster.LogPath(node))
+			if found := crash.Find(log); found != nil {
+				t.Errorf("%s:\n%s", node, found)
+			}
+		}
+		if t.Failed() {
+			for _, node := range cluster.Nodes() {
+				t.Logf("the end of the log of %s:\n%s", node, cluster.LogTail(node, 8))
+			}
+		}
+	})
+}
+
+// Eventually waits until check returns nil, and fails with its last error if
+// that takes longer than limit.
+func Eventually(t testing.TB, limit time.Duration, check func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(limit); ; time.Sleep(50 * time.Millisecond) {
+		err := check()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("after %v: %v", limit, err)
+		}
+	}
+}

@@ -1,0 +1,272 @@
+// Package local runs a whole cluster on one machine, each node a process of its
+// own with real sockets and a real disk.
+//
+// All that is known of a cluster is in its directory, so any process can take
+// over from the one that started it:
+//
+//	cluster.json       the counts and addresses, fixed by the first Up
+//	data/KIND.K        a server's disk, and nothing else
+//	log/KIND.K.log
+//	run/KIND.K.pid     believed only if that process names this node's path
+//	mnt/K
+//
+// Nothing here restarts a node unless asked to.
+package local
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+// Kind is a kind of process, and the command that runs it.
+type Kind string
+
+// The kinds.
+const (
+	Meta  Kind = "meta"
+	Store Kind = "store"
+	Mount Kind = "mount"
+)
+
+// Node names one process. Each kind counts from 0.
+type Node struct {
+	Kind  Kind
+	Index int
+}
+
+func (n Node) String() string { return fmt.Sprintf("%s.%d", n.Kind, n.Index) }
+
+// The size of a cluster for which none is given.
+const (
+	DefaultMetas  = 3
+	DefaultShards = 4
+	DefaultStores = 6
+	DefaultMounts = 2
+)
+
+const (
+	layoutFile    = "cluster.json"
+	layoutVersion = 1
+	maxNodes      = 4096
+)
+
+// Options describes a cluster. The counts, the capacity and the hosts matter
+// only the first time, and are remembered.
+type Options struct {
+	Dir                   string
+	Metas, Shards, Stores int   // 0 means the default.
+	Mounts                int   // 0 means none.
+	StoreCapacity         int64 // In bytes; 0 means the disk's.
+
+	Binary string   // The realmfs program; by default, the running one.
+	Env    []string // Added to each process's environment.
+	// Host gives the IP address of a server, by default 127.0.0.1. With Prefix,
+	// it lets a test put each node in a network namespace and cut single links.
+	Host func(Node) string
+	// Prefix gives a command, such as "ip netns exec NAME", that execs the rest.
+	Prefix func(Node) []string
+	// Args gives further flags, each time a node starts. They override ours.
+	Args func(Node) []string
+}
+
+// Layout is the stored part of a cluster's description.
+type Layout struct {
+	Version       int      `json:"version"`
+	Metas         []string `json:"metas"`
+	Stores        []string `json:"stores"`
+	Shards        int      `json:"shards"`
+	Mounts        int      `json:"mounts"`
+	StoreCapacity int64    `json:"store_capacity,omitempty"`
+}
+
+// Cluster is a handle on a cluster's directory. It is safe for concurrent use
+// on different nodes.
+type Cluster struct {
+	Dir    string // Absolute, without symbolic links.
+	Layout Layout
+
+	options Options
+}
+
+// ErrNoCluster means that no cluster was ever started in a directory.
+var ErrNoCluster = errors.New("no cluster has been started there")
+
+// Open returns the cluster in a directory, running or not.
+func Open(dir string) (*Cluster, error) {
+	data, err := os.ReadFile(filepath.Join(dir, layoutFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", dir, ErrNoCluster)
+	} else if err != nil {
+		return nil, err
+	}
+	c := &Cluster{}
+	if err := json.Unmarshal(data, &c.Layout); err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", filepath.Join(dir, layoutFile), err)
+	}
+	if c.Layout.Version != layoutVersion {
+		return nil, fmt.Errorf("%s has format %d, and this program knows %d", filepath.Join(dir, layoutFile), c.Layout.Version, layoutVersion)
+	}
+	c.Dir, err = resolve(dir)
+	return c, err
+}
+
+// Prepare returns the cluster in options.Dir, which it lays out if there is
+// none. It starts nothing.
+func Prepare(options Options) (*Cluster, error) {
+	c, err := Open(options.Dir)
+	if errors.Is(err, ErrNoCluster) {
+		if err = create(options); err == nil {
+			c, err = Open(options.Dir)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.options = options
+	return c, nil
+}
+
+func create(o Options) error {
+	metas, stores := cmp.Or(o.Metas, DefaultMetas), cmp.Or(o.Stores, DefaultStores)
+	layout := Layout{Version: layoutVersion, Shards: cmp.Or(o.Shards, DefaultShards), Mounts: o.Mounts, StoreCapacity: o.StoreCapacity}
+	if err := errors.Join(
+		checkCount("metas", metas, 1, maxNodes),
+		checkCount("shards", layout.Shards, 1, realm.MaxShards),
+		checkCount("stores", stores, placement.Replicas, maxNodes),
+		checkCount("mounts", o.Mounts, 0, maxNodes),
+	); err != nil {
+		return err
+	}
+	if o.Mounts > 0 {
+		// Before the counts are fixed, so that the advice to do without still works.
+		if err := CheckFUSE(); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(o.Dir, 0o755); err != nil {
+		return err
+	}
+	dir, err := resolve(o.Dir)
+	if err != nil {
+		return err
+	}
+	unlock, err := lockDir(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	path := filepath.Join(dir, layoutFile)
+	if _, err := os.Stat(path); err == nil {
+		return nil // Another Up came first.
+	}
+	return claimPorts(metas+stores, path, func(port int) error {
+		address := func(node Node) string {
+			host := "127.0.0.1"
+			if o.Host != nil {
+				host = o.Host(node)
+			}
+			port++
+			return net.JoinHostPort(host, strconv.Itoa(port-1))
+		}
+		for k := range metas {
+			layout.Metas = append(layout.Metas, address(Node{Meta, k}))
+		}
+		for k := range stores {
+			layout.Stores = append(layout.Stores, address(Node{Store, k}))
+		}
+		data, err := json.MarshalIndent(layout, "", "  ")
+		if err != nil {
+			return err
+		}
+		return replaceFile(path, append(data, '\n'))
+	})
+}
+
+func checkCount(what string, count, least, most int) error {
+	if count < least || count > most {
+		return fmt.Errorf("a cluster has from %d to %d %s, not %d", least, most, what, count)
+	}
+	return nil
+}
+
+// Nodes lists the nodes of the given kinds, or of all.
+func (c *Cluster) Nodes(kinds ...Kind) []Node {
+	if len(kinds) == 0 {
+		kinds = []Kind{Meta, Store, Mount}
+	}
+	counts := map[Kind]int{Meta: len(c.Layout.Metas), Store: len(c.Layout.Stores), Mount: c.Layout.Mounts}
+	var nodes []Node
+	for _, kind := range kinds {
+		for k := range counts[kind] {
+			nodes = append(nodes, Node{kind, k})
+		}
+	}
+	return nodes
+}
+
+// MetaAddresses returns what a client needs to find the cluster.
+func (c *Cluster) MetaAddresses() []string { return c.Layout.Metas }
+
+// Address returns where a server listens. A mount has no address.
+func (c *Cluster) Address(node Node) string {
+	switch node.Kind {
+	case Meta:
+		return c.Layout.Metas[node.Index]
+	case Store:
+		return c.Layout.Stores[node.Index]
+	default:
+		return ""
+	}
+}
+
+// MountPath returns where mount k is.
+func (c *Cluster) MountPath(k int) string { return filepath.Join(c.Dir, "mnt", strconv.Itoa(k)) }
+
+// MountPaths returns where all the mounts are.
+func (c *Cluster) MountPaths() []string {
+	paths := make([]string, c.Layout.Mounts)
+	for k := range paths {
+		paths[k] = c.MountPath(k)
+	}
+	return paths
+}
+
+// DataDir returns a server's disk.
+func (c *Cluster) DataDir(node Node) string { return filepath.Join(c.Dir, "data", node.String()) }
+
+// LogPath returns the file to which every run of a node appends.
+func (c *Cluster) LogPath(node Node) string { return filepath.Join(c.Dir, "log", node.String()+".log") }
+
+func (c *Cluster) pidPath(node Node) string { return filepath.Join(c.Dir, "run", node.String()+".pid") }
+
+func resolve(dir string) (string, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(dir)
+}
+
+// replaceFile lets no reader, and no crash, see half a file.
+func replaceFile(path string, data []byte) error {
+	next := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".new")
+	file, err := os.OpenFile(next, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(next, path)
+}

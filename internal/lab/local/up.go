@@ -1,0 +1,162 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/transport"
+)
+
+const (
+	upLimit    = 2 * time.Minute
+	probeLimit = 5 * time.Second
+	probeEvery = 20 * time.Millisecond
+)
+
+// Up is Prepare and then Cluster.Up. If that fails, it stops the cluster.
+func Up(ctx context.Context, options Options) (*Cluster, error) {
+	c, err := Prepare(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Up(ctx); err != nil {
+		return nil, errors.Join(err, c.Down())
+	}
+	return c, nil
+}
+
+// Up starts the nodes that are not running, and returns once those answer and
+// every mount works. It does not wait for paused nodes, nor for repair.
+func (c *Cluster) Up(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, upLimit)
+	defer cancel()
+	network := transport.New()
+	defer network.Close()
+	caller := wire.NewNode(network)
+
+	servers, err := c.startMissing(Meta, Store)
+	if err != nil {
+		return err
+	}
+	if err := each(servers, func(node Node) error {
+		return c.probeUntil(ctx, node, func(ctx context.Context) error { return listens(ctx, c.Address(node)) })
+	}); err != nil {
+		return err
+	}
+	if len(servers) == len(c.Nodes(Meta, Store)) {
+		if err := c.awaitColdStart(ctx, caller); err != nil {
+			return err
+		}
+	}
+	if _, err := c.startMissing(Mount); err != nil {
+		return err
+	}
+	return each(c.Nodes(Mount), func(node Node) error { return c.AwaitMount(ctx, node.Index) })
+}
+
+func (c *Cluster) startMissing(kinds ...Kind) ([]Node, error) {
+	unlock, err := lockDir(c.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	missing := slices.DeleteFunc(c.Nodes(kinds...), func(node Node) bool { return !gone(c.Process(node)) })
+	if len(missing) > 0 && missing[0].Kind == Mount {
+		if err := CheckFUSE(); err != nil {
+			return nil, err
+		}
+	}
+	return missing, each(missing, c.Start)
+}
+
+func listens(ctx context.Context, address string) error {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}
+
+// awaitColdStart waits until data has somewhere to go.
+func (c *Cluster) awaitColdStart(ctx context.Context, caller *wire.Node) error {
+	return c.probeUntil(ctx, Node{Meta, 0}, func(ctx context.Context) error {
+		router, err := wire.Discover(ctx, caller, c.Layout.Metas)
+		if err != nil {
+			return err
+		}
+		status, err := wire.TimelineStatus.Ask(ctx, router, 0, &pb.Empty{})
+		if err == nil && len(status.GetMap().GetGroups()) == 0 {
+			err = errors.New("there are no replica groups yet")
+		}
+		return err
+	})
+}
+
+// AwaitMount waits until mount k works. A paused one is passed over: whoever
+// paused it knows.
+func (c *Cluster) AwaitMount(ctx context.Context, k int) error {
+	return c.probeUntil(ctx, Node{Mount, k}, func(ctx context.Context) error { return probeMount(ctx, c.MountPath(k)) })
+}
+
+// probeUntil tries until probe succeeds, or the node is found paused or dead.
+func (c *Cluster) probeUntil(ctx context.Context, node Node, probe func(context.Context) error) error {
+	for {
+		if pid, paused := c.Process(node); pid == 0 {
+			return c.exited(node)
+		} else if paused {
+			return nil
+		}
+		attempt, cancel := context.WithTimeout(ctx, probeLimit)
+		err := probe(attempt)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if wire.Sleep(ctx, probeEvery) != nil {
+			return fmt.Errorf("%s is not ready: %w (see %s, and 'realmfs status --dir %s')", node, err, c.LogPath(node), c.Dir)
+		}
+	}
+}
+
+func (c *Cluster) exited(node Node) error {
+	return fmt.Errorf("%s has exited; %s ends with:\n%s", node, c.LogPath(node), c.LogTail(node, 3))
+}
+
+// Down unmounts and stops every node, and keeps the data. Mounts go first, so
+// that they can still commit what they hold.
+func (c *Cluster) Down() error {
+	unlock, err := lockDir(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	servers := c.Nodes(Meta, Store)
+	return errors.Join(each(servers, c.Resume), each(c.Nodes(Mount), c.Stop), each(servers, c.Stop))
+}
+
+// IsDown reports whether every node was stopped on purpose, or never started.
+func (c *Cluster) IsDown() bool {
+	return !slices.ContainsFunc(c.Nodes(), func(node Node) bool {
+		_, err := os.Stat(c.pidPath(node))
+		return err == nil
+	})
+}
+
+// each runs f on all the nodes at once.
+func each(nodes []Node, f func(Node) error) error {
+	failures := make([]error, len(nodes))
+	var running sync.WaitGroup
+	for i, node := range nodes {
+		running.Go(func() { failures[i] = f(node) })
+	}
+	running.Wait()
+	return errors.Join(failures...)
+}
