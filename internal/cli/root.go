@@ -70,7 +70,7 @@ func newRoot() *cobra.Command {
 
 	add(groupAdmin, "Looking after a cluster:")
 
-	add(groupLab, "Measuring and testing:")
+	add(groupLab, "Measuring and testing:", newBench())
 
 	return root
 }

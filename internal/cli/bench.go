@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/realmfs/realmfs/internal/lab/bench"
+)
+
+// benchTarget holds the flags that say what to measure.
+type benchTarget struct {
+	dir, label string
+	metas      []string
+	clients    int
+}
+
+func newBench() *cobra.Command {
+	var target benchTarget
+	var asJSON bool
+	config, _ := bench.Defaults("main")
+	load := benchLoadFlags(&config)
+	cmd := &cobra.Command{
+		Use:   "bench [MOUNT...]",
+		Short: "Measure a render farm's load, and check every answer",
+		Long: `Bench saves frames, reads assets, and makes, reviews and deletes snapshots. Each
+operation is timed from when it was due, and what is saved is read back by another
+client. It exits with 1 if an answer was wrong or an operation failed.
+
+It runs on mounts of any file system, each a separate client; on the mounts of a
+local cluster (--dir), whose processes it then accounts for; or on the client
+library, with no FUSE (--metas).
+
+Scenarios, which change the defaults shown below (--json shows what was used):
+` + bench.Catalogue(),
+		Example: `  realmfs bench --dir /tmp/farm                 # the main job
+  realmfs bench --fsync /mnt/a /mnt/b           # any file system with .snap
+  realmfs bench --metas meta1:7000 --saturate   # the client library
+  realmfs bench --dir /tmp/farm --scenario clone-storm --count 20000`,
+		RunE: func(cmd *cobra.Command, mounts []string) error {
+			if err := applyScenario(load, &config); err != nil {
+				return err
+			}
+			measured, disconnect, err := target.open(cmd.Context(), mounts)
+			if err != nil {
+				return err
+			}
+			result, err := bench.Run(cmd.Context(), measured, config)
+			return errors.Join(err, disconnect(), printBench(cmd, result, asJSON))
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&target.dir, "dir", "", "a local cluster's directory")
+	flags.StringSliceVar(&target.metas, "metas", nil, "meta addresses, to use the client library and no mount")
+	flags.IntVar(&target.clients, "clients", 4, "how many clients to start, with --metas")
+	flags.StringVar(&target.label, "label", "", "what to call the file system in the output")
+	flags.BoolVar(&asJSON, "json", false, "print JSON")
+	flags.AddFlagSet(load)
+	return cmd
+}
+
+// benchLoadFlags are frozen: recorded figures name them.
+func benchLoadFlags(c *bench.Config) *pflag.FlagSet {
+	f := pflag.NewFlagSet("load", pflag.ContinueOnError)
+	f.SortFlags = false
+	f.StringVar(&c.Scenario, "scenario", c.Scenario, "what to play")
+	f.DurationVar(&c.Duration, "duration", c.Duration, "length of each phase")
+	f.DurationVar(&c.Warmup, "warmup", c.Warmup, "load that is played first, and not reported")
+	f.Var(&c.Limit, "limit", "end a phase once it has saved this much, to spare the disk")
+	f.Float64Var(&c.Rate, "rate", c.Rate, "saves a second, at random times")
+	f.BoolVar(&c.Saturate, "saturate", c.Saturate, "ignore --rate, save as fast as the workers can, and check afterwards")
+	f.IntVar(&c.Workers, "workers", c.Workers, "most operations of one kind at once")
+	f.Var(&c.Size, "size", "size of a frame, and of an asset")
+	f.Var(&c.MaxSize, "max-size", "draw sizes between --size and this")
+	f.Var(&c.Chunk, "chunk", "size of each write call")
+	f.Var(&c.Mix, "mix", "weights of the ways to save: new, rename, rewrite, overwrite, patch")
+	f.BoolVar(&c.Fsync, "fsync", c.Fsync, "fsync before each close, to compare with systems whose close is not durable")
+	f.Float64Var(&c.Reads, "reads", c.Reads, "asset reads a second")
+	f.Float64Var(&c.Snapshots, "snapshots", c.Snapshots, "snapshots made, reviewed and deleted a second")
+	f.Float64Var(&c.Publishes, "publishes", c.Publishes, "directories moved between shots a second")
+	f.IntVar(&c.Retain, "retain", c.Retain, "snapshots that stay live")
+	f.IntVar(&c.Shots, "shots", c.Shots, "directories that are saved into, with Zipf traffic")
+	f.IntVar(&c.Frames, "frames", c.Frames, "frames in a shot: a new one deletes the oldest (0: none at first, and none deleted)")
+	f.IntVar(&c.Held, "held", c.Held, "files held open for patches")
+	f.IntVar(&c.Assets, "assets", c.Assets, "shared assets, read with Zipf traffic")
+	f.IntVar(&c.Count, "count", c.Count, "the scenario's own scale")
+	f.IntVar(&c.Group, "group", c.Group, "whose leader fails: 0 is the timeline, 1 and up are shards")
+	f.Uint64Var(&c.Seed, "seed", c.Seed, "fixes when operations fall due")
+	f.DurationVar(&c.Series, "series", c.Series, "add a time series with this step to the JSON")
+	f.BoolVar(&c.KeepFiles, "keep-files", c.KeepFiles, "leave the files and snapshots behind")
+	return f
+}
+
+// applyScenario puts the scenario's defaults beneath the flags that were given.
+func applyScenario(flags *pflag.FlagSet, config *bench.Config) (err error) {
+	given := map[pflag.Value]string{}
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			given[flag.Value] = flag.Value.String()
+		}
+	})
+	*config, err = bench.Defaults(config.Scenario)
+	for value, text := range given {
+		err = errors.Join(err, value.Set(text))
+	}
+	return err
+}
+
+func (t benchTarget) open(ctx context.Context, mounts []string) (target bench.Target, disconnect func() error, err error) {
+	target, disconnect = bench.Target{Dir: t.dir, Label: cmp.Or(t.label, t.dir, "mounts")}, func() error { return nil }
+	if len(t.metas) > 0 {
+		return target, nil, errors.New("the client library is not there yet")
+	}
+	for k, named := 0, len(mounts) > 0; t.dir != "" && !named; k++ {
+		mount := filepath.Join(t.dir, "mnt", strconv.Itoa(k))
+		if _, err := os.Stat(filepath.Join(t.dir, "run", fmt.Sprintf("mount.%d.pid", k))); err != nil {
+			break
+		}
+		mounts = append(mounts, mount)
+	}
+	if len(mounts) == 0 {
+		return target, nil, errors.New("nothing to measure: give mounts, --metas, or the --dir of a cluster that is up")
+	}
+	for _, mount := range mounts {
+		target.Clients = append(target.Clients, bench.Mount(mount))
+	}
+	return target, disconnect, nil
+}
+
+func printBench(cmd *cobra.Command, result *bench.Result, asJSON bool) (err error) {
+	switch {
+	case result == nil || len(result.Phases) == 0:
+		return nil
+	case asJSON:
+		err = printJSON(cmd, result)
+	default:
+		err = result.WriteTable(cmd.OutOrStdout())
+	}
+	if result.Wrong+result.Failed > 0 {
+		err = errors.Join(err, fmt.Errorf("%d wrong answers and %d failed operations", result.Wrong, result.Failed))
+	}
+	return err
+}

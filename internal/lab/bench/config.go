@@ -1,0 +1,181 @@
+// Package bench puts a render farm's load on a file system, times it and checks
+// what comes back. It owns one directory in that file system, and removes it
+// at the end; a run that is killed leaves it behind.
+//
+// Two rules hold in every scenario. An operation is timed from when it was due,
+// so a stall counts against all that queued behind it. And whatever is read,
+// from the live tree or from a snapshot, is compared with what was saved.
+// It does not check the order of one client's writes across files (P2).
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Config describes a run. Defaults gives each scenario's own.
+type Config struct {
+	Scenario string        `json:"scenario"`
+	Seed     uint64        `json:"seed"`        // Fixes the schedule. The data is new in every run.
+	Duration time.Duration `json:"duration_ns"` // Of each phase.
+	Warmup   time.Duration `json:"warmup_ns"`
+	Limit    Bytes         `json:"limit_bytes"` // A phase ends early once it has saved this much. 0: no limit.
+
+	Rate     float64 `json:"saves_per_second"`
+	Saturate bool    `json:"saturate"` // Ignore Rate, and save as fast as Workers can.
+	Workers  int     `json:"workers"`
+	Size     Bytes   `json:"size_bytes"`
+	MaxSize  Bytes   `json:"max_size_bytes"` // If above Size, sizes are uniform between the two.
+	Chunk    Bytes   `json:"chunk_bytes"`    // Of each write call.
+	Mix      Mix     `json:"mix"`
+	Fsync    bool    `json:"fsync"`
+
+	Reads     float64 `json:"reads_per_second"`
+	Snapshots float64 `json:"snapshots_per_second"`
+	Publishes float64 `json:"publishes_per_second"`
+	Retain    int     `json:"retain"` // Snapshots that stay live before the oldest is deleted.
+
+	Shots  int `json:"shots"`
+	Frames int `json:"frames"` // In each shot at the start. Each new one then retires the oldest.
+	Held   int `json:"held"`   // Files held open and patched, over all clients.
+	Assets int `json:"assets"`
+	Count  int `json:"count"` // The scenario's own scale: its summary says of what.
+	Group  int `json:"group"` // Whose leader fails: 0 is the timeline, 1 and up are shards.
+
+	Series    time.Duration `json:"series_ns"` // The step of the time series. 0: none.
+	KeepFiles bool          `json:"keep_files"`
+}
+
+// mainJob is the studio's ordinary load. Recorded figures depend on every
+// value here, so none may change.
+func mainJob() Config {
+	return Config{
+		Scenario: "main", Seed: 1, Duration: 30 * time.Second, Warmup: 2 * time.Second,
+		Rate: 70, Workers: 64, Size: 1 << 20, Chunk: 256 << 10,
+		Mix:   Mix{wayNew: 40, wayRename: 25, wayRewrite: 20, wayPatch: 15},
+		Reads: 200, Snapshots: 3, Publishes: 1, Retain: 12,
+		Shots: 8, Frames: 16, Held: 48, Assets: 64,
+	}
+}
+
+func (c Config) validate() error {
+	switch {
+	case c.Duration <= 0 || c.Workers < 1 || c.Shots < 1 || c.Chunk < blockSize || c.Size < blockSize:
+		return errors.New("--duration, --workers and --shots must be positive, and --size and --chunk at least 4KiB")
+	case !(min(c.Rate, c.Reads, c.Snapshots, c.Publishes) >= 0),
+		min(c.Retain, c.Frames, c.Held, c.Assets, c.Count, c.Group) < 0, min(c.Warmup, c.Series) < 0:
+		return errors.New("rates, counts and times cannot be negative")
+	case c.Series > 0 && c.Series < 10*time.Millisecond:
+		return errors.New("--series must be at least 10ms")
+	case c.Reads > 0 && c.Assets == 0:
+		return errors.New("--reads needs some --assets")
+	case c.Mix.total() == 0:
+		return errors.New("--mix needs at least one way to save")
+	case c.Mix[wayPatch] > 0 && c.Held == 0:
+		return errors.New("patches need some --held files")
+	case c.Mix[wayRename]+c.Mix[wayRewrite]+c.Mix[wayOverwrite] > 0 && c.Frames == 0:
+		return errors.New("saving over a frame needs some --frames")
+	}
+	return nil
+}
+
+func (c Config) drawSize(random *rand.Rand) int {
+	return int(c.Size) + random.IntN(int(max(c.MaxSize-c.Size, 0))+1)
+}
+
+// A way is how a tool saves a file.
+type way int
+
+const (
+	wayNew       way = iota // Stream a new file, then write its header.
+	wayRename               // The same under a temporary name, then rename it over the target.
+	wayRewrite              // Truncate and write again.
+	wayOverwrite            // Write again in place.
+	wayPatch                // Change one block of a file that stays open, and fsync.
+)
+
+var wayNames = [...]string{"new", "rename", "rewrite", "overwrite", "patch"}
+
+// Mix weighs the ways to save. It is a flag value: "new=3,patch=1".
+type Mix [len(wayNames)]int
+
+func (m Mix) total() (sum int) {
+	for _, weight := range m {
+		sum += weight
+	}
+	return sum
+}
+
+func (m Mix) draw(random *rand.Rand) way {
+	chosen := wayNew
+	for n := random.IntN(m.total()); n >= m[chosen]; chosen++ {
+		n -= m[chosen]
+	}
+	return chosen
+}
+
+func (m Mix) String() string {
+	var parts []string
+	for i, weight := range m {
+		if weight > 0 {
+			parts = append(parts, fmt.Sprintf("%s=%d", wayNames[i], weight))
+		}
+	}
+	return strings.Join(parts, ",")
+}
+
+// Set parses what String prints.
+func (m *Mix) Set(text string) error {
+	*m = Mix{}
+	for part := range strings.SplitSeq(text, ",") {
+		name, number, _ := strings.Cut(part, "=")
+		weight, err := strconv.ParseUint(number, 10, 16)
+		i := slices.Index(wayNames[:], name)
+		if err != nil || i < 0 {
+			return fmt.Errorf("%q is not WAY=WEIGHT; the ways are %s", part, strings.Join(wayNames[:], ", "))
+		}
+		m[i] = int(weight)
+	}
+	return nil
+}
+
+// Type names the value in a command's help.
+func (*Mix) Type() string { return "weights" }
+
+// MarshalText makes a Mix readable in JSON.
+func (m Mix) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
+
+// UnmarshalText undoes MarshalText.
+func (m *Mix) UnmarshalText(text []byte) error { return m.Set(string(text)) }
+
+// Bytes is a size. It is a flag value: "64KiB".
+type Bytes int64
+
+var units = [...]string{"", "KiB", "MiB", "GiB"}
+
+func (b Bytes) String() string {
+	unit := 0
+	for ; b != 0 && b%1024 == 0 && unit < len(units)-1; unit++ {
+		b /= 1024
+	}
+	return strconv.FormatInt(int64(b), 10) + units[unit]
+}
+
+// Set parses what String prints.
+func (b *Bytes) Set(text string) error {
+	for i, unit := range units {
+		if n, err := strconv.ParseUint(strings.TrimSuffix(text, unit), 10, 32); err == nil {
+			*b = Bytes(n) << (10 * i)
+			return nil
+		}
+	}
+	return fmt.Errorf("%q is not a size such as 4096, 64KiB or 8MiB", text)
+}
+
+// Type names the value in a command's help.
+func (*Bytes) Type() string { return "size" }

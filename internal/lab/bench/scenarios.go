@@ -1,0 +1,355 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A scenario is a set of defaults and an order of phases.
+type scenario struct {
+	name, summary string
+	headline      string
+	oneSaver      bool
+	preset        func(*Config)
+	play          func(*run, Config) error
+}
+
+func scenarios() []scenario {
+	const save, snap = opSave, opSnapshot
+	return []scenario{
+		{"main", "the render farm: saves, asset reads, publishes, snapshots and reviews", save, false, nil, steady},
+		{"small-files", "new 64 KiB files, saturated; server CPU per file", save, false, smallFiles(32), steady},
+		{"one-directory", "the same, all in one directory", save, false, smallFiles(1), steady},
+		{"large-frames", "new frames of 8 to 64 MiB, saturated; server CPU per GiB", save, false, largeFrames, steady},
+		{"memory", "each role's largest process, idle and then saturated", save, false, func(c *Config) { c.Saturate, c.Warmup = true, 0 }, memory},
+		{"snapshot-latency", "snapshot requests, idle and under load", snap, false, frequentSnapshots, snapshotLatency},
+		{"hot-asset", "open and read one hot asset, beside the main job", opRead, false, func(c *Config) { c.Assets, c.Reads = 1, 1000 }, steady},
+		{"cold-read", "another client reads --count frames from a snapshot, in order", opSnapshotRead, true, quiet(500), coldRead},
+		{"churn", "saves with no snapshots, then with 30 made and deleted a second", save, false, func(c *Config) { c.Snapshots = 30 }, churn},
+		{"clone-storm", "overwrite --count small files, snapshot, and overwrite them again", save, false, stormDefaults, cloneStorm},
+		{"many-snapshots", "1, a tenth of --count and --count live snapshots; a tenth on one directory", save, false, counted(20000), manySnapshots},
+		{"big-tree", "snapshot requests on ten files, then on --count", snap, false, quiet(1_000_000), bigTree},
+		{"paused-writer", "snapshots before and while a mount with unconfirmed writes is paused", snap, true, frequentSnapshots, pausedWriter},
+		{"trim", "saves while --count snapshots, each with as many clones, are deleted", save, false, counted(1000), trim},
+		{"tree-removal", "saves while a deep tree of --count files under snapshots is removed", save, false, counted(100_000), treeRemoval},
+		{"neighbour", "saves on a client, then while it streams a file of --count MiB", save, true, counted(8192), neighbour},
+		{"store-killed", "saves before, while and after a store is dead", save, false, peak, fault(aStore, kill)},
+		{"store-paused", "the same with a store paused", save, false, peak, fault(aStore, pause)},
+		{"store-slowed", "the same with a store that runs 10 ms in every 100", save, false, peak, fault(aStore, slow)},
+		{"leader-killed", "the same with the leader of --group killed", save, false, peak, fault(theLeader, kill)},
+		{"leader-paused", "the same with the leader of --group paused", save, false, peak, fault(theLeader, pause)},
+		{"soak", "the main job for --count phases: do latency, memory and disk level off?", save, false, func(c *Config) { c.Count, c.Duration = 10, 3*time.Minute }, soak},
+		{"floor", "what a save's FUSE calls, round trips and fsyncs cost alone, then saves one by one", save, true, floorDefaults, floor},
+	}
+}
+
+func find(name string) (scenario, error) {
+	all := scenarios()
+	if i := slices.IndexFunc(all, func(s scenario) bool { return s.name == name }); i >= 0 {
+		return all[i], nil
+	}
+	return scenario{}, fmt.Errorf("there is no scenario %q; these exist:\n%s", name, Catalogue())
+}
+
+// Catalogue lists the scenarios, a line each.
+func Catalogue() string {
+	var lines []string
+	for _, s := range scenarios() {
+		lines = append(lines, fmt.Sprintf("  %-17s %s", s.name, s.summary))
+	}
+	return strings.Join(lines, "\n")
+}
+
+// Defaults returns a scenario's settings at full scale.
+func Defaults(name string) (Config, error) {
+	s, err := find(name)
+	c := mainJob()
+	if c.Scenario = name; s.preset != nil {
+		s.preset(&c)
+	}
+	return c, err
+}
+
+// savesOnly turns off everything in the main job but the saves.
+func (c Config) savesOnly() Config {
+	c.Reads, c.Snapshots, c.Publishes = 0, 0, 0
+	return c
+}
+
+// idle turns off all of the main job.
+func (c Config) idle() Config {
+	c.Rate, c.Saturate = 0, false
+	return c.savesOnly()
+}
+
+func newFilesOnly(c *Config) {
+	*c = c.savesOnly()
+	c.Mix, c.Frames, c.Held, c.Assets, c.Warmup = Mix{wayNew: 1}, 0, 0, 0, 0
+}
+
+func smallFiles(shots int) func(*Config) {
+	return func(c *Config) {
+		newFilesOnly(c)
+		c.Saturate, c.Size, c.Shots, c.Duration, c.Limit = true, 64<<10, shots, 10*time.Second, 4*gib
+	}
+}
+
+func largeFrames(c *Config) {
+	newFilesOnly(c)
+	c.Saturate, c.Size, c.MaxSize, c.Chunk, c.Workers, c.Limit = true, 8*mib, 64*mib, mib, 16, 4*gib
+}
+
+func stormDefaults(c *Config) {
+	newFilesOnly(c)
+	c.Size, c.Count, c.Rate = blockSize, 2_000_000, 2000
+}
+
+func quiet(count int) func(*Config) {
+	return func(c *Config) {
+		newFilesOnly(c)
+		c.Count = count
+	}
+}
+
+func counted(count int) func(*Config) { return func(c *Config) { c.Count = count } }
+
+// frequentSnapshots makes enough requests in a phase for a p99 to mean something.
+func frequentSnapshots(c *Config) { c.Snapshots, c.Duration = 20, 20*time.Second }
+
+// peak stays under the 30 seconds after which a silent node is given up.
+func peak(c *Config) { c.Rate, c.Workers, c.Size, c.Duration = 700, 256, 256<<10, 15*time.Second }
+
+func steady(r *run, c Config) error {
+	r.measure(c.Scenario, c)
+	return nil
+}
+
+func memory(r *run, c Config) error {
+	rest := c.idle()
+	rest.Duration = min(c.Duration, 2*time.Second)
+	r.measure("idle", rest)
+	r.measure("loaded", c)
+	return nil
+}
+
+func snapshotLatency(r *run, c Config) error {
+	alone := c.idle()
+	alone.Snapshots = c.Snapshots
+	r.measure("idle", alone)
+	r.measure("loaded", c)
+	return nil
+}
+
+func churn(r *run, c Config) error {
+	none := c
+	none.Snapshots = 0
+	if err := r.deleteAll(&r.retained, opUntimed); err != nil {
+		return err
+	}
+	r.measure("no snapshots", none)
+	r.measure("churn", c)
+	return nil
+}
+
+func soak(r *run, c Config) error {
+	for i := 1; i <= c.Count && r.ctx.Err() == nil; i++ {
+		r.measure(fmt.Sprint("part ", i), c)
+	}
+	return nil
+}
+
+// coldRead is cold for the reader only: the stores' page cache is left alone.
+func coldRead(r *run, c Config) error {
+	tree, frames, err := r.newTree("sequence", max(c.Count, 1), c.Size)
+	if err != nil {
+		return err
+	}
+	s, err := r.worker(0).takeSnapshot(tree, &r.stock, opUntimed)
+	if err != nil {
+		return err
+	}
+	r.measure("cold read", c.idle(), stream{rate: math.Inf(1), workers: 1, count: len(frames), do: func(w *worker, i int) error {
+		return w.read(r.Clients[r.clients-1], frames[i], s, opSnapshotRead)
+	}})
+	return nil
+}
+
+func cloneStorm(r *run, c Config) error {
+	tree, files, err := r.newTree("storm", max(c.Count, 1), c.Size)
+	if err != nil {
+		return err
+	}
+	overwrites := stream{rate: c.saveRate(), workers: c.Workers, saves: true, count: len(files), do: func(w *worker, i int) error {
+		w.recorder.postpone(files[i], w.client)
+		return w.save(c, files[i], wayOverwrite, opSave)
+	}}
+	plain := r.measure("no snapshot", c.idle(), overwrites)
+	s, err := r.worker(0).takeSnapshot(tree, &r.stock, opUntimed)
+	if err != nil {
+		return err
+	}
+	storm := r.measure("first writes after a snapshot", c.idle(), overwrites)
+	if before := plain.Servers().DiskBytes; before > 0 {
+		storm.Figures = map[string]float64{"disk_bytes_ratio": float64(storm.Servers().DiskBytes) / float64(before)}
+	}
+	return r.each(len(files), func(w *worker, i int) error {
+		r.recorder.note(w.read(w.other(), files[i], s, opUntimed))
+		return nil
+	})
+}
+
+// manySnapshots keeps a stock of snapshots on the shots that are being saved into.
+func manySnapshots(r *run, c Config) error {
+	c.Retain = 0
+	stock := func(name string, count int, shots []*shot) error {
+		more := count - len(r.stock.snapshots)
+		err := r.each(more, func(w *worker, i int) error {
+			_, err := w.takeSnapshot(shots[i%len(shots)], &r.stock, opUntimed)
+			return err
+		})
+		if err == nil {
+			r.measure(fmt.Sprint(count, name), c).Figures = map[string]float64{liveSnapshots: float64(count)}
+		}
+		return err
+	}
+	tenth := max(c.Count/10, 1)
+	if err := errors.Join(r.deleteAll(&r.retained, opUntimed), stock(" snapshot", 1, r.shots), stock(" on one directory", tenth, r.shots[:1])); err != nil {
+		return err
+	}
+	if err := errors.Join(r.deleteAll(&r.stock, opUntimed), r.awaitTrim()); err != nil {
+		return err
+	}
+	return errors.Join(stock(" spread out", tenth, r.shots), stock(" spread out", max(c.Count, 1), r.shots))
+}
+
+// liveSnapshots is the figure that a plot of cost against snapshots looks for.
+const liveSnapshots = "live_snapshots"
+
+func bigTree(r *run, c Config) error {
+	small, _, err := r.newTree("small", 10, blockSize)
+	if err != nil {
+		return err
+	}
+	big, _, err := r.newTree("big", c.Count, blockSize)
+	if err != nil {
+		return err
+	}
+	requests := func(of *shot) stream {
+		return stream{rate: 20, workers: c.Workers, do: func(w *worker, _ int) error { return w.supervise(c, of) }}
+	}
+	r.measure("10 files", c.idle(), requests(small))
+	r.measure(fmt.Sprint(c.Count, " files"), c.idle(), requests(big))
+	return nil
+}
+
+// trim's second phase lasts until the servers say that all is trimmed, if they can say.
+func trim(r *run, c Config) error {
+	tree, files, err := r.newTree("trimmed", c.Count, blockSize)
+	for round := 0; round < c.Count && err == nil; round++ {
+		if _, err = r.worker(0).takeSnapshot(tree, &r.stock, opUntimed); err == nil {
+			err = r.each(len(files), func(w *worker, i int) error { return w.save(c, files[i], wayOverwrite, opUntimed) })
+		}
+	}
+	if err != nil {
+		return err
+	}
+	r.measure("before", c)
+	var took time.Duration
+	phase := r.measure("trimming", c, once(func(*worker) error {
+		start := time.Now()
+		err := errors.Join(r.deleteAll(&r.stock, opSnapshotDelete+"/stock"), r.awaitTrim())
+		if took = time.Since(start); r.Status == nil {
+			sleep(r.ctx, c.Duration-took)
+		}
+		return err
+	}))
+	if r.Status != nil {
+		phase.Figures = map[string]float64{"clones_trimmed_per_second": float64(c.Count*c.Count) / took.Seconds()}
+	}
+	return nil
+}
+
+// awaitTrim waits until the backlog is no more than it was at the end of the last
+// phase, since a load that overwrites never lets it reach nothing.
+func (r *run) awaitTrim() error {
+	usual := r.result.Phases[len(r.result.Phases)-1].Status
+	for usual != nil && sleep(r.ctx, 500*time.Millisecond) {
+		if status, err := r.Status(r.ctx); err != nil || status.TrimBacklog <= usual.TrimBacklog*5/4 {
+			return err
+		}
+	}
+	return nil
+}
+
+func treeRemoval(r *run, c Config) error {
+	tree, err := r.newShot("deep", 1+c.Count/25)
+	if err != nil {
+		return err
+	}
+	small := c
+	small.Size, small.MaxSize = blockSize, 0
+	var last *snapshot
+	for range 4 {
+		if _, err := r.fill(tree.folders, c.Count/4, small); err != nil {
+			return err
+		}
+		if last, err = r.worker(0).takeSnapshot(tree, &r.stock, opUntimed); err != nil {
+			return err
+		}
+	}
+	r.measure("before", c)
+	r.measure("removing", c, once(func(w *worker) error {
+		for _, top := range tree.folders[1:min(3, len(tree.folders))] {
+			if err := removeTree(w.own(), top.path(), 4); err != nil {
+				return err
+			}
+		}
+		return nil
+	}))
+	return r.each(len(tree.folders), func(w *worker, _ int) error {
+		r.recorder.note(w.review(last, opUntimed, opUntimed))
+		return nil
+	})
+}
+
+func neighbour(r *run, c Config) error {
+	name, buffer, pieces := r.root+"/cache", make([]byte, mib), make([]content, c.Count)
+	r.measure("alone", c)
+	var err error
+	r.measure("beside a stream", c, once(func(w *worker) error {
+		var out File
+		if out, err = w.own().Open(name, os.O_WRONLY|os.O_CREATE); err != nil {
+			return nil
+		}
+		for i := 0; i < c.Count && err == nil && r.ctx.Err() == nil; i++ {
+			pieces[i].size, pieces[i].key = mib, rand.Uint64()
+			generate(buffer, pieces[i].key, 0)
+			err = w.timed(opStream, mib, func() error {
+				_, err := out.WriteAt(buffer, int64(i)*mib)
+				return err
+			})
+		}
+		err = errors.Join(err, out.Sync(), out.Close())
+		return nil
+	}))
+	if err = errors.Join(err, r.ctx.Err()); err != nil {
+		return err
+	}
+	in, err := r.Clients[r.clients-1].Open(name, os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	for i := 0; i < c.Count && err == nil; i++ {
+		if _, err = in.ReadAt(buffer, int64(i)*mib); err == nil {
+			r.recorder.checked.Add(1)
+			r.recorder.note(judge(pieces[i:i+1], buffer, true))
+		}
+	}
+	return errors.Join(err, in.Close())
+}
