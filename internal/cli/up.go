@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"strings"
@@ -44,7 +45,7 @@ they have. The counts given the first time are remembered.`,
 				return errors.New("a cluster needs at least 1 meta, 1 shard and 3 stores")
 			}
 			if profiles {
-				options.Args = func(local.Node) []string { return []string{"--pprof", "127.0.0.1:0"} }
+				options.Prepare = func(_ local.Node, node *exec.Cmd) { node.Args = append(node.Args, "--pprof", "127.0.0.1:0") }
 			}
 			return up(cmd, options, detach)
 		},

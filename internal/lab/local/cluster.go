@@ -19,8 +19,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 
@@ -60,23 +60,18 @@ const (
 	maxNodes      = 4096
 )
 
-// Options describes a cluster. The counts, the capacity and the hosts matter
-// only the first time, and are remembered.
+// Options describes a cluster. The counts and the capacity matter only the
+// first time, and are remembered.
 type Options struct {
 	Dir                   string
 	Metas, Shards, Stores int   // 0 means the default.
 	Mounts                int   // 0 means none.
 	StoreCapacity         int64 // In bytes; 0 means the disk's.
 
-	Binary string   // The realmfs program; by default, the running one.
-	Env    []string // Added to each process's environment.
-	// Host gives the IP address of a server, by default 127.0.0.1. With Prefix,
-	// it lets a test put each node in a network namespace and cut single links.
-	Host func(Node) string
-	// Prefix gives a command, such as "ip netns exec NAME", that execs the rest.
-	Prefix func(Node) []string
-	// Args gives further flags, each time a node starts. They override ours.
-	Args func(Node) []string
+	Binary string // The realmfs program; by default, the running one.
+	// Prepare may change a node's command, to give it more flags or another
+	// group, say. It is called each time that a node is about to start.
+	Prepare func(Node, *exec.Cmd)
 }
 
 // Layout is the stored part of a cluster's description.
@@ -170,20 +165,11 @@ func create(o Options) error {
 		return nil // Another Up came first.
 	}
 	return claimPorts(metas+stores, path, func(port int) error {
-		address := func(node Node) string {
-			host := "127.0.0.1"
-			if o.Host != nil {
-				host = o.Host(node)
-			}
-			port++
-			return net.JoinHostPort(host, strconv.Itoa(port-1))
+		addresses := make([]string, metas+stores)
+		for i := range addresses {
+			addresses[i] = loopback(port + i)
 		}
-		for k := range metas {
-			layout.Metas = append(layout.Metas, address(Node{Meta, k}))
-		}
-		for k := range stores {
-			layout.Stores = append(layout.Stores, address(Node{Store, k}))
-		}
+		layout.Metas, layout.Stores = addresses[:metas], addresses[metas:]
 		data, err := json.MarshalIndent(layout, "", "  ")
 		if err != nil {
 			return err

@@ -58,6 +58,8 @@ search:
 	return fmt.Errorf("no run of %d ports is free: remove the directories of the clusters in %s that you no longer need", count, claims)
 }
 
+func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
 // vacate reports whether a claim is absent, or was stale and is now.
 func vacate(link string) bool {
 	if owner, err := os.Readlink(link); err == nil {
@@ -73,7 +75,7 @@ func blockIsFree(first int) bool {
 	for port := first; port < first+portBlock; port++ {
 		// A child that is being started would keep a copy of the socket for a moment.
 		syscall.ForkLock.RLock()
-		listener, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
+		listener, err := net.Listen("tcp", loopback(port))
 		if err == nil {
 			err = listener.Close()
 		}

@@ -109,10 +109,12 @@ func (c *Cluster) Start(node Node) error {
 	if err != nil {
 		return err
 	}
-	cmd.Env = append(os.Environ(), c.options.Env...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = c.Dir, log, log
 	// In a session of its own, the node sees neither Ctrl-C nor a hang-up.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if c.options.Prepare != nil {
+		c.options.Prepare(node, cmd)
+	}
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("starting %s: %w", node, err)
 	}
@@ -136,9 +138,6 @@ func (c *Cluster) command(node Node) (cmd *exec.Cmd, err error) {
 	case Mount:
 		args = append(args, c.path(node))
 	}
-	if c.options.Args != nil {
-		args = append(args, c.options.Args(node)...)
-	}
 	binary := c.options.Binary
 	if binary == "" {
 		binary, err = os.Executable()
@@ -147,11 +146,6 @@ func (c *Cluster) command(node Node) (cmd *exec.Cmd, err error) {
 	}
 	if err != nil {
 		return nil, err
-	}
-	if c.options.Prefix != nil {
-		if prefix := c.options.Prefix(node); len(prefix) > 0 {
-			return exec.Command(prefix[0], slices.Concat(prefix[1:], []string{binary}, args)...), nil
-		}
 	}
 	cmd = exec.Command(binary, args...)
 	cmd.Args[0] = "realmfs"
