@@ -68,7 +68,7 @@ func newRoot() *cobra.Command {
 
 	add(groupNode, "The processes of a cluster:")
 
-	add(groupAdmin, "Looking after a cluster:")
+	add(groupAdmin, "Looking after a cluster:", newFsck(), newClients())
 
 	add(groupLab, "Measuring and testing:", newBench())
 

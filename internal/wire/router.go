@@ -66,7 +66,7 @@ func Discover(ctx context.Context, node *Node, metas []string) (*Router, error) 
 			}
 			failures = append(failures, err)
 		}
-		if !slices.ContainsFunc(failures, passing) || backoff.Wait(ctx) != nil {
+		if !slices.ContainsFunc(failures, Passing) || backoff.Wait(ctx) != nil {
 			return nil, fmt.Errorf("reaching the cluster at %s: %w", strings.Join(metas, ", "), errors.Join(failures...))
 		}
 	}
@@ -80,7 +80,7 @@ func (m Method[Q, R]) Ask(ctx context.Context, r *Router, group realm.Shard, req
 		attempt, done := r.watch(ctx, group, route)
 		reply, err := m.Call(attempt, r.Node, route.address, request)
 		done()
-		if err == nil || !passing(err) {
+		if err == nil || !Passing(err) {
 			r.confirm(route)
 			return reply, err
 		}
@@ -93,9 +93,13 @@ func (m Method[Q, R]) Ask(ctx context.Context, r *Router, group realm.Shard, req
 	}
 }
 
-func passing(err error) bool {
+// Passing reports whether a failed call is worth another try.
+func Passing(err error) bool {
 	return Is(err, pb.Failure_UNAVAILABLE) || Is(err, pb.Failure_NOT_LEADER)
 }
+
+// Leader returns the present guess at the address of a group's leader.
+func (r *Router) Leader(group realm.Shard) string { return r.route(group).address }
 
 func (r *Router) route(group realm.Shard) *route {
 	r.mu.Lock()

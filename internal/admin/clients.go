@@ -1,0 +1,89 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Client is one session.
+type Client struct {
+	Session       uint64    `json:"session"`
+	Name          string    `json:"name"`
+	Opened        time.Time `json:"opened"`
+	SilentSeconds uint32    `json:"silent_seconds"`
+	// Stuck means that the session has ended, and its client refuses changes
+	// until the writes that it lost have been reported (R14).
+	Stuck bool `json:"stuck"`
+}
+
+// Clients lists the live sessions and the stuck clients, oldest first.
+func Clients(ctx context.Context, network wire.Network, metas []string) ([]Client, error) {
+	router, err := connect(ctx, network, metas)
+	if err != nil {
+		return nil, err
+	}
+	return clients(ctx, router)
+}
+
+func clients(ctx context.Context, router *wire.Router) ([]Client, error) {
+	reply, err := ask(ctx, router, wire.Sessions, realm.Timeline, &pb.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	list := []Client{}
+	for _, state := range reply.Sessions {
+		session := state.GetSession()
+		list = append(list, Client{
+			Session: session.GetId(), Name: session.GetClient(), Opened: time.Unix(0, session.GetOpened()),
+			SilentSeconds: state.GetSilentSeconds(), Stuck: state.GetStuck(),
+		})
+	}
+	slices.SortFunc(list, func(a, b Client) int { return cmp.Compare(a.Session, b.Session) })
+	return list, nil
+}
+
+// Fence ends a session now: its leases end, and what it has not committed is lost.
+func Fence(ctx context.Context, network wire.Network, metas []string, session uint64) (Client, error) {
+	router, client, err := find(ctx, network, metas, session)
+	if err == nil {
+		_, err = ask(ctx, router, wire.EndSession, realm.Timeline, &pb.EndSessionRequest{Session: session, Reason: "an operator fenced it"})
+	}
+	return client, err
+}
+
+// Reset lets a stuck client accept changes again, though some program has yet
+// to hear that its writes were lost.
+func Reset(ctx context.Context, network wire.Network, metas []string, session uint64) (Client, error) {
+	router, client, err := find(ctx, network, metas, session)
+	if err != nil {
+		return client, err
+	}
+	if !client.Stuck {
+		return client, fmt.Errorf("session %d is not stuck, so there is nothing to reset", session)
+	}
+	_, err = ask(ctx, router, wire.Reset, realm.Timeline, &pb.ResetRequest{Session: session})
+	return client, err
+}
+
+func find(ctx context.Context, network wire.Network, metas []string, session uint64) (*wire.Router, Client, error) {
+	router, err := connect(ctx, network, metas)
+	if err != nil {
+		return nil, Client{}, err
+	}
+	list, err := clients(ctx, router)
+	if err != nil {
+		return nil, Client{}, err
+	}
+	i := slices.IndexFunc(list, func(c Client) bool { return c.Session == session })
+	if i < 0 {
+		return nil, Client{}, fmt.Errorf("there is no session %d: 'realmfs clients list' shows those that there are", session)
+	}
+	return router, list[i], nil
+}

@@ -1,0 +1,439 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// DefaultPatience outlasts the grace that a release gives to readers.
+	DefaultPatience = 30 * time.Second
+
+	groupsAtOnce = 4
+	// scanLimit bounds a call that reads a shard's records or a page of versions.
+	scanLimit = 10 * time.Minute
+	// maxListed bounds the report. A lost disk is millions of missing copies.
+	maxListed = 100
+)
+
+// FsckOptions tunes Fsck.
+type FsckOptions struct {
+	// Patience is how long a copy may stay missing, or stay after its release,
+	// before that is a problem. 0 means DefaultPatience.
+	Patience time.Duration
+}
+
+// FsckReport is what Fsck found. It is clean if it has no problems.
+type FsckReport struct {
+	Clean    bool     `json:"clean"`
+	Records  uint64   `json:"records"`  // Of the shards.
+	Versions int      `json:"versions"` // That the live tree or a snapshot names.
+	Copies   int      `json:"copies"`   // Read from the stores, with the right checksums.
+	Staged   int      `json:"staged"`   // Copies that a live session may still commit.
+	Missing  int      `json:"missing"`  // Copies.
+	Damaged  int      `json:"damaged"`  // Copies.
+	Leaked   int      `json:"leaked"`   // Copies that nobody needs.
+	Lost     int      `json:"lost"`     // Versions of which no store that answered has a copy.
+	Problems []string `json:"problems"`
+	Unlisted int      `json:"unlisted_problems"`
+}
+
+// version is a pb.Version that can be a key.
+type version struct {
+	group, shard    uint32
+	session, number uint64
+}
+
+func keyOf(v *pb.Version) version {
+	return version{v.GetGroup(), v.GetShard(), v.GetSession(), v.GetNumber()}
+}
+
+func (v version) String() string {
+	return fmt.Sprintf("version %d.%d (shard %d, group %d)", v.session, v.number, v.shard, v.group)
+}
+
+type flaw int
+
+const (
+	lost flaw = iota
+	missing
+	leaked
+)
+
+// finding is a difference between what shards name and what stores hold. The
+// two are not listed at one instant, so a finding is only a suspicion until it
+// has appeared in every listing for a while.
+type finding struct {
+	flaw    flaw
+	store   uint32 // 0 for lost.
+	version version
+}
+
+type fsck struct {
+	router *wire.Router
+
+	mu       sync.Mutex
+	report   FsckReport
+	silent   map[uint32]bool             // Stores that have been reported and are not asked again.
+	listed   map[uint32]uint64           // How many copies each store showed in the first pass.
+	suspects map[uint32]map[finding]bool // By group.
+}
+
+// Fsck checks a running cluster, busy or not: that the shards' records agree
+// with each other, that every version they name is on all three of its stores
+// with the right checksums, and that the stores hold nothing else. It changes
+// nothing, though a store repairs whatever it finds damaged. An error means
+// that the check could not be finished.
+func Fsck(ctx context.Context, network wire.Network, metas []string, options FsckOptions) (*FsckReport, error) {
+	router, err := connect(ctx, network, metas)
+	if err != nil {
+		return nil, err
+	}
+	f := &fsck{
+		router: router, report: FsckReport{Problems: []string{}},
+		silent: map[uint32]bool{}, listed: map[uint32]uint64{}, suspects: map[uint32]map[finding]bool{},
+	}
+	if err := f.firstPass(ctx); err != nil {
+		return nil, err
+	}
+	deadline := time.Now().Add(cmp.Or(options.Patience, DefaultPatience))
+	for pause := 50 * time.Millisecond; len(f.suspects) > 0 && time.Now().Before(deadline); pause = min(2*pause, time.Second) {
+		if err := cmp.Or(wire.Sleep(ctx, pause), f.recheck(ctx)); err != nil {
+			return nil, err
+		}
+	}
+	f.convict()
+	f.report.Clean = len(f.report.Problems) == 0
+	return &f.report, nil
+}
+
+func (f *fsck) firstPass(ctx context.Context) error {
+	view, err := f.look(ctx)
+	if err != nil {
+		return err
+	}
+	for shard := range f.router.Cluster.GetShards() {
+		if err := f.audit(ctx, view.header(shard+1)); err != nil {
+			return fmt.Errorf("auditing shard %d: %w", shard+1, err)
+		}
+	}
+	// Asked first, so that a paused store costs seconds and not a scanLimit.
+	f.countCopies(ctx, view)
+	var groups errgroup.Group
+	groups.SetLimit(groupsAtOnce)
+	for _, group := range view.Groups {
+		groups.Go(func() error {
+			found, err := f.compare(ctx, view, group, nil, true)
+			f.suspect(found)
+			return err
+		})
+	}
+	if err := groups.Wait(); err != nil {
+		return err
+	}
+	// Only a store with more than it showed can hold copies of others' groups.
+	for i, copies := range f.countCopies(ctx, view) {
+		if store := view.Stores[i]; copies > f.listed[store.GetId()] {
+			for _, group := range view.Groups {
+				f.suspect(f.strays(ctx, store, group))
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// recheck drops the suspicions that a fresh listing does not repeat.
+func (f *fsck) recheck(ctx context.Context) error {
+	view, err := f.look(ctx)
+	if err != nil {
+		return err
+	}
+	for id, suspects := range f.suspects {
+		outsiders := map[uint32]bool{}
+		for suspect := range suspects {
+			outsiders[suspect.store] = suspect.flaw == leaked
+		}
+		found, err := f.compare(ctx, view, view.Group(id), outsiders, false)
+		if err != nil {
+			return err
+		}
+		again := map[finding]bool{}
+		for _, finding := range found {
+			if suspects[finding] {
+				again[finding] = true
+			}
+		}
+		if f.suspects[id] = again; len(again) == 0 {
+			delete(f.suspects, id)
+		}
+	}
+	return nil
+}
+
+// view is the map, and a position no older than it.
+type view struct {
+	*placement.Map
+	position uint64
+}
+
+func (v view) header(shard uint32) *pb.Header { return &pb.Header{Shard: shard, Position: v.position} }
+
+func (f *fsck) look(ctx context.Context) (view, error) {
+	status, err := ask(ctx, f.router, wire.TimelineStatus, realm.Timeline, &pb.Empty{})
+	return view{new(placement.Map).With(status.GetMap()), status.GetPosition()}, err
+}
+
+// audit finds the leader itself, since the router gives up on a call that takes long.
+func (f *fsck) audit(ctx context.Context, header *pb.Header) error {
+	ctx, cancel := context.WithTimeout(ctx, scanLimit)
+	defer cancel()
+	for backoff := (wire.Backoff{}); ; {
+		if _, err := ask(ctx, f.router, wire.Leader, realm.Shard(header.Shard), header); err != nil {
+			return err
+		}
+		reply, err := wire.Audit.Call(ctx, f.router.Node, f.router.Leader(realm.Shard(header.Shard)), &pb.AuditRequest{Header: header})
+		if err == nil {
+			f.report.Records += reply.Records
+			for _, problem := range reply.Problems {
+				f.problem("shard %d: %s", header.Shard, problem)
+			}
+			return nil
+		}
+		if !wire.Passing(err) || backoff.Wait(ctx) != nil {
+			return err
+		}
+	}
+}
+
+// countCopies returns how many versions each store of the map says that it has.
+func (f *fsck) countCopies(ctx context.Context, view view) []uint64 {
+	counts := make([]uint64, len(view.Stores))
+	fanOut(view.Stores, func(i int, store *pb.Store) {
+		status, ok := callStore(ctx, f, store, wire.StoreStatus, &pb.Empty{}, askLimit)
+		if ok {
+			counts[i] = status.Versions
+		}
+	})
+	return counts
+}
+
+// compare lists one group at the shards and then at its stores, and at those
+// outsiders that are suspected of holding some of it. The first pass also reads
+// and counts the copies.
+func (f *fsck) compare(ctx context.Context, view view, group *pb.Group, outsiders map[uint32]bool, first bool) ([]finding, error) {
+	named, err := f.named(ctx, view, group.GetId())
+	if err != nil {
+		return nil, err
+	}
+	var found []finding
+	anywhere, unnamed := map[version]bool{}, map[version][]uint32{}
+	for _, id := range slices.Concat(group.GetMembers(), group.GetFormer()) {
+		held, ok := f.inventory(ctx, view.Store(id), group.GetId(), first)
+		maps.Copy(anywhere, held)
+		for v := range held {
+			if !named[v] {
+				unnamed[v] = append(unnamed[v], id)
+			}
+		}
+		for v := range named {
+			if ok && !held[v] && slices.Contains(group.GetMembers(), id) {
+				found = append(found, finding{missing, id, v})
+			}
+		}
+	}
+	for v := range named {
+		if !anywhere[v] {
+			found = append(found, finding{lost, 0, v})
+		}
+	}
+	for id, suspected := range outsiders {
+		if suspected {
+			found = append(found, f.strays(ctx, view.Store(id), group)...)
+		}
+	}
+	released, staged, err := f.judge(ctx, view, unnamed)
+	if first {
+		f.update(func() { f.report.Versions += len(named); f.report.Staged += staged })
+	}
+	return append(found, released...), err
+}
+
+// strays returns what a store holds of a group that it has no part in.
+func (f *fsck) strays(ctx context.Context, store *pb.Store, group *pb.Group) (found []finding) {
+	if slices.Contains(slices.Concat(group.GetMembers(), group.GetFormer()), store.GetId()) {
+		return nil
+	}
+	held, _ := f.inventory(ctx, store, group.GetId(), false)
+	for v := range held {
+		found = append(found, finding{leaked, store.GetId(), v})
+	}
+	return found
+}
+
+func (f *fsck) named(ctx context.Context, view view, group uint32) (map[version]bool, error) {
+	named := map[version]bool{}
+	for shard := range f.router.Cluster.GetShards() {
+		request := &pb.NamedRequest{Header: view.header(shard + 1), Group: group}
+		for more := true; more; {
+			reply, err := ask(ctx, f.router, wire.Named, realm.Shard(shard+1), request)
+			if err != nil {
+				return nil, err
+			}
+			for _, v := range reply.Versions {
+				named[keyOf(v)], request.After = true, v
+			}
+			more = reply.More
+		}
+	}
+	return named, nil
+}
+
+// inventory returns a store's sound copies of a group, or false if it is silent.
+func (f *fsck) inventory(ctx context.Context, store *pb.Store, group uint32, verify bool) (map[version]bool, bool) {
+	held := map[version]bool{}
+	for request := (&pb.InventoryRequest{Group: group, Verify: verify}); ; {
+		reply, ok := callStore(ctx, f, store, wire.Inventory, request, scanLimit)
+		if !ok {
+			return nil, false
+		}
+		for _, v := range reply.Versions {
+			held[keyOf(v)] = true
+		}
+		for _, v := range reply.Damaged {
+			delete(held, keyOf(v))
+			if verify {
+				// No race explains a wrong checksum, so it is told even if repair is quick.
+				f.update(func() { f.report.Damaged++ })
+				f.problem("store %d (%s) had a damaged copy of %v", store.GetId(), store.GetAddress(), keyOf(v))
+			}
+		}
+		if request.After = reply.Resume; request.After == nil {
+			break
+		}
+	}
+	if verify {
+		f.update(func() { f.report.Copies += len(held); f.listed[store.GetId()] += uint64(len(held)) })
+	}
+	return held, true
+}
+
+// judge asks the shards about versions that they had not named, given with
+// their holders. Those committed since are neither released nor staged.
+func (f *fsck) judge(ctx context.Context, view view, unnamed map[version][]uint32) (released []finding, staged int, err error) {
+	byShard := map[uint32][]*pb.Version{}
+	for v := range unnamed {
+		byShard[v.shard] = append(byShard[v.shard], &pb.Version{Group: v.group, Shard: v.shard, Session: v.session, Number: v.number})
+	}
+	for shard, versions := range byShard {
+		for page := range slices.Chunk(versions, wire.MaxVersionsPerPage) {
+			// A version of a shard that does not exist can never be named.
+			verdicts := slices.Repeat([]pb.JudgeReply_Verdict{pb.JudgeReply_RELEASED}, len(page))
+			if shard >= 1 && shard <= f.router.Cluster.GetShards() {
+				reply, err := ask(ctx, f.router, wire.Judge, realm.Shard(shard), &pb.JudgeRequest{Header: view.header(shard), Versions: page})
+				if err != nil {
+					return nil, 0, err
+				}
+				copy(verdicts, reply.Verdicts)
+			}
+			for i, v := range page {
+				for _, store := range unnamed[keyOf(v)] {
+					if verdicts[i] == pb.JudgeReply_RELEASED {
+						released = append(released, finding{leaked, store, keyOf(v)})
+					} else if verdicts[i] == pb.JudgeReply_STAGED {
+						staged++
+					}
+				}
+			}
+		}
+	}
+	return released, staged, nil
+}
+
+// callStore rides out a short outage. After a longer one it reports the store,
+// once, and asks it nothing more.
+func callStore[Q, R any](ctx context.Context, f *fsck, store *pb.Store, method wire.Method[Q, R], request *Q, limit time.Duration) (*R, bool) {
+	var silent bool
+	f.update(func() { silent = f.silent[store.GetId()] })
+	if silent {
+		return nil, false
+	}
+	retries, cancel := context.WithTimeout(ctx, 2*askLimit)
+	defer cancel()
+	for backoff := (wire.Backoff{}); ; {
+		reply, err := call(ctx, f.router.Node, store.GetAddress(), method, request, limit)
+		if err == nil {
+			return reply, true
+		}
+		if !wire.Passing(err) || backoff.Wait(retries) != nil {
+			f.update(func() { silent, f.silent[store.GetId()] = f.silent[store.GetId()], true })
+			if !silent {
+				f.problem("store %d could not be checked: %v", store.GetId(), err)
+			}
+			return nil, false
+		}
+	}
+}
+
+func (f *fsck) suspect(found []finding) {
+	f.update(func() {
+		for _, one := range found {
+			if f.suspects[one.version.group] == nil {
+				f.suspects[one.version.group] = map[finding]bool{}
+			}
+			f.suspects[one.version.group][one] = true
+		}
+	})
+}
+
+// convict reports the remaining suspects, the gravest first.
+func (f *fsck) convict() {
+	var all []finding
+	for _, suspects := range f.suspects {
+		all = slices.AppendSeq(all, maps.Keys(suspects))
+	}
+	slices.SortFunc(all, func(a, b finding) int {
+		return cmp.Or(cmp.Compare(a.flaw, b.flaw), cmp.Compare(a.store, b.store),
+			cmp.Compare(a.version.session, b.version.session), cmp.Compare(a.version.number, b.version.number))
+	})
+	for _, one := range all {
+		switch one.flaw {
+		case lost:
+			f.report.Lost++
+			f.problem("no store that answered has %v", one.version)
+		case missing:
+			f.report.Missing++
+			f.problem("store %d lacks %v", one.store, one.version)
+		case leaked:
+			f.report.Leaked++
+			f.problem("store %d keeps %v, which nobody needs there", one.store, one.version)
+		}
+	}
+}
+
+func (f *fsck) problem(format string, args ...any) {
+	f.update(func() {
+		if len(f.report.Problems) < maxListed {
+			f.report.Problems = append(f.report.Problems, fmt.Sprintf(format, args...))
+		} else {
+			f.report.Unlisted++
+		}
+	})
+}
+
+func (f *fsck) update(change func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	change()
+}

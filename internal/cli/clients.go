@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+type clientsFlags struct {
+	target targetFlags
+	json   bool
+}
+
+func newClients() *cobra.Command {
+	var flags clientsFlags
+	cmd := &cobra.Command{
+		Use:   "clients",
+		Short: "List, fence and reset clients",
+		Example: `  realmfs clients list
+  realmfs clients fence 42`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return flags.list(cmd) },
+	}
+	flags.target.register(cmd)
+	cmd.PersistentFlags().BoolVar(&flags.json, "json", false, "print JSON")
+	cmd.AddCommand(
+		&cobra.Command{Use: "list", Short: "List the clients' sessions", Args: cobra.NoArgs, RunE: cmd.RunE},
+		&cobra.Command{
+			Use:   "fence SESSION",
+			Short: "End a client's session now, instead of after 30 s of silence",
+			Long: `End a client's session now, instead of after 30 seconds of silence.
+
+Its leases and locks end, and whatever it has not committed is lost: the programs
+that wrote it get EIO. The client then carries on by itself in a new session.`,
+			Args: cobra.ExactArgs(1),
+			RunE: flags.act(admin.Fence, "Fenced"),
+		},
+		&cobra.Command{
+			Use:   "reset SESSION",
+			Short: "Let a stuck client accept changes again",
+			Long: `Let a stuck client accept changes again.
+
+A client that has lost writes refuses all changes until each program concerned has
+been told, or has closed its file. Reset it if one of them never will.`,
+			Args: cobra.ExactArgs(1),
+			RunE: flags.act(admin.Reset, "Reset"),
+		},
+	)
+	return cmd
+}
+
+func (f *clientsFlags) list(cmd *cobra.Command) error {
+	return f.target.run(func(network wire.Network, metas []string) error {
+		clients, err := admin.Clients(cmd.Context(), network, metas)
+		if err != nil {
+			return err
+		}
+		if f.json {
+			return printJSON(cmd, clients)
+		}
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "SESSION\tSTATE\tSINCE\tCLIENT")
+		for _, client := range clients {
+			state := "active"
+			if client.Stuck {
+				state = "stuck"
+			} else if silent := time.Duration(client.SilentSeconds) * time.Second; silent > 2*wire.HeartbeatEvery {
+				state = "silent for " + silent.String()
+			}
+			fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", client.Session, state, client.Opened.Format(time.DateTime), client.Name)
+		}
+		return table.Flush()
+	})
+}
+
+type clientAction func(ctx context.Context, network wire.Network, metas []string, session uint64) (admin.Client, error)
+
+func (f *clientsFlags) act(action clientAction, done string) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		session, err := strconv.ParseUint(args[0], 10, 64)
+		if err != nil {
+			return fmt.Errorf("%q is not the number of a session: 'realmfs clients list' shows them", args[0])
+		}
+		return f.target.run(func(network wire.Network, metas []string) error {
+			client, err := action(cmd.Context(), network, metas, session)
+			if err != nil {
+				return err
+			}
+			if f.json {
+				return printJSON(cmd, client)
+			}
+			cmd.Printf("%s session %d (%s).\n", done, client.Session, client.Name)
+			return nil
+		})
+	}
+}
