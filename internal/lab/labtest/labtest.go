@@ -114,7 +114,7 @@ func Start(t testing.TB, options local.Options) *local.Cluster {
 // reach a mount.
 func Dir(t testing.TB) string {
 	t.Helper()
-	dir, err := os.MkdirTemp("", "realmfs-test") //nolint:usetesting // See above.
+	dir, err := os.MkdirTemp("", "realmfs-test")
 	if err == nil {
 		t.Cleanup(func() { _ = os.RemoveAll(dir) })
 		err = os.Chmod(dir, 0o755)

@@ -67,7 +67,6 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 	return func() { rpc.Stop(); serving.Wait() }, nil
 }
 
-//nolint:revive // gRPC fixes the order of the arguments.
 func (s *server) serve(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 	var call incoming
 	if err := decode(&call); err != nil {

@@ -1,0 +1,102 @@
+// Package layers has only a test, which keeps imports pointing down.
+package layers
+
+import (
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/realmfs/realmfs/"
+
+// mayImport lists what each part may import besides itself and the foundations.
+// A part is a directory and all beneath it that has no line of its own. Tests
+// may import anything.
+var mayImport = map[string][]string{
+	"internal/realm":          nil,
+	"internal/wire":           nil,
+	"internal/placement":      nil,
+	"internal/wire/transport": nil,
+
+	// Servers reach the network only through what they are given, so that they
+	// also run in a simulation. They know nothing of the client.
+	"internal/replica":  nil,
+	"internal/timeline": {"internal/replica"},
+	"internal/shard":    {"internal/replica"},
+	"internal/meta":     {"internal/replica", "internal/timeline", "internal/shard"},
+	"internal/store":    nil,
+
+	"client":           {"internal/wire/transport"},
+	"internal/control": {"client"},
+	"internal/mount":   {"client", "internal/control"},
+	"internal/admin":   {"internal/replica"},
+
+	"internal/lab": {
+		"client", "internal/admin", "internal/control", "internal/lab/history",
+		"internal/meta", "internal/replica", "internal/store", "internal/wire/transport",
+	},
+	// The judge shares no code with what it judges.
+	"internal/lab/history": nil,
+	"internal/cli": {
+		"client", "internal/admin", "internal/control", "internal/lab", "internal/lab/history",
+		"internal/meta", "internal/mount", "internal/store", "internal/wire/transport",
+	},
+	"cmd":   {"internal/cli"},
+	"tools": nil,
+}
+
+// foundations may import only those before them. Everything else may import all.
+var foundations = []string{"internal/realm", "internal/wire", "internal/placement"}
+
+func partOf(dir string) string {
+	for ; dir != "."; dir = path.Dir(dir) {
+		if _, ok := mayImport[dir]; ok {
+			return dir
+		}
+	}
+	return ""
+}
+
+func allowed(from, to string) bool {
+	below := foundations
+	if i := slices.Index(foundations, from); i >= 0 {
+		below = foundations[:i]
+	}
+	return from == to || slices.Contains(below, to) || slices.Contains(mayImport[from], to)
+}
+
+func TestImportsPointDown(t *testing.T) {
+	root, imports := os.DirFS("../.."), 0
+	err := fs.WalkDir(root, ".", func(name string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") {
+			return err
+		}
+		from := partOf(path.Dir(name))
+		if from == "" {
+			t.Errorf("%s is in no part: give it a line in mayImport", name)
+			return nil
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), "../../"+name, nil, parser.ImportsOnly)
+		if err != nil {
+			return err
+		}
+		for _, spec := range file.Imports {
+			imported, _ := strconv.Unquote(spec.Path.Value)
+			if dir, ours := strings.CutPrefix(imported, module); ours {
+				if imports++; !allowed(from, partOf(dir)) {
+					t.Errorf("%s may not import %s", name, dir)
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil || imports == 0 {
+		t.Fatalf("checked %d imports: %v", imports, err)
+	}
+}

@@ -1,0 +1,63 @@
+// Testreport reads the output of go test -json. It prints a line for each
+// package and the output of the tests that did not pass. Unlike go test, it
+// fails if a test was skipped.
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+)
+
+type event struct {
+	Action, Package, Test, Output string
+	Elapsed                       float64
+}
+
+func main() {
+	if !report(os.Stdin, os.Stdout) {
+		os.Exit(1)
+	}
+}
+
+func report(in io.Reader, out io.Writer) (ok bool) {
+	output := map[string]map[string][]string{} // By package, then by unfinished test.
+	counts := map[string]int{}
+	for events := json.NewDecoder(in); ; {
+		var e event
+		if err := events.Decode(&e); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			fmt.Fprintln(out, err)
+			return false
+		}
+		if output[e.Package] == nil {
+			output[e.Package] = map[string][]string{}
+		}
+		tests := output[e.Package]
+		switch ended := e.Action == "pass" || e.Action == "fail" || e.Action == "skip"; {
+		case e.Action == "build-output":
+			fmt.Fprint(out, e.Output)
+		case e.Action == "output":
+			tests[e.Test] = append(tests[e.Test], e.Output)
+		case ended && e.Test != "":
+			if counts[e.Action]++; e.Action != "pass" {
+				fmt.Fprint(out, strings.Join(tests[e.Test], ""))
+			}
+			delete(tests, e.Test)
+		case e.Action == "pass":
+			fmt.Fprintf(out, "ok  \t%s\t%.3fs\n", e.Package, e.Elapsed)
+		case e.Action == "fail":
+			// A panic or a timeout leaves tests that never ended.
+			counts["fail"]++
+			for _, lines := range tests {
+				fmt.Fprint(out, strings.Join(lines, ""))
+			}
+		}
+	}
+	fmt.Fprintf(out, "%d passed, %d failed, %d skipped\n", counts["pass"], counts["fail"], counts["skip"])
+	return counts["pass"] > 0 && counts["fail"]+counts["skip"] == 0
+}

@@ -1,0 +1,21 @@
+package main
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestOnlyPassingTestsPass(t *testing.T) {
+	const passed = `{"Action":"pass","Package":"p","Test":"A"} {"Action":"output","Package":"p","Test":"B","Output":"why"}`
+	for rest, want := range map[string]bool{
+		`{"Action":"pass","Package":"p","Test":"B"} {"Action":"skip","Package":"without tests"}`: true,
+		`{"Action":"skip","Package":"p","Test":"B"}`:                                             false,
+		`{"Action":"fail","Package":"p","Test":"B"}`:                                             false,
+		`{"Action":"fail","Package":"p"}`:                                                        false,
+	} {
+		var out strings.Builder
+		if ok := report(strings.NewReader(passed+rest), &out); ok != want || strings.Contains(out.String(), "why") == want {
+			t.Errorf("%s: got %v and\n%s", rest, ok, &out)
+		}
+	}
+}
