@@ -5,14 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
-	"strconv"
+	"io"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/realmfs/realmfs/internal/lab/bench"
+	"github.com/realmfs/realmfs/internal/lab/bench/report"
 )
 
 // benchTarget holds the flags that say what to measure.
@@ -45,7 +44,7 @@ Scenarios, which change the defaults shown below (--json shows what was used):
   realmfs bench --metas meta1:7000 --saturate   # the client library
   realmfs bench --dir /tmp/farm --scenario clone-storm --count 20000`,
 		RunE: func(cmd *cobra.Command, mounts []string) error {
-			if err := applyScenario(load, &config); err != nil {
+			if err := applyScenario(load, config.Scenario); err != nil {
 				return err
 			}
 			measured, disconnect, err := target.open(cmd.Context(), mounts)
@@ -64,7 +63,25 @@ Scenarios, which change the defaults shown below (--json shows what was used):
 	flags.StringVar(&target.label, "label", "", "what to call the file system in the output")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	flags.AddFlagSet(load)
+	cmd.AddCommand(
+		newBenchReport("table", "Compare results in Markdown: a column for each label, with medians and ranges", report.Table),
+		newBenchReport("plot-time", "Draw p99 save over time as SVG, with the snapshots marked (needs --series)", report.PlotTime),
+		newBenchReport("plot-snapshots", "Draw cost against live snapshots as SVG (needs many-snapshots)", report.PlotSnapshots),
+	)
 	return cmd
+}
+
+func newBenchReport(name, summary string, write func(io.Writer, []*bench.Result) error) *cobra.Command {
+	return &cobra.Command{
+		Use: name + " RESULT.json...", Short: summary, Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, files []string) error {
+			results, err := report.Load(files)
+			if err != nil {
+				return err
+			}
+			return write(cmd.OutOrStdout(), results)
+		},
+	}
 }
 
 // benchLoadFlags are frozen: recorded figures name them.
@@ -74,13 +91,13 @@ func benchLoadFlags(c *bench.Config) *pflag.FlagSet {
 	f.StringVar(&c.Scenario, "scenario", c.Scenario, "what to play")
 	f.DurationVar(&c.Duration, "duration", c.Duration, "length of each phase")
 	f.DurationVar(&c.Warmup, "warmup", c.Warmup, "load that is played first, and not reported")
-	f.Var(&c.Limit, "limit", "end a phase once it has saved this much, to spare the disk")
+	f.Var((*byteCount)(&c.Limit), "limit", "end a phase once it has saved this much, to spare the disk")
 	f.Float64Var(&c.Rate, "rate", c.Rate, "saves a second, at random times")
 	f.BoolVar(&c.Saturate, "saturate", c.Saturate, "ignore --rate, save as fast as the workers can, and check afterwards")
 	f.IntVar(&c.Workers, "workers", c.Workers, "most operations of one kind at once")
-	f.Var(&c.Size, "size", "size of a frame, and of an asset")
-	f.Var(&c.MaxSize, "max-size", "draw sizes between --size and this")
-	f.Var(&c.Chunk, "chunk", "size of each write call")
+	f.Var((*byteCount)(&c.Size), "size", "size of a frame, and of an asset")
+	f.Var((*byteCount)(&c.MaxSize), "max-size", "draw sizes between --size and this")
+	f.Var((*byteCount)(&c.Chunk), "chunk", "size of each write call")
 	f.Var(&c.Mix, "mix", "weights of the ways to save: new, rename, rewrite, overwrite, patch")
 	f.BoolVar(&c.Fsync, "fsync", c.Fsync, "fsync before each close, to compare with systems whose close is not durable")
 	f.Float64Var(&c.Reads, "reads", c.Reads, "asset reads a second")
@@ -100,17 +117,13 @@ func benchLoadFlags(c *bench.Config) *pflag.FlagSet {
 }
 
 // applyScenario puts the scenario's defaults beneath the flags that were given.
-func applyScenario(flags *pflag.FlagSet, config *bench.Config) (err error) {
-	given := map[pflag.Value]string{}
-	flags.VisitAll(func(flag *pflag.Flag) {
-		if flag.Changed {
-			given[flag.Value] = flag.Value.String()
+func applyScenario(flags *pflag.FlagSet, scenario string) error {
+	defaults, err := bench.Defaults(scenario)
+	benchLoadFlags(&defaults).VisitAll(func(preset *pflag.Flag) {
+		if flag := flags.Lookup(preset.Name); !flag.Changed {
+			err = errors.Join(err, flag.Value.Set(preset.DefValue))
 		}
 	})
-	*config, err = bench.Defaults(config.Scenario)
-	for value, text := range given {
-		err = errors.Join(err, value.Set(text))
-	}
 	return err
 }
 
@@ -119,12 +132,8 @@ func (t benchTarget) open(ctx context.Context, mounts []string) (target bench.Ta
 	if len(t.metas) > 0 {
 		return target, nil, errors.New("the client library is not there yet")
 	}
-	for k, named := 0, len(mounts) > 0; t.dir != "" && !named; k++ {
-		mount := filepath.Join(t.dir, "mnt", strconv.Itoa(k))
-		if _, err := os.Stat(filepath.Join(t.dir, "run", fmt.Sprintf("mount.%d.pid", k))); err != nil {
-			break
-		}
-		mounts = append(mounts, mount)
+	if len(mounts) == 0 && t.dir != "" {
+		mounts = bench.Mounts(t.dir)
 	}
 	if len(mounts) == 0 {
 		return target, nil, errors.New("nothing to measure: give mounts, --metas, or the --dir of a cluster that is up")

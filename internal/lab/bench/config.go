@@ -24,14 +24,14 @@ type Config struct {
 	Seed     uint64        `json:"seed"`        // Fixes the schedule. The data is new in every run.
 	Duration time.Duration `json:"duration_ns"` // Of each phase.
 	Warmup   time.Duration `json:"warmup_ns"`
-	Limit    Bytes         `json:"limit_bytes"` // A phase ends early once it has saved this much. 0: no limit.
+	Limit    int64         `json:"limit_bytes"` // A phase ends early once it has saved this much. 0: no limit.
 
 	Rate     float64 `json:"saves_per_second"`
 	Saturate bool    `json:"saturate"` // Ignore Rate, and save as fast as Workers can.
 	Workers  int     `json:"workers"`
-	Size     Bytes   `json:"size_bytes"`
-	MaxSize  Bytes   `json:"max_size_bytes"` // If above Size, sizes are uniform between the two.
-	Chunk    Bytes   `json:"chunk_bytes"`    // Of each write call.
+	Size     int64   `json:"size_bytes"`
+	MaxSize  int64   `json:"max_size_bytes"` // If above Size, sizes are uniform between the two.
+	Chunk    int64   `json:"chunk_bytes"`    // Of each write call.
 	Mix      Mix     `json:"mix"`
 	Fsync    bool    `json:"fsync"`
 
@@ -152,30 +152,3 @@ func (m Mix) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
 
 // UnmarshalText undoes MarshalText.
 func (m *Mix) UnmarshalText(text []byte) error { return m.Set(string(text)) }
-
-// Bytes is a size. It is a flag value: "64KiB".
-type Bytes int64
-
-var units = [...]string{"", "KiB", "MiB", "GiB"}
-
-func (b Bytes) String() string {
-	unit := 0
-	for ; b != 0 && b%1024 == 0 && unit < len(units)-1; unit++ {
-		b /= 1024
-	}
-	return strconv.FormatInt(int64(b), 10) + units[unit]
-}
-
-// Set parses what String prints.
-func (b *Bytes) Set(text string) error {
-	for i, unit := range units {
-		if n, err := strconv.ParseUint(strings.TrimSuffix(text, unit), 10, 32); err == nil {
-			*b = Bytes(n) << (10 * i)
-			return nil
-		}
-	}
-	return fmt.Errorf("%q is not a size such as 4096, 64KiB or 8MiB", text)
-}
-
-// Type names the value in a command's help.
-func (*Bytes) Type() string { return "size" }

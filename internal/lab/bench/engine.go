@@ -71,7 +71,7 @@ func Run(ctx context.Context, target Target, config Config) (*Result, error) {
 	r := &run{
 		Target: target, ctx: ctx, config: config, root: fmt.Sprintf("bench-%08x", rand.Uint32()),
 		clients: len(target.Clients), savers: len(target.Clients), recorder: &recorder{},
-		result: &Result{Format: resultFormat, Label: target.Label, Clients: len(target.Clients), Config: config, Headline: s.headline},
+		result: &Result{Format: ResultFormat, Label: target.Label, Clients: len(target.Clients), Config: config, Headline: s.headline},
 	}
 	if r.clients == 0 {
 		return nil, errors.New("there is no client to measure")
@@ -236,7 +236,7 @@ func (s *schedule) work(w *worker, phase *span) {
 			return
 		}
 		w.recorder.note(s.do(w, i))
-		if phase.limit > 0 && s.count == 0 && w.recorder.saved.Load() >= int64(phase.limit) {
+		if phase.limit > 0 && s.count == 0 && w.recorder.saved.Load() >= phase.limit {
 			phase.finish()
 		}
 	}
@@ -244,7 +244,7 @@ func (s *schedule) work(w *worker, phase *span) {
 
 // A span is the time in which a phase's operations fall due.
 type span struct {
-	limit  Bytes
+	limit  int64
 	end    atomic.Pointer[time.Time] // Nil until it is known.
 	over   context.Context
 	cancel context.CancelFunc

@@ -71,7 +71,8 @@ func fault(choose func(*run) (string, error), how harm) func(*run, Config) error
 		if err != nil {
 			return err
 		}
-		r.measure(fmt.Sprintf("%s: %s", c.Scenario, node), c, harming(pid, how, c.Duration))
+		r.result.Harmed = node
+		r.measure("during", c, harming(pid, how, c.Duration))
 		r.measure("after", c, once(func(*worker) (err error) {
 			end := time.Now().Add(c.Duration)
 			if r.Revive != nil {

@@ -34,6 +34,16 @@ func pidOf(dir, node string) (int, error) {
 	return pid, nil
 }
 
+// Mounts returns the mounts of the local cluster in dir, if they are running.
+func Mounts(dir string) (mounts []string) {
+	for k := 0; ; k++ {
+		if _, err := pidOf(dir, fmt.Sprint("mount.", k)); err != nil {
+			return mounts
+		}
+		mounts = append(mounts, filepath.Join(dir, "mnt", strconv.Itoa(k)))
+	}
+}
+
 // procFile returns nothing if the process has gone.
 func procFile(pid int, name string) []byte {
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, name))

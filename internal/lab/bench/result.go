@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	resultFormat = 1 // Raised when a key of the JSON changes its meaning.
-	mib          = 1 << 20
-	gib          = 1 << 30
+	mib = 1 << 20
+	gib = 1 << 30
 )
+
+// ResultFormat is raised when a key of the JSON changes its meaning.
+const ResultFormat = 1
 
 // Result is the outcome of a run, and the form of its JSON.
 type Result struct {
@@ -20,7 +22,8 @@ type Result struct {
 	Label    string   `json:"label"`
 	Clients  int      `json:"clients"`
 	Config   Config   `json:"config"`
-	Headline string   `json:"headline"` // The operation that the scenario is about.
+	Headline string   `json:"headline"`         // The operation that the scenario is about.
+	Harmed   string   `json:"harmed,omitempty"` // The node that was made to fail.
 	Phases   []*Phase `json:"phases"`
 	Checked  int64    `json:"checked"`
 	Wrong    int      `json:"wrong"`
@@ -75,6 +78,9 @@ func (p *Phase) Servers() (sum Usage) {
 func (r *Result) WriteTable(out io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s on %s, %d clients, fsync before close: %t\n", r.Config.Scenario, r.Label, r.Clients, r.Config.Fsync)
+	if r.Harmed != "" {
+		fmt.Fprintln(&text, "harmed:", r.Harmed)
+	}
 	for _, phase := range r.Phases {
 		phase.writeTable(&text, r.Phases[0])
 	}

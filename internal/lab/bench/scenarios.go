@@ -214,7 +214,7 @@ func manySnapshots(r *run, c Config) error {
 			return err
 		})
 		if err == nil {
-			r.measure(fmt.Sprint(count, name), c).Figures = map[string]float64{liveSnapshots: float64(count)}
+			r.measure(fmt.Sprint(count, name), c).Figures = map[string]float64{LiveSnapshots: float64(count)}
 		}
 		return err
 	}
@@ -228,8 +228,8 @@ func manySnapshots(r *run, c Config) error {
 	return errors.Join(stock(" spread out", tenth, r.shots), stock(" spread out", max(c.Count, 1), r.shots))
 }
 
-// liveSnapshots is the figure that a plot of cost against snapshots looks for.
-const liveSnapshots = "live_snapshots"
+// LiveSnapshots is the figure that a plot of cost against snapshots looks for.
+const LiveSnapshots = "live_snapshots"
 
 func bigTree(r *run, c Config) error {
 	small, _, err := r.newTree("small", 10, blockSize)

@@ -141,7 +141,7 @@ func (r *run) fill(folders []*folder, count int, c Config) ([]*file, error) {
 }
 
 // newTree makes a shot that holds count files of the given size.
-func (r *run) newTree(name string, count int, size Bytes) (*shot, []*file, error) {
+func (r *run) newTree(name string, count int, size int64) (*shot, []*file, error) {
 	s, err := r.newShot(name, 1+count/folderFiles)
 	if err != nil {
 		return nil, nil, err
