@@ -1,0 +1,176 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/realmfs/realmfs/internal/store/engine"
+)
+
+// stamp says whose a directory is. It is one line of text, the same in every
+// format, and kept twice, since nothing else can be trusted without it:
+//
+//	realmfs store format 1 cluster 9f0c... id 3 salt 51e2... crc 1c291ca3
+type stamp struct {
+	Format  uint32
+	Cluster uint64
+	Store   uint32 // 0 until it has joined.
+	Salt    uint64
+}
+
+const (
+	stampLine = "realmfs store format %d cluster %016x id %d salt %016x"
+	lockFile  = "LOCK"
+	stampFile = "STORE"
+	stampCopy = stampFile + ".copy"
+)
+
+func (s stamp) encode() []byte {
+	line := fmt.Appendf(nil, stampLine, s.Format, s.Cluster, s.Store, s.Salt)
+	return fmt.Appendf(line, " crc %08x\n", crc32.ChecksumIEEE(line))
+}
+
+func decodeStamp(line []byte) (s stamp, ok bool) {
+	_, err := fmt.Sscanf(string(line), stampLine, &s.Format, &s.Cluster, &s.Store, &s.Salt)
+	return s, err == nil && bytes.Equal(line, s.encode())
+}
+
+// directory is a store's locked data directory.
+type directory struct {
+	fs     vfs.FS
+	path   string
+	lock   io.Closer
+	stamp  stamp // Zero if there is none.
+	copies int   // That are sound, and agree.
+}
+
+// openDirectory changes nothing in a directory that it refuses.
+func openDirectory(disk vfs.FS, path string) (*directory, error) {
+	if path == "" {
+		return nil, errors.New("no data directory was given")
+	}
+	if err := disk.MkdirAll(path, 0o700); err != nil {
+		return nil, fmt.Errorf("making the data directory: %w", err)
+	}
+	d := &directory{fs: disk, path: path}
+	err := d.checkOwn()
+	if err != nil {
+		return nil, err
+	}
+	if d.lock, err = disk.Lock(disk.PathJoin(path, lockFile)); errors.Is(err, fs.ErrPermission) {
+		return nil, fmt.Errorf("locking the data directory: %w", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("the data directory %s is in use by another process: %w", path, err)
+	}
+	if err := d.readStamp(); err != nil {
+		return nil, errors.Join(err, d.lock.Close())
+	}
+	return d, nil
+}
+
+// checkOwn refuses a directory that holds things but was never a store's.
+func (d *directory) checkOwn() error {
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return fmt.Errorf("reading the data directory: %w", err)
+	}
+	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, stampFile) }) {
+		return nil
+	}
+	for _, name := range names {
+		// A store makes its lock first, so its other files never come without one.
+		own := slices.Contains(engine.Files(), name) && slices.Contains(names, lockFile)
+		if !own && name != lockFile && name != "lost+found" {
+			return fmt.Errorf("%s holds %q, and is not a store's data directory: give an empty one", d.path, name)
+		}
+	}
+	return nil
+}
+
+func (d *directory) readStamp() error {
+	for _, name := range []string{stampFile, stampCopy} {
+		file, err := d.fs.Open(d.fs.PathJoin(d.path, name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		line, err := io.ReadAll(io.LimitReader(file, 256))
+		if err := errors.Join(err, file.Close()); err != nil {
+			return fmt.Errorf("reading %s in %s: %w", name, d.path, err)
+		}
+		if s, ok := decodeStamp(line); ok && s == cmp.Or(d.stamp, s) {
+			d.stamp = s
+			d.copies++
+		}
+	}
+	if d.copies > 0 && d.stamp.Format != engine.Format {
+		return fmt.Errorf("%s has format %d, and this version of realmfs knows only format %d", d.path, d.stamp.Format, engine.Format)
+	}
+	return nil
+}
+
+// claim stamps the directory for a cluster, unless it has a stamp.
+func (d *directory) claim(cluster uint64, log *slog.Logger) error {
+	if d.copies > 0 {
+		return nil
+	}
+	// Data with no stamp may be another cluster's, under the same version numbers.
+	for _, name := range engine.Files() {
+		path := d.fs.PathJoin(d.path, name)
+		if _, err := d.fs.Stat(path); err == nil {
+			log.Warn("discarding data whose stamp is lost; repair will refill the store", "path", path)
+		}
+		if err := d.fs.RemoveAll(path); err != nil {
+			return err
+		}
+	}
+	// The directory itself, and those above it, may be new too.
+	for path := d.path; ; path = d.fs.PathDir(path) {
+		if err := engine.SyncDir(d.fs, path); err != nil && path == d.path {
+			return err
+		} else if path == d.fs.PathDir(path) {
+			break
+		}
+	}
+	return d.writeStamp(stamp{Format: engine.Format, Cluster: cluster, Salt: rand.Uint64()})
+}
+
+func (d *directory) setStore(id uint32) error {
+	if d.stamp.Store == id && d.copies == 2 {
+		return nil
+	}
+	s := d.stamp
+	s.Store = id
+	return d.writeStamp(s)
+}
+
+func (d *directory) writeStamp(s stamp) error {
+	temporary := d.fs.PathJoin(d.path, stampFile+".new")
+	for _, name := range []string{stampFile, stampCopy} {
+		file, err := d.fs.Create(temporary, vfs.WriteCategoryUnspecified)
+		if err == nil {
+			_, err = file.Write(s.encode())
+			err = errors.Join(err, file.Sync(), file.Close())
+		}
+		if err == nil {
+			err = errors.Join(d.fs.Rename(temporary, d.fs.PathJoin(d.path, name)), engine.SyncDir(d.fs, d.path))
+		}
+		if err != nil {
+			return fmt.Errorf("stamping %s: %w", d.path, err)
+		}
+	}
+	d.stamp, d.copies = s, 2
+	return nil
+}

@@ -1,0 +1,226 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// change is one atomic update of the index. After its first error it reads
+// nothing more, and is not committed.
+type change struct {
+	e       *Engine
+	batch   *pebble.Batch
+	blobs   map[blobID]*blob // Read or changed; written back at the end.
+	touched map[segmentID]bool
+	err     error
+}
+
+// update runs a change.
+func (e *Engine) update(run func(*change)) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	c := &change{e: e, batch: e.db.NewIndexedBatch(), blobs: map[blobID]*blob{}, touched: map[segmentID]bool{}, err: e.err()}
+	defer c.batch.Close()
+	before := e.head
+	run(c)
+	c.writeBack()
+	if e.head != before {
+		c.set([]byte(headKey), e.head.encode())
+	}
+	if c.err != nil || c.batch.Empty() {
+		return e.indexFailed(c.err)
+	}
+	e.changes++
+	return e.indexFailed(c.batch.Commit(pebble.NoSync))
+}
+
+func (c *change) writeBack() {
+	for id, b := range c.blobs {
+		if b.live() != 0 {
+			c.set(blobKey(id), b.encode())
+			continue
+		}
+		c.delete(blobKey(id))
+		if b.at != place(id) {
+			c.delete(movedKey(b.at.segment(), id))
+		}
+	}
+	for id := range c.touched {
+		segment := c.e.segments[id]
+		segment.changed = time.Now()
+		if segment.footprint() > 0 {
+			c.set(usageKey(id), segment.encode())
+		} else {
+			c.delete(usageKey(id))
+		}
+	}
+}
+
+func (c *change) set(key, value []byte) { c.err = errors.Join(c.err, c.batch.Set(key, value, nil)) }
+func (c *change) delete(key []byte)     { c.err = errors.Join(c.err, c.batch.Delete(key, nil)) }
+
+func (c *change) version(id ID) (l *layout) {
+	if c.err == nil {
+		l, c.err = get(c.e, c.batch, versionKey(id), decodeLayout)
+	}
+	if c.err != nil {
+		return nil
+	}
+	return l
+}
+
+// blob returns nil if the blob is gone.
+func (c *change) blob(id blobID) *blob {
+	b, known := c.blobs[id]
+	if !known && c.err == nil {
+		if b, c.err = get(c.e, c.batch, blobKey(id), decodeBlob); b != nil && c.err == nil {
+			c.blobs[id] = b
+		}
+	}
+	if c.err != nil || b == nil || b.live() == 0 {
+		return nil
+	}
+	return b
+}
+
+// account adds a blob to its segment's usage, or with sign -1 takes it off.
+func (c *change) account(b *blob, sign int64) {
+	live, segment := b.live(), c.e.segments[b.at.segment()]
+	if live == 0 {
+		return
+	}
+	if segment == nil {
+		c.err = fmt.Errorf("%w: a blob lies in the unknown segment %x", errMalformed, b.at.segment())
+		return
+	}
+	segment.data += sign * int64(b.size(live))
+	segment.headers += sign * int64(b.header)
+	segment.needed = max(segment.needed, b.at.offset()+int64(b.header)+int64(b.size(b.present)))
+	c.touched[b.at.segment()] = true
+}
+
+// use adds a user to some blocks, or with delta -1 takes one away.
+func (c *change) use(b *blob, set blocks, delta int) {
+	c.account(b, -1)
+	for i := range b.users {
+		if set.has(i) {
+			b.users[i] += uint32(delta)
+		}
+	}
+	c.account(b, +1)
+}
+
+func (c *change) release(l *layout) {
+	for id, set := range uses(l.extents) {
+		if b := c.blob(id); b != nil && b.live().covers(set) {
+			c.use(b, set, -1)
+		} else if c.err == nil {
+			c.err = fmt.Errorf("%w: a version uses the unknown blob %x", errMalformed, id)
+		}
+	}
+}
+
+// put enters a record's version, in place of any earlier copy. It reports false,
+// and changes nothing, if bytes that the version shares are gone by now.
+func (c *change) put(r *record, at place, header int) bool {
+	own := blobID(at)
+	if r.moved != 0 {
+		own = r.moved
+	}
+	for i := range r.layout.extents {
+		if x := &r.layout.extents[i]; x.blob == ownBlob {
+			x.blob = own
+		}
+	}
+	used := uses(r.layout.extents)
+	fresh := &blob{contents: r.contents, at: at, header: uint32(header), origin: r.id}
+	for id, set := range used {
+		b := fresh
+		if id != own {
+			b = c.blob(id)
+		}
+		if b == nil || !b.present.covers(set) {
+			return false
+		}
+	}
+	if used[own] != 0 {
+		c.blobs[own] = fresh
+		if r.moved != 0 {
+			c.set(movedKey(at.segment(), own), nil)
+		}
+	}
+	for id, set := range used {
+		c.use(c.blobs[id], set, +1)
+	}
+	if old := c.version(r.id); old != nil {
+		r.layout.marks |= old.marks & markFrozen
+		c.release(old)
+	} else {
+		c.e.head.versions++
+	}
+	c.set(versionKey(r.id), r.layout.appendTo(nil))
+	return true
+}
+
+// move points a blob at its new copy, unless that lacks a block that is in use.
+func (c *change) move(r *record, at place, header int) {
+	b := c.blob(r.moved)
+	if b == nil || !r.present.covers(b.live()) {
+		return
+	}
+	c.account(b, -1)
+	if b.at != place(r.moved) {
+		c.delete(movedKey(b.at.segment(), r.moved))
+	}
+	b.contents, b.at, b.header = r.contents, at, uint32(header)
+	c.set(movedKey(at.segment(), r.moved), nil)
+	c.account(b, +1)
+}
+
+// Drop forgets versions, and frees the blocks that no others use.
+func (e *Engine) Drop(ids []ID) error {
+	return e.updateEach(ids, func(c *change, id ID, l *layout) {
+		c.release(l)
+		c.delete(versionKey(id))
+		e.head.versions--
+		e.drops++
+	})
+}
+
+// Freeze marks versions as clones, and returns how many were not clones before.
+func (e *Engine) Freeze(ids []ID) (int, error) { return e.mark(ids, markFrozen) }
+
+func (e *Engine) mark(ids []ID, mark uint8) (int, error) {
+	count := 0
+	err := e.updateEach(ids, func(c *change, id ID, l *layout) {
+		if l.marks&mark == 0 {
+			l.marks |= mark
+			c.set(versionKey(id), l.appendTo(nil))
+			count++
+		}
+	})
+	return count, err
+}
+
+// updateEach visits those of the versions that are here. It takes a few at a
+// time, because writes wait for the index meanwhile.
+func (e *Engine) updateEach(ids []ID, visit func(*change, ID, *layout)) error {
+	for len(ids) > 0 {
+		few := ids[:min(len(ids), 16)]
+		ids = ids[len(few):]
+		err := e.update(func(c *change) {
+			for _, id := range few {
+				if l := c.version(id); l != nil {
+					visit(c, id, l)
+				}
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,253 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+const (
+	tendEvery = time.Second
+	// settleFor is how long a segment is left alone after a change. Versions die
+	// in crowds, and waiting often leaves nothing to copy.
+	settleFor = 3 * time.Second
+	// minGarbage is not worth a compaction.
+	minGarbage = 128 << 10
+	// checkpointBytes and checkpointEvery bound what a start has to replay.
+	checkpointBytes = 256 << 20
+	checkpointEvery = 20 * time.Second
+	// moveBytes is copied at a time, and may delay a client's write by that much.
+	moveBytes = 1 << 20
+	maxSpares = 4
+)
+
+// keeper is the state of Run.
+type keeper struct {
+	checkpointed time.Time
+	changes      uint64 // Engine.changes at the last checkpoint.
+	written      int64  // Engine.written, likewise.
+	drops        uint64 // Engine.drops when the index was last compacted.
+
+	mu sync.Mutex
+	// spares are dead segments that wait to be written over: that takes the file
+	// system no allocation, and no journal entry at each sync.
+	spares []spare
+}
+
+type spare struct {
+	id   segmentID
+	size int64
+}
+
+func (k *keeper) addSpare(s spare) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.spares = append(k.spares, s)
+}
+
+func (k *keeper) takeSpare() (spare, bool) { return k.takeSpareBeyond(0) }
+
+func (k *keeper) takeSpareBeyond(count int) (s spare, ok bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if ok = len(k.spares) > count; ok {
+		s, k.spares = k.spares[0], k.spares[1:]
+	}
+	return s, ok
+}
+
+// Run checkpoints the index and returns space to the disk, until the context
+// ends (nil) or the engine fails.
+func (e *Engine) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(e.stopped, cancel)()
+	e.keeper.checkpointed = time.Now()
+	for pause := tendEvery; wire.Sleep(ctx, pause) == nil; {
+		compacted, err := e.tend(ctx)
+		if err != nil && ctx.Err() == nil && !errors.Is(err, ErrNoSpace) {
+			e.config.Log.Warn("could not return space to the disk", "error", err)
+		}
+		if pause = tendEvery; compacted && err == nil {
+			pause = tendEvery / 100
+		}
+	}
+	return e.err()
+}
+
+func (e *Engine) tend(ctx context.Context) (compacted bool, err error) {
+	e.measureSpace()
+	full := e.Full()
+	plan := e.survey(full)
+	if plan.seal {
+		if err := e.append(&appending{}); err != nil {
+			return false, err
+		}
+		plan = e.survey(full)
+	}
+	k := &e.keeper
+	due := time.Since(k.checkpointed) >= checkpointEvery || e.written.Load()-k.written >= checkpointBytes
+	if plan.changes != k.changes && (due || len(plan.dead) > 0) {
+		written := e.written.Load()
+		if err := e.checkpoint(ctx); err != nil {
+			return false, err
+		}
+		k.checkpointed, k.changes, k.written = time.Now(), plan.changes, written
+	}
+	if err := e.remove(plan.dead, full); err != nil {
+		return false, err
+	}
+	if plan.drops-k.drops > max(plan.versions, 1000) && !e.wroteWithin(settleFor) {
+		// Pebble would keep the entries and their tombstones until more writes came.
+		k.drops = plan.drops
+		return false, e.db.Compact(ctx, []byte{0}, []byte{0xff}, false)
+	}
+	if plan.victim == 0 {
+		return false, nil
+	}
+	return true, e.compact(ctx, plan.victim, full)
+}
+
+// chores is what the segments need, as of one state of the index.
+type chores struct {
+	seal                     bool
+	dead                     []segmentID
+	victim                   segmentID
+	changes, drops, versions uint64
+}
+
+func (e *Engine) survey(full bool) chores {
+	// Copying costs less than it frees if half is garbage. With the disk idle, or
+	// nearly full, it is worth more than that.
+	worth := 0.5
+	if full {
+		worth = 0.95
+	} else if !e.wroteWithin(settleFor) {
+		worth = 0.75
+	}
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	plan := chores{changes: e.changes, drops: e.drops, versions: e.head.versions}
+	best := worth
+	for id, s := range e.segments {
+		// Room that the active segment has yet to use is no garbage, unless it is
+		// much, as in a large spare that was reused just before the writes stopped.
+		size := s.size
+		if !s.sealed && size <= 2*s.end+moveBytes {
+			size = s.end
+		}
+		live := float64(s.footprint()) / float64(max(size, 1))
+		ripe := size-s.footprint() >= minGarbage && (time.Since(s.changed) >= settleFor || s.sealed && (full || live < 0.1))
+		switch {
+		case !s.sealed:
+			plan.seal = ripe && live < worth || s.footprint() == 0 && time.Since(s.changed) >= settleFor
+		case s.footprint() == 0:
+			if s.readers.Load() == 0 {
+				plan.dead = append(plan.dead, id)
+			}
+		case ripe && live < best && s.needed <= s.size && time.Since(s.changed) >= 0:
+			plan.victim, best = id, live
+		}
+	}
+	return plan
+}
+
+// remove gives up segments that the durable index does not need.
+func (e *Engine) remove(dead []segmentID, full bool) error {
+	e.mu.Lock()
+	for _, id := range dead {
+		e.keeper.addSpare(spare{id, e.segments[id].size})
+		delete(e.segments, id)
+	}
+	e.mu.Unlock()
+	keep := 0
+	if !full && e.wroteWithin(settleFor) {
+		keep = maxSpares
+	}
+	for {
+		s, ok := e.keeper.takeSpareBeyond(keep)
+		if !ok {
+			return nil
+		}
+		if err := e.config.FS.Remove(e.segmentPath(s.id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			e.keeper.addSpare(s)
+			return err
+		}
+		e.space.took(-s.size)
+	}
+}
+
+// compact copies a segment's live blocks to the end of the log, which leaves it
+// dead. Their checksums are copied too, so damage is not made to look sound.
+func (e *Engine) compact(ctx context.Context, victim segmentID, hurry bool) error {
+	ids, err := e.blobsOf(victim)
+	for len(ids) > 0 && err == nil {
+		start := time.Now()
+		var moves []*appending
+		for size := 0; len(ids) > 0 && size < moveBytes && len(moves) < 64 && err == nil; ids = ids[1:] {
+			var move *appending
+			if move, err = e.planMove(ids[0], victim); move != nil {
+				moves, size = append(moves, move), size+move.size()
+			}
+		}
+		if len(moves) > 0 {
+			err = errors.Join(err, e.append(moves...))
+		}
+		if err == nil && !hurry && e.Busy() {
+			err = wire.Sleep(ctx, 2*time.Since(start))
+		}
+		err = errors.Join(err, ctx.Err())
+	}
+	if err != nil {
+		// Let other segments have their turn, and repair replace what cannot be read.
+		e.mu.Lock()
+		e.segments[victim].changed = time.Now().Add(settleFor)
+		e.mu.Unlock()
+	}
+	return err
+}
+
+// blobsOf lists the blobs that were first written to a segment, or moved into it.
+func (e *Engine) blobsOf(id segmentID) (ids []blobID, err error) {
+	collect := func(key, _ []byte) (bool, error) {
+		ids = append(ids, blobID(bigEndian.Uint64(key[len(key)-8:])))
+		return true, nil
+	}
+	if err := e.scan(blobKey(blobID(placeAt(id, 0))), blobKey(blobID(placeAt(id+1, 0))), collect); err != nil {
+		return nil, err
+	}
+	err = e.scan(movedKey(id, 0), movedKey(id+1, 0), collect)
+	return ids, err
+}
+
+// planMove returns nil if the blob is no longer in the segment.
+func (e *Engine) planMove(id blobID, from segmentID) (*appending, error) {
+	b, err := get(e, e.db, blobKey(id), decodeBlob)
+	if err != nil || b == nil || b.at.segment() != from {
+		return nil, err
+	}
+	run, err := e.readAt(from, b.at.offset()+int64(b.header), b.size(b.present), true)
+	if err != nil {
+		return nil, err
+	}
+	r := &record{moved: id, contents: b.contents, id: b.origin}
+	r.present = b.live()
+	data := run
+	if r.present != b.present {
+		data = run[:0]
+		for i := range maxBlocks {
+			if r.present.has(i) {
+				data = append(data, run[b.position(i):][:b.blockLength(i)]...)
+			}
+		}
+	}
+	// The version travels with its bytes, so that the index can still be rebuilt.
+	if r.layout, err = get(e, e.db, versionKey(b.origin), decodeLayout); err != nil {
+		return nil, err
+	}
+	return newAppending(r, data), nil
+}

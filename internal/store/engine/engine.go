@@ -1,0 +1,192 @@
+// Package engine keeps a store's versions on one disk.
+//
+// Bytes are appended to segments, in records that describe and checksum
+// themselves, and are never overwritten. The bytes of one record are a blob. A
+// version is a list of extents over blobs, so a partial overwrite or a clone
+// copies nothing. An index in pebble maps versions to extents and blobs to
+// places, and counts the users of each block of a blob.
+//
+// Invariants:
+//   - A record enters the index only once it is durable, and in the order of the log.
+//   - A segment is removed only once an index that does not need it is durable.
+//   - No byte is returned unless its checksum held.
+//   - After a failed sync nothing is written again.
+//
+// Every version whose Write has returned survives a crash: the segments are the
+// index's write-ahead log, and their tail is replayed. Drops and marks are not
+// logged, so the latest may be undone, and the owner must repeat them.
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Errors that callers act on.
+var (
+	ErrAbsent  = errors.New("this store has no sound copy")
+	ErrDamaged = errors.New("this store's copy is damaged")
+	ErrNoSpace = errors.New("this store's disk is full")
+	ErrBusy    = errors.New("too many writes wait for this store's disk")
+	// ErrIndexDamaged stops the engine. The next Open rebuilds the index.
+	ErrIndexDamaged = errors.New("the index is damaged")
+)
+
+const (
+	segmentsDir = "segments"
+	indexDir    = "index"
+	ballastFile = "ballast"
+)
+
+// Files lists what an engine keeps in its directory.
+func Files() []string { return []string{indexDir, segmentsDir, ballastFile} }
+
+// Config says where an engine lives. The caller locks the directory.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	// Salt goes into each record's checksum, so that file data that looks like a
+	// record is never taken for one. It is random, and fixed for the directory.
+	Salt     uint64
+	Capacity int64 // 0 for all of the disk.
+	Log      *slog.Logger
+}
+
+// Engine is safe for concurrent use, up to Close.
+type Engine struct {
+	config  Config
+	db      *pebble.DB
+	log     appender
+	space   space
+	keeper  keeper
+	stopped context.Context // Its cause is the first failure.
+	fail    context.CancelCauseFunc
+
+	indexDamaged atomic.Bool
+	written      atomic.Int64
+	lastWrite    atomic.Int64 // Unix nanoseconds; repair and compaction don't count.
+
+	// mu makes the index and the fields below change together.
+	mu       sync.RWMutex
+	head     head
+	segments map[segmentID]*segment
+	changes  uint64 // Batches committed to the index since Open.
+	drops    uint64 // Versions dropped since Open.
+}
+
+// segment is one file of the log.
+type segment struct {
+	usage
+	size    int64 // Taken on the disk.
+	end     int64 // Of the last record, or the size if that is not known.
+	sealed  bool  // All its records are in the index, and it gets no more.
+	changed time.Time
+	readers atomic.Int32 // Rises only under Engine.mu, by way of a live blob.
+}
+
+// Open recovers whatever is sound in the directory. It waits while the disk is
+// too full to do so, until the context ends.
+func Open(ctx context.Context, config Config) (*Engine, error) {
+	if err := config.FS.MkdirAll(config.FS.PathJoin(config.Dir, segmentsDir), 0o700); err != nil {
+		return nil, err
+	}
+	e, err := open(ctx, config)
+	if errors.Is(err, ErrIndexDamaged) {
+		config.Log.Warn("rebuilding the index from the segments", "cause", err)
+		e, err = open(ctx, config)
+	}
+	return e, err
+}
+
+func open(ctx context.Context, config Config) (*Engine, error) {
+	e := &Engine{config: config, segments: map[segmentID]*segment{}}
+	e.stopped, e.fail = context.WithCancelCause(context.Background())
+	defer context.AfterFunc(ctx, func() { e.fail(ctx.Err()) })()
+	err := e.openIndex()
+	if err == nil {
+		err = e.recover()
+	}
+	if err != nil {
+		e.fail(err)
+		return nil, errors.Join(err, e.Close())
+	}
+	e.measureSpace()
+	return e, nil
+}
+
+// Close must not overlap any other call.
+func (e *Engine) Close() error {
+	var err error
+	if e.err() == nil {
+		// This only shortens the next start, so a full disk need not hold it up.
+		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+		_ = e.checkpoint(ctx)
+		cancel()
+	}
+	e.fail(errors.New("the store is closing"))
+	e.seal()
+	if e.db != nil {
+		err = e.db.Close()
+	}
+	if e.indexDamaged.Load() {
+		return e.config.FS.RemoveAll(e.path(indexDir))
+	}
+	return err
+}
+
+// err returns why the engine has stopped, or nil.
+func (e *Engine) err() error { return context.Cause(e.stopped) }
+
+// Stats is how an engine is doing.
+type Stats struct {
+	Versions      uint64
+	StoredBytes   int64 // In blocks that some version uses.
+	DiskBytes     int64
+	FreeBytes     int64 // Until it is Full.
+	CapacityBytes int64
+	WrittenBytes  int64
+	Full          bool
+}
+
+// Stats returns the present figures.
+func (e *Engine) Stats() Stats {
+	stats := e.space.stats()
+	stats.WrittenBytes = e.written.Load()
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	stats.Versions = e.head.versions
+	for _, segment := range e.segments {
+		stats.StoredBytes += segment.data
+	}
+	return stats
+}
+
+// Busy reports whether clients are writing, so that other work should yield.
+func (e *Engine) Busy() bool { return e.wroteWithin(250 * time.Millisecond) }
+
+func (e *Engine) wroteWithin(d time.Duration) bool {
+	return time.Since(time.Unix(0, e.lastWrite.Load())).Abs() < d
+}
+
+func (e *Engine) path(name string) string { return e.config.FS.PathJoin(e.config.Dir, name) }
+
+func (e *Engine) segmentPath(id segmentID) string {
+	return e.config.FS.PathJoin(e.config.Dir, segmentsDir, fmt.Sprintf("%08x.seg", id))
+}
+
+// SyncDir makes a directory's entries durable.
+func SyncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,119 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+)
+
+func (e *Engine) openIndex() error {
+	options := &pebble.Options{
+		FS:                          patientFS{e.config.FS, e},
+		FormatMajorVersion:          pebble.FormatNewest,
+		DisableWAL:                  true,
+		CacheSize:                   24 << 20,
+		MemTableSize:                4 << 20,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       64,
+		MaxManifestFileSize:         256 << 10,
+		Logger:                      indexLogger{e.config.Log},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { _ = e.indexFailed(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = e.damagedIndex(info.Details) },
+		},
+	}
+	// Every write first asks whether its version is here already.
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	db, err := pebble.Open(e.path(indexDir), options)
+	if err == nil {
+		e.db = db
+		return nil
+	}
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT && errno != syscall.EIO {
+		return fmt.Errorf("opening the index: %w", err)
+	}
+	return e.damagedIndex(err)
+}
+
+// indexFailed stops the engine, since its memory and its index may now disagree.
+func (e *Engine) indexFailed(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, errMalformed) || pebble.IsCorruptionError(err):
+		return e.damagedIndex(err)
+	}
+	e.fail(fmt.Errorf("using the index: %w", err))
+	return e.err()
+}
+
+func (e *Engine) damagedIndex(cause error) error {
+	e.indexDamaged.Store(true)
+	e.fail(fmt.Errorf("%w: %w", ErrIndexDamaged, cause))
+	return e.err()
+}
+
+// checkpoint makes the index durable as it is now.
+func (e *Engine) checkpoint(ctx context.Context) error {
+	flushed, err := e.db.AsyncFlush()
+	if err != nil {
+		return e.indexFailed(err)
+	}
+	select {
+	case <-flushed:
+	case <-e.stopped.Done():
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return e.err()
+}
+
+// get returns the zero T if there is no such key.
+func get[T any](e *Engine, from pebble.Reader, key []byte, decode func([]byte) (T, error)) (T, error) {
+	var entry T
+	value, closer, err := from.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return entry, nil
+	}
+	if err == nil {
+		entry, err = decode(value)
+		err = errors.Join(err, closer.Close())
+	}
+	return entry, e.indexFailed(err)
+}
+
+// scan visits the entries in [lower, upper) until visit returns false. Its
+// errors are taken for the index's own.
+func (e *Engine) scan(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+	iter, err := e.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return e.indexFailed(err)
+	}
+	for more := iter.First(); more; more = more && err == nil && iter.Next() {
+		var value []byte
+		if value, err = iter.ValueAndErr(); err == nil {
+			more, err = visit(iter.Key(), value)
+		}
+	}
+	return e.indexFailed(errors.Join(err, iter.Close()))
+}
+
+type indexLogger struct{ log *slog.Logger }
+
+func (l indexLogger) Infof(format string, args ...any) {
+	l.log.Debug("index", "says", fmt.Sprintf(format, args...))
+}
+
+func (l indexLogger) Errorf(format string, args ...any) {
+	l.log.Error("index", "says", fmt.Sprintf(format, args...))
+}
+
+// Fatalf may not return: pebble calls it when it cannot tell what is on the disk.
+func (indexLogger) Fatalf(format string, args ...any) {
+	panic("the store's index failed: " + fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,237 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// maxBatch bounds how long a small write can wait behind large ones.
+	maxBatch = 4<<20 + 64<<10
+	// maxQueued bounds the records that wait. Their bytes are their callers'.
+	maxQueued = 4096
+)
+
+// errBaseGone means that a record shares bytes that were freed while it waited.
+var errBaseGone = errors.New("the base changed during the write")
+
+// appender commits records in groups. It has no goroutine: the caller at the
+// front of the queue writes and syncs for those behind it, and then hands over,
+// so a lone write wakes nobody.
+type appender struct {
+	mu    sync.Mutex
+	queue []*appending
+
+	// The rest belongs to the caller at the front.
+	file    vfs.File // The active segment; nil until a record needs one.
+	id      segmentID
+	end     int64
+	size    int64
+	scratch []byte
+}
+
+// appending is a record on its way. With no record, it seals the active segment.
+type appending struct {
+	record *record
+	header []byte
+	data   []byte
+	at     place
+	err    error
+	turn   chan bool // Says whether it is to lead, or has been dealt with.
+}
+
+func newAppending(r *record, data []byte) *appending {
+	return &appending{record: r, header: r.encode(), data: data}
+}
+
+func (a *appending) size() int { return len(a.header) + len(a.data) }
+
+// append returns once the records are durable and in the index.
+func (e *Engine) append(records ...*appending) error {
+	l := &e.log
+	for _, a := range records {
+		a.turn = make(chan bool, 1)
+	}
+	l.mu.Lock()
+	if len(l.queue) >= maxQueued {
+		l.mu.Unlock()
+		return ErrBusy
+	}
+	if len(l.queue) == 0 {
+		records[0].turn <- true
+	}
+	l.queue = append(l.queue, records...)
+	l.mu.Unlock()
+	var err error
+	for _, a := range records {
+		if <-a.turn {
+			e.lead()
+		}
+		if err == nil {
+			err = a.err
+		}
+	}
+	return err
+}
+
+func (e *Engine) lead() {
+	l := &e.log
+	l.mu.Lock()
+	count, size := 1, l.queue[0].size()
+	for l.queue[0].record != nil && count < len(l.queue) && l.queue[count].record != nil && size+l.queue[count].size() <= maxBatch {
+		count, size = count+1, size+l.queue[count].size()
+	}
+	batch := slices.Clone(l.queue[:count])
+	l.mu.Unlock()
+
+	if batch[0].record == nil {
+		e.seal()
+	} else if err := e.commit(batch, size); err != nil {
+		for _, a := range batch {
+			a.err = err
+		}
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue = slices.Delete(l.queue, 0, count)
+	for _, a := range batch[1:] {
+		a.turn <- false
+	}
+	if len(l.queue) > 0 {
+		l.queue[0].turn <- true
+	}
+}
+
+func (e *Engine) commit(batch []*appending, size int) error {
+	l := &e.log
+	size = roundUp(size)
+	if err := e.err(); err != nil {
+		return err
+	}
+	if err := e.makeRoom(int64(size)); err != nil {
+		return e.writeFailed(err)
+	}
+	if len(l.scratch) < size {
+		l.scratch = alignedBuffer(min(2*size, maxBatch))
+	}
+	buffer := l.scratch[:0]
+	for _, a := range batch {
+		a.at = placeAt(l.id, l.end+int64(len(buffer)))
+		sign(a.header, e.config.Salt, a.at)
+		buffer = append(append(buffer, a.header...), a.data...)
+	}
+	clear(l.scratch[len(buffer):size])
+	if _, err := l.file.Write(l.scratch[:size]); err != nil {
+		e.seal() // Its end is in doubt.
+		return e.writeFailed(err)
+	}
+	if err := l.file.SyncData(); err != nil {
+		// The kernel may have let go of the bytes, and would say nothing a second time.
+		e.fail(fmt.Errorf("syncing %s: %w", e.segmentPath(l.id), err))
+		return e.err()
+	}
+	l.end += int64(size)
+	e.written.Add(int64(size))
+	return e.update(func(c *change) {
+		for _, a := range batch {
+			if a.record.moved != 0 {
+				c.move(a.record, a.at, len(a.header))
+			} else if !c.put(a.record, a.at, len(a.header)) {
+				a.err = errBaseGone
+			}
+		}
+		e.head.next, e.segments[l.id].end = placeAt(l.id, l.end), l.end
+	})
+}
+
+func roundUp[N int | int64](n N) N { return (n + pageSize - 1) &^ (pageSize - 1) }
+
+// writeFailed stops the engine, unless the disk is only full.
+func (e *Engine) writeFailed(err error) error {
+	if outOfSpace(err) && e.err() == nil {
+		e.space.ranOut()
+		return ErrNoSpace
+	}
+	e.fail(fmt.Errorf("writing a segment: %w", err))
+	return e.err()
+}
+
+// makeRoom sees to it that the active segment has blocks for a batch, so that a
+// full disk shows here, and not in a sync that could not be tried again.
+func (e *Engine) makeRoom(size int64) error {
+	l := &e.log
+	limit := e.space.segmentSize()
+	if l.end+size > limit {
+		e.seal()
+	}
+	if l.file == nil {
+		if err := e.startSegment(); err != nil {
+			return err
+		}
+	}
+	if l.end+size <= l.size {
+		return nil
+	}
+	// Grow by doubling: a store with little data should take little disk.
+	target := max(l.end+size, min(l.size+min(max(l.size, 256<<10), 8<<20), limit))
+	if err := l.file.Preallocate(l.size, target-l.size); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	e.space.took(target - l.size)
+	l.size = target
+	e.mu.Lock()
+	e.segments[l.id].size = target
+	e.mu.Unlock()
+	e.measureDisk()
+	return nil
+}
+
+func (e *Engine) startSegment() (err error) {
+	l, fs := &e.log, e.config.FS
+	id := l.id + 1
+	var file vfs.File
+	spare, reuse := e.keeper.takeSpare()
+	if reuse {
+		file, err = fs.ReuseForWrite(e.segmentPath(spare.id), e.segmentPath(id), vfs.WriteCategoryUnspecified)
+	} else {
+		file, err = fs.Create(e.segmentPath(id), vfs.WriteCategoryUnspecified)
+	}
+	if err != nil {
+		if reuse {
+			e.keeper.addSpare(spare)
+		}
+		return err
+	}
+	bypassCache(file)
+	l.file, l.id, l.end, l.size = file, id, 0, spare.size
+	e.mu.Lock()
+	e.segments[id] = &segment{size: spare.size, changed: time.Now()}
+	e.mu.Unlock()
+	if err := SyncDir(fs, e.path(segmentsDir)); err != nil {
+		e.fail(fmt.Errorf("syncing %s: %w", e.path(segmentsDir), err))
+		return e.err()
+	}
+	return nil
+}
+
+// seal ends the active segment, if there is one.
+func (e *Engine) seal() {
+	l := &e.log
+	if l.file == nil {
+		return
+	}
+	_ = l.file.Close() // All that counts in it has been synced.
+	l.file = nil
+	if !e.Busy() {
+		l.scratch = nil
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.segments[l.id].sealed = true
+}

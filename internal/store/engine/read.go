@@ -1,0 +1,228 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"math"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+// Piece is part of a version.
+type Piece struct {
+	Data    []byte
+	Sums    []uint32 // wire.Checksums of Data.
+	Length  uint32   // Of the whole version.
+	Context Context
+}
+
+// view is a range of a version, with the blobs that it needs. Their segments
+// stay until it is closed.
+type view struct {
+	*layout
+	parts  []extent
+	used   map[blobID]blocks
+	blobs  map[blobID]*blob
+	pinned []*segment
+}
+
+func (e *Engine) view(id ID, r Range) (*view, error) {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	l, err := get(e, e.db, versionKey(id), decodeLayout)
+	if err != nil {
+		return nil, err
+	} else if l == nil {
+		return nil, ErrAbsent
+	}
+	v := &view{layout: l, parts: within(l.extents, r.Offset, r.end()), blobs: map[blobID]*blob{}}
+	v.used = uses(v.parts)
+	for id := range v.used {
+		if v.blobs[id], err = get(e, e.db, blobKey(id), decodeBlob); err != nil {
+			return nil, err
+		}
+	}
+	for _, x := range v.parts {
+		b := v.blobs[x.blob]
+		if b == nil || e.segments[b.at.segment()] == nil || !b.present.covers(v.used[x.blob]) || x.from+x.Length > b.length {
+			return nil, e.damagedIndex(fmt.Errorf("version %v lacks blob %x", id, x.blob))
+		}
+	}
+	for _, b := range v.blobs {
+		segment := e.segments[b.at.segment()]
+		segment.readers.Add(1)
+		v.pinned = append(v.pinned, segment)
+	}
+	return v, nil
+}
+
+func (v *view) close() {
+	for _, segment := range v.pinned {
+		segment.readers.Add(-1)
+	}
+}
+
+// Read returns a range of a version, short only where the version ends. With
+// ErrDamaged, the version no longer counts as sound.
+func (e *Engine) Read(id ID, r Range) (*Piece, error) {
+	v, err := e.view(id, r)
+	if err != nil {
+		return nil, err
+	}
+	defer v.close()
+	r.Length = min(r.end(), v.length) - min(r.Offset, v.length)
+	piece := &Piece{Length: v.length, Context: v.context}
+	whole := len(v.parts) == 1 && v.parts[0].Range == r
+	if !whole {
+		piece.Data = make([]byte, r.Length)
+	}
+	for blobID, set := range v.used {
+		b := v.blobs[blobID]
+		run, err := e.load(b, set, false)
+		if err != nil {
+			return nil, e.readFailed(id, err)
+		}
+		for _, x := range v.parts {
+			if x.blob != blobID {
+				continue
+			}
+			first := int(x.from / blockSize)
+			data := run[b.position(first)-b.position(set.first())+int(x.from%blockSize):][:x.Length]
+			if !whole {
+				copy(piece.Data[x.Offset-r.Offset:], data)
+			} else if piece.Data = data; len(data) == len(run) {
+				piece.Sums = b.sums[first : set.last()+1] // The writer's own.
+			}
+		}
+	}
+	if piece.Sums == nil {
+		piece.Sums = wire.Checksums(piece.Data)
+	}
+	return piece, nil
+}
+
+// Verify checks all of a version on the disk itself, not in the kernel's cache.
+// It returns how many bytes it read.
+func (e *Engine) Verify(id ID) (int, error) {
+	v, err := e.view(id, Range{0, realm.ObjectSize})
+	if err != nil {
+		return 0, err
+	}
+	defer v.close()
+	if v.marks&markDamaged != 0 {
+		return 0, ErrDamaged
+	}
+	size := 0
+	for blobID, set := range v.used {
+		run, err := e.load(v.blobs[blobID], set, true)
+		if err != nil {
+			return size, e.readFailed(id, err)
+		}
+		size += len(run)
+	}
+	return size, nil
+}
+
+// readFailed tells damage from passing trouble, such as too many open files. A
+// damaged version is kept until it is replaced: its other blocks may be the last.
+func (e *Engine) readFailed(id ID, cause error) error {
+	if !errors.Is(cause, errChecksum) && !errors.Is(cause, io.EOF) && !errors.Is(cause, fs.ErrNotExist) && !errors.Is(cause, syscall.EIO) {
+		return cause
+	}
+	if _, err := e.mark([]ID{id}, markDamaged); err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, cause)
+}
+
+var errChecksum = errors.New("a checksum failed")
+
+// load returns a blob's present blocks from the first of a set to its last, and
+// checks those in the set.
+func (e *Engine) load(b *blob, set blocks, uncached bool) ([]byte, error) {
+	start := b.position(set.first())
+	length := b.position(set.last()) + b.blockLength(set.last()) - start
+	run, err := e.readAt(b.at.segment(), b.at.offset()+int64(b.header)+int64(start), length, uncached)
+	if err == nil && !b.check(run, set) {
+		err = errChecksum
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading %s at %d: %w", e.segmentPath(b.at.segment()), b.at.offset(), err)
+	}
+	return run, nil
+}
+
+// check tests some blocks, in a run that starts with the first of them.
+func (c *contents) check(run []byte, set blocks) bool {
+	for i := set.first(); i <= set.last(); i++ {
+		if c.present.has(i) {
+			if set.has(i) && crc32.Checksum(run[:c.blockLength(i)], castagnoli) != c.sums[i] {
+				return false
+			}
+			run = run[c.blockLength(i):]
+		}
+	}
+	return true
+}
+
+// readAt opens the segment each time: that takes microseconds, and a large store
+// has more segments than a process may have open files.
+func (e *Engine) readAt(id segmentID, offset int64, length int, uncached bool) ([]byte, error) {
+	file, err := e.config.FS.Open(e.segmentPath(id), vfs.RandomReadsOption)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var buffer []byte
+	skip := 0
+	if uncached {
+		bypassCache(file)
+		skip = int(offset % pageSize)
+		buffer = alignedBuffer(roundUp(skip + length))
+	} else {
+		buffer = make([]byte, length)
+	}
+	if n, err := file.ReadAt(buffer, offset-int64(skip)); n < skip+length {
+		return nil, err
+	}
+	return buffer[skip : skip+length], nil
+}
+
+// Sound reports whether a version is here, and not known to be damaged.
+func (e *Engine) Sound(id ID) (bool, error) {
+	l, err := get(e, e.db, versionKey(id), decodeLayout)
+	return err == nil && l != nil && l.marks&markDamaged == 0, err
+}
+
+// Held is a version that is here.
+type Held struct {
+	ID
+	Damaged bool
+}
+
+// LastOf returns the greatest ID that a group can have.
+func LastOf(group uint32) ID { return ID{group, math.MaxUint32, math.MaxUint64, math.MaxUint64} }
+
+// List returns the first versions in (after, last], ordered by ID's fields.
+func (e *Engine) List(after, last ID, limit int) ([]Held, error) {
+	var held []Held
+	lower, upper := append(versionKey(after), 0), append(versionKey(last), 0)
+	if string(lower) >= string(upper) {
+		return nil, nil
+	}
+	err := e.scan(lower, upper, func(key, value []byte) (bool, error) {
+		d := decoder{rest: key[1:]}
+		id := d.id()
+		l, err := decodeLayout(value)
+		held = append(held, Held{id, l.marks&markDamaged != 0})
+		return len(held) < limit, errors.Join(err, d.finish())
+	})
+	return held, err
+}

@@ -1,0 +1,195 @@
+package engine
+
+import (
+	"errors"
+	"io/fs"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+const (
+	// ballastSize is held on the disk, and given up when somebody else fills it:
+	// no segment can be removed until the index has been written.
+	ballastSize = 1 << 20
+	// unknownDisk is taken for the size of a disk that does not tell.
+	unknownDisk = 1 << 40
+	// ranOutFor is how long ENOSPC counts for more than what the disk says is free.
+	ranOutFor = 2 * time.Second
+)
+
+// space decides how full the disk is. From the top, free space is for:
+//
+//	| new writes | margin: writes under way, after Full | reserve: compaction and the index |
+type space struct {
+	mu        sync.Mutex
+	capacity  int64
+	limited   bool  // Config.Capacity is set.
+	available int64 // On the disk, as last measured, less what was taken since.
+	segments  int64
+	index     int64
+	promised  int64 // To writes in the queue.
+	full      bool
+	ranOutAt  time.Time
+	ballast   bool
+}
+
+func (s *space) free() int64 {
+	if s.limited {
+		return min(s.available, s.capacity-s.segments-s.index)
+	}
+	return s.available
+}
+
+// A small disk gets small segments, or it could not afford to compact one.
+func segmentSizeFor(capacity int64) int64 { return roundUp(min(max(capacity/64, 256<<10), 64<<20)) }
+
+func (s *space) reserve() int64 { return segmentSizeFor(s.capacity) + min(s.capacity/16, 8<<20) }
+func (s *space) margin() int64  { return min(s.capacity/8, 1<<30) }
+
+func (s *space) segmentSize() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return segmentSizeFor(s.capacity)
+}
+
+func (s *space) admit(size int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.free()-s.promised-size < s.reserve() {
+		return false
+	}
+	s.promised += size
+	return true
+}
+
+func (s *space) admitted(size int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.promised -= size
+}
+
+// took accounts for a segment's growth, or with a negative size its removal.
+func (s *space) took(size int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.segments += size
+	s.available -= size
+}
+
+func (s *space) ranOut() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ranOutAt = time.Now()
+}
+
+func (s *space) stats() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	room := s.free() - s.reserve() - s.margin()
+	// It takes a little more to stop being full, so that the map does not flap.
+	s.full = room <= 0 || s.full && room < s.margin()/16 || time.Since(s.ranOutAt) < ranOutFor
+	if s.full {
+		room = 0
+	}
+	return Stats{DiskBytes: s.segments + s.index, FreeBytes: room, CapacityBytes: s.capacity, Full: s.full}
+}
+
+// Full reports whether clients should stop writing. Those under way still fit.
+func (e *Engine) Full() bool { return e.space.stats().Full }
+
+// measureDisk asks the disk, which others may be filling too.
+func (e *Engine) measureDisk() {
+	usage, err := e.config.FS.GetDiskUsage(e.config.Dir)
+	if err != nil {
+		usage = vfs.DiskUsage{AvailBytes: unknownDisk, TotalBytes: unknownDisk}
+	}
+	s := &e.space
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.available, s.capacity = int64(usage.AvailBytes), int64(usage.TotalBytes)
+	if s.limited = e.config.Capacity > 0; s.limited {
+		s.capacity = min(s.capacity, e.config.Capacity)
+	}
+}
+
+// measureSpace also measures the index, and lays the ballast if there is room.
+func (e *Engine) measureSpace() {
+	e.measureDisk()
+	index := e.db.Metrics().DiskSpaceUsage()
+	s := &e.space
+	s.mu.Lock()
+	s.index = int64(index)
+	lay := !s.ballast && s.available > s.reserve()+s.margin() && time.Since(s.ranOutAt) > ranOutFor
+	s.ballast = s.ballast || lay
+	s.mu.Unlock()
+	if !lay {
+		return
+	}
+	// Without it the store still works, and waits for others to make room.
+	if file, err := e.config.FS.Create(e.path(ballastFile), vfs.WriteCategoryUnspecified); err == nil {
+		_ = file.Preallocate(0, ballastSize)
+		_ = file.Close()
+	}
+}
+
+func outOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// patiently repeats an action for as long as the disk is too full for it.
+func (e *Engine) patiently(action func() error) error {
+	for {
+		err := action()
+		if !outOfSpace(err) {
+			return err
+		}
+		e.space.mu.Lock()
+		e.space.ranOutAt, e.space.ballast = time.Now(), false
+		e.space.mu.Unlock()
+		if e.config.FS.Remove(e.path(ballastFile)) != nil && wire.Sleep(e.stopped, 200*time.Millisecond) != nil {
+			return err
+		}
+	}
+}
+
+// patientFS makes the index wait for space. Pebble itself would spin, or end the
+// process. Syncs are not repeated.
+type patientFS struct {
+	vfs.FS
+	e *Engine
+}
+
+func (p patientFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+	err = p.e.patiently(func() (err error) {
+		file, err = p.FS.Create(name, category)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return patientFile{file, p.e}, nil
+}
+
+func (p patientFS) MkdirAll(dir string, perm fs.FileMode) error {
+	return p.e.patiently(func() error { return p.FS.MkdirAll(dir, perm) })
+}
+
+type patientFile struct {
+	vfs.File
+	e *Engine
+}
+
+func (p patientFile) Write(b []byte) (done int, err error) {
+	err = p.e.patiently(func() error {
+		n, err := p.File.Write(b[done:])
+		done += n
+		return err
+	})
+	p.e.written.Add(int64(done))
+	return done, err
+}

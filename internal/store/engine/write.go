@@ -1,0 +1,129 @@
+package engine
+
+import (
+	"errors"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+// Write describes a new version: the first Keep bytes of Base, overlaid with the
+// ranges, with zeros in any gap. The caller has checked it.
+type Write struct {
+	ID      ID
+	Base    ID // Zero for a new object.
+	Keep    uint32
+	Length  uint32 // At least Keep, and at most realm.ObjectSize.
+	Context Context
+	Ranges  []Range  // Ascending, not overlapping, within Length.
+	Data    []byte   // The ranges' bytes, one after another.
+	Sums    []uint32 // wire.Checksums of Data.
+	Repair  bool     // No client waits for it.
+}
+
+// needsBase reports whether any byte of the base shows through.
+func (w *Write) needsBase() bool {
+	var covered uint32
+	for _, r := range w.Ranges {
+		if r.Offset == covered {
+			covered = r.end()
+		}
+	}
+	return covered < w.Keep
+}
+
+// Write returns once the whole version is durable. It reports whether it froze
+// the base as a clone. ErrAbsent and ErrDamaged are about the base.
+func (e *Engine) Write(w *Write) (cloned bool, err error) {
+	if !w.Repair {
+		e.lastWrite.Store(time.Now().UnixNano())
+	}
+	// A repeat vouches for the bytes anew, so it has to look at them.
+	if _, err := e.Verify(w.ID); !errors.Is(err, ErrAbsent) && !errors.Is(err, ErrDamaged) {
+		return false, err
+	}
+	for {
+		var base *layout
+		if w.Base != (ID{}) {
+			if base, err = get(e, e.db, versionKey(w.Base), decodeLayout); err != nil {
+				return false, err
+			}
+		}
+		// Each new try follows a drop or a replacement of the base, which ends.
+		if err = e.writeOn(base, w); errors.Is(err, errBaseGone) {
+			continue
+		}
+		if err != nil || base == nil || base.marks&markFrozen != 0 || w.Context.Sequence <= base.context.Sequence {
+			return false, err
+		}
+		count, err := e.Freeze([]ID{w.Base})
+		return count > 0, err
+	}
+}
+
+func (e *Engine) writeOn(base *layout, w *Write) error {
+	var shared []extent
+	if w.needsBase() {
+		if base == nil || base.marks&markDamaged != 0 {
+			return ErrAbsent
+		}
+		shared = base.extents
+	}
+	l := &layout{length: w.Length, context: w.Context, extents: overlay(shared, w.Keep, w.Ranges)}
+	data, sums := w.Data, w.Sums
+	if l.wasteful() {
+		var err error
+		if data, err = e.flatten(w); err != nil {
+			return err
+		}
+		l.extents, sums = []extent{{Range: Range{0, w.Length}}}, wire.Checksums(data)
+	}
+	r := &record{id: w.ID, layout: l, contents: contents{length: uint32(len(data)), present: blocksOf(0, uint32(len(data)))}}
+	copy(r.sums[:], sums)
+	a := newAppending(r, data)
+	if !e.space.admit(int64(a.size())) {
+		return ErrNoSpace
+	}
+	defer e.space.admitted(int64(a.size()))
+	return e.append(a)
+}
+
+// wasteful reports whether a version has too many pieces, or keeps much more
+// than its own length alive in blocks of which it uses only a part.
+func (l *layout) wasteful() bool {
+	if len(l.extents) > maxExtents {
+		return true
+	}
+	// Looking up the blobs of every small patch would cost more than the patch.
+	// The last byte in use gives a length that is short by less than a block.
+	seen := make(map[blobID]*contents, 1)
+	for _, x := range l.extents {
+		if seen[x.blob] == nil {
+			seen[x.blob] = &contents{}
+		}
+		c := seen[x.blob]
+		c.length, c.present = max(c.length, x.from+x.Length), c.present|blocksOf(x.from, x.Length)
+	}
+	held := 0
+	for _, c := range seen {
+		held += c.size(c.present)
+	}
+	return held > 2*int(l.length)+blockSize
+}
+
+// flatten returns all the bytes of the new version.
+func (e *Engine) flatten(w *Write) ([]byte, error) {
+	data := make([]byte, w.Length)
+	if w.needsBase() {
+		base, err := e.Read(w.Base, Range{0, w.Keep})
+		if err != nil {
+			return nil, err
+		}
+		copy(data, base.Data)
+	}
+	rest := w.Data
+	for _, r := range w.Ranges {
+		rest = rest[copy(data[r.Offset:r.end()], rest):]
+	}
+	return data, nil
+}

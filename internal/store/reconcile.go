@@ -1,0 +1,227 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/store/engine"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// Everything is reconciled from time to time, to catch what late and repeated
+	// messages left behind. The rest grows with the work, so that it takes a small
+	// share of the shards' time however large the cluster is.
+	minReconcileRest = 30 * time.Second
+	maxReconcileRest = 24 * time.Hour
+	restPerWork      = 200
+
+	judgeEvery = time.Second
+	// askLimit keeps one shard that is away from holding up all other work.
+	askLimit = 5 * time.Second
+)
+
+func (s *store) reconcileLoop(ctx context.Context) {
+	var last time.Time
+	var work, jitter time.Duration
+	for ctx.Err() == nil {
+		rest := min(minReconcileRest+restPerWork*work, maxReconcileRest) + jitter
+		if time.Since(last) >= rest {
+			s.ledger.review(s.heldGroups())
+			last, work, jitter = time.Now(), 0, rand.N(minReconcileRest/3)
+			continue
+		}
+		review, wait := s.ledger.nextReview(rest - time.Since(last))
+		if review == nil {
+			await(ctx, s.ledger.reconcile, wait)
+			continue
+		}
+		start := time.Now()
+		if pages, err := s.reconcile(ctx, review.group); err == nil {
+			s.ledger.crossOff(review)
+			// Time spent waiting for an election is no measure of the work.
+			work += min(time.Since(start), time.Duration(pages)*2*time.Millisecond)
+		} else if ctx.Err() == nil {
+			s.log.Warn("could not reconcile", "group", review.group, "error", err)
+		}
+	}
+}
+
+func (s *store) heldGroups() []uint32 {
+	var groups []uint32
+	for group := uint32(0); ; {
+		// An error has stopped the engine, and the store with it.
+		next, err := s.engine.List(engine.LastOf(group), engine.LastOf(math.MaxUint32), 1)
+		if err != nil || len(next) == 0 {
+			return groups
+		}
+		group = next[0].Group
+		groups = append(groups, group)
+	}
+}
+
+// reconcile compares what the store holds of a group with what the shards name.
+func (s *store) reconcile(ctx context.Context, group uint32) (pages int, err error) {
+	// The position is no older than the incarnation, nor than the group's members.
+	position, _ := s.ledger.position()
+	isMember := s.ledger.role(group) == member
+	for shard := uint32(1); shard <= s.router.Cluster.Shards; shard++ {
+		request := &pb.NamedRequest{Header: &pb.Header{Shard: shard, Position: position}, Group: group}
+		after := engine.ID{Group: group, Shard: shard}
+		for more := true; more; pages++ {
+			page := &pb.NamedReply{}
+			if isMember {
+				if page, err = askShard(ctx, s, wire.Named, shard, request); err != nil {
+					return pages, err
+				}
+			}
+			last := engine.ID{Group: group, Shard: shard, Session: math.MaxUint64, Number: math.MaxUint64}
+			if more = page.More; more && len(page.Versions) == 0 {
+				return pages, fmt.Errorf("shard %d sent an empty page that is not the last", shard)
+			} else if more {
+				request.After = page.Versions[len(page.Versions)-1]
+				last = idOf(request.After)
+			}
+			if err := s.compare(ctx, after, last, idsOf(page.Versions)); err != nil {
+				return pages, err
+			}
+			after = last
+		}
+	}
+	return pages, nil
+}
+
+// compare wants what is named in (after, last] and not held, and has what is held
+// and not named judged.
+func (s *store) compare(ctx context.Context, after, last engine.ID, named []engine.ID) error {
+	lacking := make(map[engine.ID]bool, len(named))
+	for _, id := range named {
+		lacking[id] = true
+	}
+	for {
+		page, err := s.engine.List(after, last, wire.MaxVersionsPerPage)
+		if err != nil {
+			return err
+		}
+		var unnamed, damaged []engine.ID
+		for _, held := range page {
+			if !lacking[held.ID] {
+				unnamed = append(unnamed, held.ID)
+			}
+			if held.Damaged {
+				damaged = append(damaged, held.ID)
+			}
+			delete(lacking, held.ID)
+		}
+		s.ledger.want(damaged, 0)
+		if err := s.sweep(ctx, unnamed); err != nil {
+			return err
+		}
+		if len(page) < wire.MaxVersionsPerPage {
+			s.ledger.want(slices.Collect(maps.Keys(lacking)), 0)
+			return nil
+		}
+		after = page[len(page)-1].ID
+	}
+}
+
+// sweep has held versions of one group and shard judged. If the store has left
+// the group, it drops the committed ones too. Staged ones stay: were the store to
+// be a member again by the time of their commit, its acknowledgement would count.
+//
+// Only reconcileLoop calls this. So if the store rejoins the group just as it
+// drops, the review that comes of that runs afterwards, and sees the gap.
+func (s *store) sweep(ctx context.Context, ids []engine.ID) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	verdicts, err := s.judge(ctx, ids)
+	if err != nil {
+		return err
+	}
+	s.ledger.stage(verdicts.staged...)
+	group := ids[0].Group
+	if len(verdicts.named) == 0 || s.ledger.role(group) != stranger {
+		return nil
+	}
+	// The commits may have counted on this store under a map that it has not seen.
+	if err := s.refresh(ctx, verdicts.position); err != nil || s.ledger.role(group) != stranger {
+		return err
+	}
+	return s.drop(verdicts.named)
+}
+
+type verdicts struct {
+	position      uint64
+	staged, named []engine.ID
+}
+
+// judge asks about a page of one shard's versions, and drops the released ones.
+func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
+	position, _ := s.ledger.position()
+	request := &pb.JudgeRequest{Header: &pb.Header{Shard: ids[0].Shard, Position: position}}
+	for _, id := range ids {
+		request.Versions = append(request.Versions, versionOf(id))
+	}
+	reply, err := askShard(ctx, s, wire.Judge, ids[0].Shard, request)
+	if err != nil {
+		return verdicts{}, err
+	}
+	if len(reply.Verdicts) != len(ids) {
+		return verdicts{}, fmt.Errorf("shard %d gave %d verdicts on %d versions", ids[0].Shard, len(reply.Verdicts), len(ids))
+	}
+	result := verdicts{position: reply.Position}
+	var released []engine.ID
+	for i, verdict := range reply.Verdicts {
+		switch verdict {
+		case pb.JudgeReply_RELEASED:
+			released = append(released, ids[i])
+		case pb.JudgeReply_NAMED:
+			result.named = append(result.named, ids[i])
+		default:
+			result.staged = append(result.staged, ids[i])
+		}
+	}
+	return result, s.drop(released)
+}
+
+// judgeAll asks about versions of any shards. Those that get no verdict stay on
+// their list, and are asked about again.
+func (s *store) judgeAll(ctx context.Context, ids []engine.ID, heed func(verdicts)) {
+	byShard := map[uint32][]engine.ID{}
+	for _, id := range ids {
+		byShard[id.Shard] = append(byShard[id.Shard], id)
+	}
+	for _, ids := range byShard {
+		for page := range slices.Chunk(ids, wire.MaxVersionsPerPage) {
+			verdicts, err := s.judge(ctx, page)
+			if err != nil {
+				s.log.Debug("could not have versions judged", "error", err)
+				break
+			}
+			heed(verdicts)
+		}
+	}
+}
+
+func (s *store) judgeLoop(ctx context.Context) {
+	for wire.Sleep(ctx, judgeEvery) == nil {
+		s.judgeAll(ctx, s.ledger.dueStaged(), func(v verdicts) {
+			s.ledger.named(v.named)
+			s.ledger.stage(v.staged...)
+		})
+	}
+}
+
+func askShard[Q, R any](ctx context.Context, s *store, method wire.Method[Q, R], shard uint32, request *Q) (*R, error) {
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	return method.Ask(ctx, s.router, realm.Shard(shard), request)
+}

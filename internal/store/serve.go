@@ -1,0 +1,250 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/store/engine"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// maxReads bounds the buffers that reads are filling.
+	maxReads = 32
+	// thirdCopyWait is how long a notice waits for a write that is under way. A
+	// commit needs only two copies, so it often overtakes the third.
+	thirdCopyWait = 50 * time.Millisecond
+	// fetchAfter is how much longer such a write gets before repair steps in.
+	fetchAfter = 250 * time.Millisecond
+	// inventoryTime cuts a page short well before its caller would give up.
+	inventoryTime = 500 * time.Millisecond
+)
+
+func idOf(v *pb.Version) engine.ID {
+	return engine.ID{Group: v.GetGroup(), Shard: v.GetShard(), Session: v.GetSession(), Number: v.GetNumber()}
+}
+
+func idsOf(versions []*pb.Version) []engine.ID {
+	ids := make([]engine.ID, len(versions))
+	for i, version := range versions {
+		ids[i] = idOf(version)
+	}
+	return ids
+}
+
+func versionOf(id engine.ID) *pb.Version {
+	return &pb.Version{Group: id.Group, Shard: id.Shard, Session: id.Session, Number: id.Number}
+}
+
+func (s *store) checkVersion(id engine.ID) error {
+	if id.Group == 0 || id.Shard == 0 || id.Shard > s.router.Cluster.Shards || id.Session == 0 || id.Number == 0 {
+		return wire.Malformed("there can be no version %+v", id)
+	}
+	return nil
+}
+
+// failure gives an engine's error its code.
+func (s *store) failure(id engine.ID, err error) error {
+	switch {
+	case errors.Is(err, engine.ErrAbsent), errors.Is(err, engine.ErrDamaged):
+		return wire.Errorf(pb.Failure_LACKS, "version %+v: %v", id, err)
+	case errors.Is(err, engine.ErrNoSpace):
+		return wire.Errorf(pb.Failure_NO_SPACE, "store %d: %v", s.id, err)
+	}
+	return err
+}
+
+// noteDamage has a version repaired if the error says that it is damaged.
+func (s *store) noteDamage(id engine.ID, err error) bool {
+	if !errors.Is(err, engine.ErrDamaged) {
+		return false
+	}
+	s.damaged.Add(1)
+	s.log.Warn("found damage", "version", id, "error", err)
+	s.ledger.want([]engine.ID{id}, 0)
+	return true
+}
+
+func (s *store) parseWrite(request *pb.WriteRequest, data []byte) (*engine.Write, error) {
+	w := &engine.Write{
+		ID: idOf(request.Version), Base: idOf(request.Base), Keep: min(request.Keep, request.Length), Length: request.Length,
+		Context: engine.Context{Realm: request.Context.GetRealm(), Sequence: request.Context.GetSequence()},
+		Data:    data, Sums: request.Checksums,
+	}
+	if err := s.checkVersion(w.ID); err != nil {
+		return nil, err
+	}
+	if w.Keep > 0 || w.Base != (engine.ID{}) {
+		if s.checkVersion(w.Base) != nil || w.Base == w.ID || w.Keep > 0 && w.Base.Group != w.ID.Group {
+			return nil, wire.Malformed("version %+v cannot have the base %+v", w.ID, w.Base)
+		}
+	}
+	if max(request.Keep, w.Length) > realm.ObjectSize {
+		return nil, wire.Malformed("an object has at most %d bytes, not %d", realm.ObjectSize, max(request.Keep, w.Length))
+	}
+	var end, total uint64
+	for _, extent := range request.Extents {
+		offset, length := uint64(extent.Offset), uint64(extent.Length)
+		if offset < end || offset+length > uint64(w.Length) {
+			return nil, wire.Malformed("the extent of %d bytes at %d is out of order, or past the end", length, offset)
+		}
+		end, total = offset+length, total+length
+		w.Ranges = append(w.Ranges, engine.Range{Offset: extent.Offset, Length: extent.Length})
+	}
+	if total != uint64(len(data)) || len(w.Sums) != (len(data)+wire.ChecksumBlock-1)/wire.ChecksumBlock {
+		return nil, wire.Malformed("extents of %d bytes came with %d bytes and %d checksums", total, len(data), len(w.Sums))
+	}
+	if !slices.Equal(wire.Checksums(data), w.Sums) {
+		// Most likely it happened on the way, so another try can succeed.
+		return nil, wire.Unavailable("the bytes of version %+v do not match their checksums", w.ID)
+	}
+	return w, nil
+}
+
+// write does not ask whether the store is a member of the group. The shard does,
+// with the true map, and what a stranger staged goes once the shard has spoken.
+func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte) (*pb.WriteReply, []byte, error) {
+	w, err := s.parseWrite(request, data)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := s.awaitJoin(ctx); err != nil {
+		return nil, nil, err
+	}
+	if s.ledger.currentMap().Group(w.ID.Group) == nil {
+		if err := s.refresh(ctx, request.MapPosition); err != nil {
+			return nil, nil, err
+		}
+		if s.ledger.currentMap().Group(w.ID.Group) == nil {
+			return nil, nil, wire.Malformed("there is no group %d", w.ID.Group)
+		}
+	}
+	if s.ledger.isFenced(w.ID.Session) {
+		return nil, nil, wire.Errorf(pb.Failure_FENCED, "session %d is fenced", w.ID.Session)
+	}
+	err = s.stage(w)
+	if s.noteDamage(w.Base, err) || errors.Is(err, engine.ErrAbsent) {
+		if err = s.obtainBase(ctx, w.Base, request.MapPosition); err == nil {
+			err = s.stage(w)
+		}
+	}
+	if err != nil {
+		return nil, nil, s.failure(w.Base, err)
+	}
+	return &pb.WriteReply{Store: s.id, Incarnation: s.incarnation}, nil, nil
+}
+
+func (s *store) stage(w *engine.Write) error {
+	cloned, err := s.engine.Write(w)
+	if s.engine.Full() != s.toldFull.Load() {
+		s.ledger.report.ring()
+	}
+	if err != nil {
+		return err
+	}
+	if cloned {
+		s.clones.Add(1)
+	}
+	s.arrived(w.ID)
+	return nil
+}
+
+func (s *store) read(ctx context.Context, request *pb.ReadRequest, _ []byte) (*pb.ReadReply, []byte, error) {
+	id := idOf(request.Version)
+	if err := s.checkVersion(id); err != nil {
+		return nil, nil, err
+	}
+	if max(request.Offset, request.Length) > realm.ObjectSize {
+		return nil, nil, wire.Malformed("no object has %d bytes at %d", request.Length, request.Offset)
+	}
+	if err := s.reads.take(ctx); err != nil {
+		return nil, nil, err
+	}
+	defer s.reads.give()
+	piece, err := s.engine.Read(id, engine.Range{Offset: request.Offset, Length: request.Length})
+	if err != nil {
+		s.noteDamage(id, err)
+		return nil, nil, s.failure(id, err)
+	}
+	return &pb.ReadReply{
+		Checksums: piece.Sums, Length: piece.Length,
+		Context: &pb.Context{Realm: piece.Context.Realm, Sequence: piece.Context.Sequence},
+	}, piece.Data, nil
+}
+
+func (s *store) notify(ctx context.Context, notices *pb.Notices) (*pb.Empty, error) {
+	if err := s.awaitJoin(ctx); err != nil {
+		return nil, err
+	}
+	if notices.Store != s.id {
+		return nil, wire.Unavailable("this is store %d, not store %d", s.id, notices.Store)
+	}
+	keep, freeze, release := idsOf(notices.Keep), idsOf(notices.Freeze), idsOf(notices.Release)
+	for _, id := range keep {
+		if err := s.checkVersion(id); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.refresh(ctx, notices.MapPosition); err != nil {
+		return nil, err
+	}
+	var lacking []engine.ID
+	deadline := time.Now().Add(thirdCopyWait)
+	for _, id := range keep {
+		if sound, err := s.awaitVersion(ctx, id, time.Until(deadline)); err != nil {
+			return nil, err
+		} else if !sound {
+			lacking = append(lacking, id)
+		}
+	}
+	s.ledger.named(keep)
+	s.ledger.want(lacking, fetchAfter)
+	frozen, err := s.engine.Freeze(freeze)
+	s.clones.Add(uint64(frozen))
+	return &pb.Empty{}, errors.Join(err, s.drop(release))
+}
+
+func (s *store) drop(ids []engine.ID) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	s.ledger.forget(ids)
+	return s.engine.Drop(ids)
+}
+
+// inventory lists a damaged version under both versions and damaged.
+func (s *store) inventory(ctx context.Context, request *pb.InventoryRequest) (*pb.InventoryReply, error) {
+	if request.Group == 0 {
+		return nil, wire.Malformed("there is no group 0")
+	}
+	after := idOf(request.After)
+	after.Group = request.Group
+	page, err := s.engine.List(after, engine.LastOf(request.Group), wire.MaxVersionsPerPage)
+	if err != nil {
+		return nil, err
+	}
+	reply := &pb.InventoryReply{}
+	start := time.Now()
+	for i, held := range page {
+		if request.Verify && !held.Damaged {
+			_, err = s.engine.Verify(held.ID)
+			if held.Damaged = s.noteDamage(held.ID, err); err != nil && !held.Damaged && !errors.Is(err, engine.ErrAbsent) {
+				return nil, err
+			}
+		}
+		version := versionOf(held.ID)
+		reply.Versions = append(reply.Versions, version)
+		if held.Damaged {
+			reply.Damaged = append(reply.Damaged, version)
+		}
+		if i+1 == wire.MaxVersionsPerPage || time.Since(start) > inventoryTime || ctx.Err() != nil {
+			reply.Resume = version
+			break
+		}
+	}
+	return reply, nil
+}

@@ -1,0 +1,251 @@
+// Package store is the service that holds file data: it stages and serves
+// versions, and keeps what it holds in step with what the shards name.
+//
+// Invariants:
+//   - A write is acknowledged only once it is durable, under an incarnation that
+//     this run got by joining.
+//   - A version is given up only on its shard's word (R8): it is released, or it is
+//     committed and the store has left its group. So an acknowledgement stays true
+//     for as long as a commit can rely on it.
+//   - The store calls itself caught up only while it has listed what the shards name
+//     of each of its groups, and lacks none of that, nor any that it was told to keep.
+//
+// Only the stamp and the versions survive a crash. What is staged and what is
+// missing is learnt again from the shards at each start, since the store cannot
+// know that its disk is current (R11).
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/realmfs/realmfs/internal/store/engine"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Config is all that a store needs.
+type Config struct {
+	Network   wire.Network
+	FS        vfs.FS
+	Dir       string
+	Listen    string
+	Advertise string // Where others reach it; Listen if empty.
+	Domain    string // Its failure domain.
+	Metas     []string
+	Capacity  int64 // In bytes; 0 for all of the disk.
+	Log       *slog.Logger
+}
+
+// errSuperseded means that the map shows another incarnation of this store.
+var errSuperseded = errors.New("the cluster knows this store under another incarnation")
+
+// Run serves until the context ends (nil) or the store fails.
+func Run(ctx context.Context, config Config) error {
+	config.Log = cmp.Or(config.Log, slog.Default())
+	config.Advertise = cmp.Or(config.Advertise, config.Listen)
+	if config.Capacity < 0 {
+		return fmt.Errorf("a capacity of %d bytes makes no sense", config.Capacity)
+	}
+	dir, err := openDirectory(config.FS, config.Dir)
+	if err != nil {
+		return err
+	}
+	defer dir.lock.Close()
+	for {
+		err := runIncarnation(ctx, config, dir)
+		if errors.Is(err, errSuperseded) || errors.Is(err, engine.ErrIndexDamaged) {
+			config.Log.Warn("starting again", "cause", err)
+			if wire.Sleep(ctx, time.Second) == nil {
+				continue
+			}
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+}
+
+// store is one incarnation.
+type store struct {
+	log    *slog.Logger
+	node   *wire.Node
+	router *wire.Router
+	engine *engine.Engine
+	ledger *ledger
+
+	joined      chan struct{} // Closed once the two fields below are set.
+	id          uint32
+	incarnation uint64
+
+	reads   slots
+	fetches slots
+
+	repaired, damaged, clones atomic.Uint64
+	toldFull                  atomic.Bool
+
+	mu       sync.Mutex
+	arrivals map[engine.ID]*arrival
+}
+
+func runIncarnation(ctx context.Context, config Config, dir *directory) (err error) {
+	s := &store{
+		log: config.Log, node: wire.NewNode(config.Network), joined: make(chan struct{}),
+		reads: make(slots, maxReads), fetches: make(slots, maxFetches), arrivals: map[engine.ID]*arrival{},
+	}
+	if s.router, err = discover(ctx, s.node, config, dir.stamp.Cluster); err != nil {
+		return err
+	}
+	if err := dir.claim(s.router.Cluster.Id, config.Log); err != nil {
+		return err
+	}
+	s.engine, err = engine.Open(ctx, engine.Config{
+		FS: config.FS, Dir: config.Dir, Salt: dir.stamp.Salt, Capacity: config.Capacity, Log: config.Log,
+	})
+	if err != nil {
+		return fmt.Errorf("opening %s: %w", config.Dir, err)
+	}
+	defer func() { err = errors.Join(err, s.engine.Close()) }()
+	s.ledger = newLedger()
+
+	wire.Write.HandleBulk(s.node, s.write)
+	wire.Read.HandleBulk(s.node, s.read)
+	wire.Notify.Handle(s.node, s.notify)
+	wire.StoreStatus.Handle(s.node, s.serveStatus)
+	wire.Inventory.Handle(s.node, s.inventory)
+	stop, err := s.node.Listen(config.Listen)
+	if err != nil {
+		return err
+	}
+	defer stop()
+
+	loops, ctx := errgroup.WithContext(ctx)
+	loops.Go(func() error { return s.engine.Run(ctx) })
+	loops.Go(func() error {
+		if err := s.join(ctx, config, dir); err != nil {
+			return err
+		}
+		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.repairLoop, s.scrubLoop} {
+			loops.Go(func() error { loop(ctx); return nil })
+		}
+		return s.reportLoop(ctx)
+	})
+	return loops.Wait()
+}
+
+// discover waits for the metas, and makes sure that they are the directory's own.
+func discover(ctx context.Context, node *wire.Node, config Config, cluster uint64) (*wire.Router, error) {
+	slow := time.AfterFunc(5*time.Second, func() { config.Log.Warn("waiting for a meta node to answer", "metas", config.Metas) })
+	defer slow.Stop()
+	router, err := wire.Discover(ctx, node, config.Metas)
+	if err == nil && cluster != 0 && cluster != router.Cluster.Id {
+		return nil, fmt.Errorf("%s belongs to another cluster (%016x) than the metas at %v (%016x): give that cluster's metas, or an empty directory",
+			config.Dir, cluster, config.Metas, router.Cluster.Id)
+	}
+	return router, err
+}
+
+func (s *store) join(ctx context.Context, config Config, dir *directory) error {
+	reply, err := wire.Join.Ask(ctx, s.router, 0,
+		&pb.JoinRequest{Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: rand.Uint64()})
+	if err != nil {
+		return fmt.Errorf("joining the cluster: %w", err)
+	}
+	if err := dir.setStore(reply.Id); err != nil {
+		return err
+	}
+	s.id, s.incarnation = reply.Id, reply.Incarnation
+	s.ledger.join(reply)
+	close(s.joined)
+	s.log.Info("joined", "store", s.id, "incarnation", s.incarnation, "versions", s.engine.Stats().Versions)
+	return nil
+}
+
+func (s *store) awaitJoin(ctx context.Context) error {
+	select {
+	case <-s.joined:
+		return nil
+	default:
+	}
+	if !await(ctx, s.joined, wire.LongPoll) {
+		return wire.Unavailable("this store has yet to join the cluster")
+	}
+	return nil
+}
+
+// minReportGap keeps a store whose state flaps from flooding the timeline.
+const minReportGap = 20 * time.Millisecond
+
+func (s *store) reportLoop(ctx context.Context) error {
+	var fencedAfter uint64
+	for {
+		// A report that takes long to get through would tell of the past.
+		attempt, cancel := context.WithTimeout(ctx, wire.LongPoll)
+		status := s.status()
+		s.ledger.reporting(status.CaughtUp)
+		s.toldFull.Store(status.Full)
+		reply, err := wire.Report.Ask(attempt, s.router, 0,
+			&pb.ReportRequest{Status: status, MapPosition: uint64(s.ledger.currentMap().Position), FencedAfter: fencedAfter})
+		cancel()
+		if err == nil {
+			fencedAfter = reply.Position
+			s.ledger.hear(reply)
+			if s.ledger.currentMap().Store(s.id).GetIncarnation() != s.incarnation {
+				return errSuperseded
+			}
+		} else if ctx.Err() == nil && !wire.Is(err, pb.Failure_UNAVAILABLE) && !wire.Is(err, pb.Failure_NOT_LEADER) {
+			s.log.Warn("could not report", "error", err)
+		}
+		if wire.Sleep(ctx, minReportGap) != nil {
+			return nil
+		}
+		if !errors.Is(err, context.DeadlineExceeded) {
+			await(ctx, s.ledger.report, wire.HeartbeatEvery-minReportGap)
+		}
+	}
+}
+
+func (s *store) status() *pb.StoreStatus {
+	stats := s.engine.Stats()
+	status := &pb.StoreStatus{
+		Id: s.id, Incarnation: s.incarnation,
+		StoredBytes: uint64(stats.StoredBytes), Versions: stats.Versions,
+		Repaired: s.repaired.Load(), Damaged: s.damaged.Load(), Clones: s.clones.Load(),
+		DiskBytes: uint64(stats.DiskBytes), FreeBytes: uint64(stats.FreeBytes), CapacityBytes: uint64(stats.CapacityBytes),
+		Full: stats.Full, WrittenBytes: uint64(stats.WrittenBytes),
+	}
+	s.ledger.describe(status)
+	return status
+}
+
+func (s *store) serveStatus(ctx context.Context, _ *pb.Empty) (*pb.StoreStatus, error) {
+	if err := s.awaitJoin(ctx); err != nil {
+		return nil, err
+	}
+	return s.status(), nil
+}
+
+// refresh waits until the store's map is no older than a position.
+func (s *store) refresh(ctx context.Context, position uint64) error {
+	for deadline := time.Now().Add(wire.LongPoll); ; {
+		heard, news := s.ledger.position()
+		if heard >= position {
+			return nil
+		}
+		s.ledger.report.ring()
+		if !await(ctx, news, time.Until(deadline)) {
+			return wire.Unavailable("store %d has no map as new as position %d", s.id, position)
+		}
+	}
+}
