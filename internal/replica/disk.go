@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// disk is a member's data directory, laid out as identity.go shows.
+type disk struct {
+	fs   vfs.FS
+	dir  string
+	lock io.Closer
+	fail func(error) // Stops the host.
+
+	log          *pebble.DB
+	state        *pebble.DB
+	tableOptions sstable.WriterOptions // For tables that the state can take in.
+
+	identity     atomic.Pointer[pb.MetaIdentity] // Replaced, never changed.
+	identityTurn chan struct{}                   // Holds a token while nobody changes it.
+	condemned    atomic.Bool
+}
+
+func openDisk(config Config, self member, fail func(error)) (*disk, error) {
+	d := &disk{fs: config.FS, dir: config.FS.PathJoin(config.Dir, dataDir), fail: fail, identityTurn: make(chan struct{}, 1)}
+	d.identityTurn <- struct{}{}
+	if err := makeDir(d.fs, d.dir); err != nil {
+		return nil, err
+	}
+	want := &pb.MetaIdentity{Members: config.Members, Member: uint32(self), Groups: uint32(len(config.Machines)), Blank: true}
+	if err := d.loadIdentity(want); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(d.fs.RemoveAll(d.path(incomingDir)), makeDir(d.fs, d.path(incomingDir))); err != nil {
+		return nil, err
+	}
+
+	// The log is written once and seldom read, and soon deleted.
+	options := d.options(config.Log)
+	options.CacheSize, options.MemTableSize = 1<<20, 4<<20
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	var err error
+	if d.log, err = d.openPebble("log", options); err != nil {
+		return nil, err
+	}
+
+	// Pebble takes the memtables' memory out of the cache, and both grow on demand.
+	options = d.options(config.Log)
+	options.CacheSize, options.MemTableSize = 192<<20, 16<<20
+	options.DisableWAL = true
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // That would need a WAL.
+	options.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.EnsureDefaults()
+	if d.state, err = d.openPebble("state", options); err != nil {
+		_ = d.log.Close() // The first error tells more.
+		return nil, err
+	}
+	d.tableOptions = options.MakeWriterOptions(0, d.state.TableFormat())
+	return d, nil
+}
+
+func (d *disk) path(names ...string) string {
+	return d.fs.PathJoin(append([]string{d.dir}, names...)...)
+}
+
+func (d *disk) options(log *slog.Logger) *pebble.Options {
+	return &pebble.Options{
+		FS:                          d.fs,
+		FormatMajorVersion:          pebble.FormatNewest,
+		ErrorIfNotExists:            d.identity.Load().Cluster != 0,
+		Logger:                      libraryLog{log},
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       64,
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				_ = d.condemn(fmt.Sprintf("%s is corrupt: %v", info.Path, info.Details))
+			},
+			// Pebble would try again, and a failed sync must not turn into a success.
+			BackgroundError: func(err error) {
+				if pebble.IsCorruptionError(err) {
+					_ = d.condemn(err.Error())
+				} else if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					d.fail(fmt.Errorf("the disk under %s failed: %w", d.dir, err))
+				}
+			},
+		},
+	}
+}
+
+func (d *disk) openPebble(name string, options *pebble.Options) (*pebble.DB, error) {
+	db, err := pebble.Open(d.path(name), options)
+	if err == nil {
+		return db, nil
+	}
+	// Pebble does not mark all damage as such, so go by what is not damage: the
+	// system's refusals, such as a full disk, which an empty start would not cure.
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
+		return nil, fmt.Errorf("opening the %s: %w", name, err)
+	}
+	return nil, damaged("opening the %s: %v", name, err)
+}
+
+// flush makes all that has been applied durable. Pebble retries a failing flush
+// for ever, hence the context.
+func (d *disk) flush(ctx context.Context) error {
+	flushed, err := d.state.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (d *disk) close() error {
+	<-d.identityTurn
+	close(d.identityTurn)
+	return errors.Join(d.state.Close(), d.log.Close())
+}
+
+// libraryLog is the logger of Pebble and of etcd raft. What they call fatal is
+// a broken invariant or a failed sync, and neither expects the call to return.
+type libraryLog struct{ log *slog.Logger }
+
+func (l libraryLog) printf(level slog.Level, format string, args []any) {
+	if ctx := context.Background(); l.log.Enabled(ctx, level) {
+		l.log.Log(ctx, level, fmt.Sprintf(format, args...))
+	}
+}
+
+func (l libraryLog) Debug(...any)                        {}
+func (l libraryLog) Debugf(string, ...any)               {}
+func (l libraryLog) Info(args ...any)                    { l.Infof("%s", fmt.Sprint(args...)) }
+func (l libraryLog) Infof(format string, args ...any)    { l.printf(slog.LevelDebug, format, args) }
+func (l libraryLog) Warning(args ...any)                 { l.Warningf("%s", fmt.Sprint(args...)) }
+func (l libraryLog) Warningf(format string, args ...any) { l.printf(slog.LevelWarn, format, args) }
+func (l libraryLog) Error(args ...any)                   { l.Errorf("%s", fmt.Sprint(args...)) }
+func (l libraryLog) Errorf(format string, args ...any)   { l.printf(slog.LevelError, format, args) }
+func (l libraryLog) Fatal(args ...any)                   { panic(fmt.Sprint(args...)) }
+func (l libraryLog) Fatalf(format string, args ...any)   { panic(fmt.Sprintf(format, args...)) }
+func (l libraryLog) Panic(args ...any)                   { l.Fatal(args...) }
+func (l libraryLog) Panicf(format string, args ...any)   { l.Fatalf(format, args...) }

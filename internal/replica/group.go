@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+// MaxCommand is the size of the largest command.
+const MaxCommand = wire.MaxMessage / 2
+
+// Group is this member's replica of one Raft group.
+type Group struct {
+	host    *Host
+	id      realm.Shard
+	machine Machine
+	onLead  func(ctx context.Context, term uint64)
+	leader  atomic.Uint64 // A Raft id, or 0.
+
+	mu         sync.RWMutex  // Guards the machine, its part of the state, and:
+	applied    uint64        // Written by the applier alone.
+	changed    chan struct{} // Closed and replaced when applied moves.
+	installing bool          // The state is being replaced; wait for changed.
+
+	applies   chan applyJob
+	installs  chan install
+	receiving chan struct{} // Full while somebody uses incoming.
+	incoming  *incoming
+
+	consensus // Belongs to the loop.
+}
+
+func loadGroup(h *Host, id realm.Shard, machine Machine) (*Group, error) {
+	term, index, err := readPair(h.disk.state, appliedKey(id))
+	if err != nil {
+		return nil, err
+	}
+	g := &Group{
+		host: h, id: id, machine: machine, applied: index,
+		changed:   make(chan struct{}),
+		applies:   make(chan applyJob, 1),
+		installs:  make(chan install),
+		receiving: make(chan struct{}, 1),
+	}
+	g.recovering = true
+	g.log = groupLog{group: id, writer: &h.writer}
+	for m := range h.config.Members {
+		g.log.voters = append(g.log.voters, member(m).raftID())
+	}
+	if err := g.log.load(entryID{term, index}); err != nil {
+		return nil, err
+	}
+	return g, machine.Load(h.disk.state)
+}
+
+// request is a call of Propose or Barrier on its way through the loop.
+type request struct {
+	ctx     context.Context
+	command []byte
+	index   uint64 // Of its entry, or of the entry that a read must wait for.
+	result  any
+	done    chan error
+}
+
+func (g *Group) submit(ctx context.Context, command []byte, queue *[]*request) (*request, error) {
+	if err := g.Leading(); err != nil {
+		return nil, err
+	}
+	r := &request{ctx: ctx, command: command, done: make(chan error, 1)}
+	if err := g.host.post(ctx, func() { g.enqueue(queue, r) }); err != nil {
+		return nil, err
+	}
+	failure, err := wait(ctx, g.host, r.done)
+	if err != nil {
+		return nil, err
+	}
+	return r, failure
+}
+
+// Propose commits a command, and returns the machine's result once View shows
+// its effect. Only the leader can: others fail with NOT_LEADER, and then the
+// command has not entered the log. Nor has it if the context had ended when its
+// turn came. After any other error it may yet be applied. The caller must not
+// change the command afterwards.
+func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
+	if len(command) == 0 || len(command) > MaxCommand {
+		return nil, wire.Malformed("a command must have 1 to %d bytes, not %d", MaxCommand, len(command))
+	}
+	r, err := g.submit(ctx, command, &g.proposals)
+	if err != nil {
+		return nil, err
+	}
+	return r.result, nil
+}
+
+// Barrier returns once View shows all that was committed before the call. Only
+// the leader can, and it asks a majority whether it still is, not a clock.
+func (g *Group) Barrier(ctx context.Context) error {
+	r, err := g.submit(ctx, nil, &g.barriers)
+	if err != nil {
+		return err
+	}
+	return g.Await(ctx, func(pebble.Reader) bool { return g.applied >= r.index })
+}
+
+// View runs a function while the machine's memory and the state agree and stand
+// still. Views run side by side, and must not wait or nest.
+func (g *Group) View(view func(state pebble.Reader)) {
+	for {
+		done, changed := g.look(func(state pebble.Reader) bool { view(state); return true })
+		if done {
+			return
+		}
+		<-changed
+	}
+}
+
+// Await runs a function as View does, now and whenever commands have been
+// applied, until it returns true.
+func (g *Group) Await(ctx context.Context, ready func(state pebble.Reader) bool) error {
+	for {
+		done, changed := g.look(ready)
+		if done {
+			return nil
+		}
+		if _, err := wait(ctx, g.host, changed); err != nil {
+			return err
+		}
+	}
+}
+
+func (g *Group) look(ready func(pebble.Reader) bool) (done bool, changed <-chan struct{}) {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return !g.installing && ready(g.host.disk.state), g.changed
+}
+
+// Leading returns nil if this member takes itself for the leader, and else
+// NOT_LEADER. Only Barrier and Propose can be sure.
+func (g *Group) Leading() error {
+	if g.leader.Load() == g.host.self.raftID() {
+		return nil
+	}
+	return wire.NotLeader(g.leaderAddress())
+}
+
+func (g *Group) leaderAddress() string {
+	if id := g.leader.Load(); id != 0 {
+		return g.host.config.Members[memberOf(id)]
+	}
+	return ""
+}
+
+// OnLead sets, before Run, what is called in a goroutine once this member leads
+// and has applied all of earlier terms. The context ends as it stops leading,
+// before it can take a proposal in another term. Calls never overlap.
+func (g *Group) OnLead(lead func(ctx context.Context, term uint64)) { g.onLead = lead }

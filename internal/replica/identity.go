@@ -1,0 +1,238 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A data directory holds:
+//
+//	LOCK
+//	raft/identity   whose it is
+//	raft/log/       the Raft log of all groups (log.go)
+//	raft/state/     their state (apply.go)
+//	raft/incoming/  state transfers under way; emptied at each start
+//	raft/DAMAGED    if present: why the next start must set raft/ aside
+//	damaged-N/      a former raft/, which only an operator removes
+//
+// The identity file's version covers all of it. Every version keeps this frame,
+// so that a newer format is never taken for damage:
+//
+//	| version (4) | pb.MetaIdentity | CRC-32 of all before it (4) |
+const (
+	formatVersion = 1
+
+	dataDir      = "raft"
+	identityFile = "identity"
+	damagedFile  = "DAMAGED"
+	incomingDir  = "incoming"
+)
+
+// errDamaged marks data that cannot be used, and that the others can replace.
+var errDamaged = errors.New("the data is unusable")
+
+func damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", errDamaged, fmt.Sprintf(format, args...))
+}
+
+func encodeIdentity(id *pb.MetaIdentity) ([]byte, error) {
+	data, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint32(nil, formatVersion), id)
+	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), err
+}
+
+func decodeIdentity(data []byte) (*pb.MetaIdentity, error) {
+	end := len(data) - 4
+	if end < 4 || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) {
+		return nil, damaged("the identity file fails its checksum")
+	}
+	if version := binary.BigEndian.Uint32(data); version != formatVersion {
+		return nil, fmt.Errorf("it has format version %d, and this program knows only version %d: run the release that wrote it",
+			version, formatVersion)
+	}
+	id := &pb.MetaIdentity{}
+	if proto.Unmarshal(data[4:end], id) != nil || int(id.Member) >= len(id.Members) {
+		return nil, damaged("the identity file makes no sense")
+	}
+	return id, nil
+}
+
+// disagreement says why two members cannot be of one cluster, if they cannot.
+func disagreement(own, other *pb.MetaIdentity) error {
+	switch {
+	case !slices.Equal(own.Members, other.GetMembers()):
+		return fmt.Errorf("its list of meta nodes is %v, not %v", other.GetMembers(), own.Members)
+	case own.Groups != other.Groups:
+		return fmt.Errorf("it has %d shards, not %d", int64(other.Groups)-1, own.Groups-1)
+	case own.Cluster != 0 && other.Cluster != 0 && own.Cluster != other.Cluster:
+		return fmt.Errorf("it belongs to cluster %016x, not %016x", other.Cluster, own.Cluster)
+	}
+	return nil
+}
+
+// loadIdentity checks that the directory is this member's, or makes it so if
+// it is nobody's.
+func (d *disk) loadIdentity(want *pb.MetaIdentity) error {
+	names, err := d.fs.List(d.dir)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(names, identityFile) {
+		if slices.Contains(names, "log") || slices.Contains(names, "state") {
+			return damaged("the identity file is missing")
+		}
+		return d.storeIdentity(want)
+	}
+	data, err := d.readFile(identityFile)
+	if err != nil {
+		return err
+	}
+	id, err := decodeIdentity(data)
+	if err != nil {
+		return err
+	}
+	if err := disagreement(want, id); err != nil {
+		return fmt.Errorf("%w: start the node as it was first started, or give it another directory", err)
+	}
+	if id.Member != want.Member {
+		return fmt.Errorf("it belongs to meta node %s, not %s: give each node its own directory",
+			id.Members[id.Member], want.Members[want.Member])
+	}
+	if slices.Contains(names, damagedFile) {
+		reason, _ := d.readFile(damagedFile) // Only for the log.
+		return damaged("an earlier run found that %s", reason)
+	}
+	d.identity.Store(id)
+	return nil
+}
+
+func (d *disk) storeIdentity(id *pb.MetaIdentity) error {
+	data, err := encodeIdentity(id)
+	if err == nil {
+		err = d.writeFile(identityFile, data)
+	}
+	if err != nil {
+		return fmt.Errorf("writing the identity file: %w", err)
+	}
+	d.identity.Store(id)
+	return nil
+}
+
+// changeIdentity stores what change makes of a copy of the identity, unless
+// change fails. A failure to store it stops the host.
+func (d *disk) changeIdentity(change func(*pb.MetaIdentity) error) error {
+	if _, open := <-d.identityTurn; !open {
+		return errStopped
+	}
+	defer func() { d.identityTurn <- struct{}{} }()
+	id := proto.CloneOf(d.identity.Load())
+	if err := change(id); err != nil || proto.Equal(id, d.identity.Load()) {
+		return err
+	}
+	err := d.storeIdentity(id)
+	if err != nil {
+		d.fail(err)
+	}
+	return err
+}
+
+// condemn stops the host, and makes its next start an empty one.
+func (d *disk) condemn(reason string) error {
+	err := fmt.Errorf("%w; start this node again, and it will recover from the others", damaged("%s", reason))
+	if !d.condemned.Swap(true) {
+		err = errors.Join(err, d.writeFile(damagedFile, []byte(reason)))
+		d.fail(err)
+	}
+	return err
+}
+
+func setAside(config Config, reason error) error {
+	if len(config.Members) == 1 {
+		return fmt.Errorf("%w; there is no other meta node to recover from, so restore the directory from a backup", reason)
+	}
+	files := config.FS
+	for n := 1; ; n++ {
+		aside := files.PathJoin(config.Dir, fmt.Sprintf("damaged-%d", n))
+		if _, err := files.Stat(aside); err == nil {
+			continue
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		config.Log.Error("setting this node's data aside, to recover from the others; remove it when that is done",
+			"reason", reason, "aside", aside)
+		if err := files.Rename(files.PathJoin(config.Dir, dataDir), aside); err != nil {
+			return err
+		}
+		return syncDir(files, config.Dir)
+	}
+}
+
+func lockDir(files vfs.FS, dir string) (io.Closer, error) {
+	if err := makeDir(files, dir); err != nil {
+		return nil, err
+	}
+	lock, err := files.Lock(files.PathJoin(dir, "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock %s; is it in use by another process? %w", dir, err)
+	}
+	return lock, nil
+}
+
+// makeDir makes a directory and its parents, so that they survive a crash.
+func makeDir(files vfs.FS, dir string) error {
+	parent := files.PathDir(dir)
+	if _, err := files.Stat(dir); err == nil || parent == dir {
+		return nil
+	}
+	if err := makeDir(files, parent); err != nil {
+		return err
+	}
+	if err := files.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncDir(files, parent)
+}
+
+func syncDir(files vfs.FS, dir string) error {
+	file, err := files.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (d *disk) readFile(name string) ([]byte, error) {
+	file, err := d.fs.Open(d.path(name))
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(io.LimitReader(file, 1<<20))
+	return data, errors.Join(err, file.Close())
+}
+
+// writeFile replaces a file, whole or not at all.
+func (d *disk) writeFile(name string, data []byte) error {
+	temporary := d.path(name + ".new")
+	file, err := d.fs.Create(temporary, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(bytes.Clone(data)) // A vfs.File may scribble on what it is given.
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(temporary, d.path(name)); err != nil {
+		return err
+	}
+	return syncDir(d.fs, d.dir)
+}

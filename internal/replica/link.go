@@ -1,0 +1,310 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A member that restarts may have lost what it promised, while the promise is
+// still on its way, or counted towards a majority that is not complete yet. Its
+// poll finds every majority that was complete. To void the rest:
+//
+//  1. Each batch tells the sender's run, and how many restarts it has been told
+//     of by polls. Any majority that could complete later includes a member that
+//     answered the poll, so the news arrives no later than that member's promise.
+//  2. On such news, or on being polled, a member forgets the promises that it has
+//     counted, and draws a new challenge.
+//  3. It hears only batches that echo its challenge, which no dead run can know.
+
+const (
+	// window is how many batches may be on their way to a peer. A tick may exceed
+	// it, so that calls that were lost hold up no heartbeat.
+	window       = 16
+	batchTimeout = 2 * time.Second
+	batchBytes   = 1 << 20
+	maxOutbox    = 1 << 14
+	// A batch that overtakes another waits gapWait for it, maxEarly at a time.
+	// Raft can take any order, but pays a round trip for each append out of turn.
+	gapWait  = 10 * time.Millisecond
+	maxEarly = 2 * window
+	// maxCounter keeps a peer's terms and indexes far from overflow.
+	maxCounter = 1 << 62
+)
+
+// link is the traffic with one peer. All but inFlight belongs to the loop.
+type link struct {
+	peer    member
+	address string
+
+	outbox   []*pb.RaftMessage
+	urgent   bool // Otherwise the outbox waits for company, or for the next tick.
+	sent     uint64
+	inFlight atomic.Int32
+	acked    map[uint32]entryID // By group, the term and index last acknowledged.
+
+	// From the peer's latest batch.
+	run, polls, challenge, echo uint64
+	received                    uint64
+	heard                       uint64 // The tick of the last batch that counted.
+	early                       []*pb.RaftBatch
+}
+
+func (h *Host) linkTo(m member) *link {
+	for _, l := range h.links {
+		if l.peer == m {
+			return l
+		}
+	}
+	return nil
+}
+
+func (l *link) enqueue(g *Group, m *raftpb.Message) {
+	if len(l.outbox) >= maxOutbox {
+		return
+	}
+	out := &pb.RaftMessage{
+		Group: uint32(g.id), Type: int32(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(),
+		Commit: m.GetCommit(), Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.Context,
+	}
+	for _, e := range m.Entries {
+		out.Entries = append(out.Entries, &pb.RaftMessage_Entry{Term: e.GetTerm(), Command: e.Data})
+	}
+	l.outbox = append(l.outbox, out)
+	if !l.routine(out) {
+		l.urgent = true
+	}
+}
+
+// routine reports whether a message tells the leader nothing that it waits for.
+func (l *link) routine(m *pb.RaftMessage) bool {
+	switch raftpb.MessageType(m.Type) {
+	case raftpb.MsgHeartbeatResp:
+		return len(m.Context) == 0 && l.acked[m.Group].term == m.Term
+	case raftpb.MsgAppResp:
+		if m.Reject {
+			return false
+		}
+		if l.acked == nil {
+			l.acked = map[uint32]entryID{}
+		}
+		previous := l.acked[m.Group]
+		l.acked[m.Group] = entryID{m.Term, m.Index}
+		return previous == l.acked[m.Group]
+	default:
+		return false
+	}
+}
+
+func (h *Host) flushLink(l *link, tick bool) {
+	l.urgent = l.urgent || tick && (len(l.outbox) > 0 || l.echo != h.challenge)
+	for h.started && l.urgent && (tick || l.inFlight.Load() < window) {
+		n := 0
+		for size := 0; n < len(l.outbox) && size < batchBytes; n++ {
+			size += entryOverhead
+			for _, e := range l.outbox[n].Entries {
+				size += entryOverhead + len(e.Command)
+			}
+		}
+		l.sent++
+		id := h.identity()
+		batch := &pb.RaftBatch{
+			Cluster: id.Cluster, Era: id.Era, From: uint32(h.self), Run: h.run, Number: l.sent,
+			Polls: h.polls, Challenge: h.challenge, Echo: l.challenge, Messages: l.outbox[:n:n],
+		}
+		if l.outbox = l.outbox[n:]; len(l.outbox) == 0 {
+			l.outbox, l.urgent = nil, false
+		}
+		l.inFlight.Add(1)
+		h.workers.Go(func() {
+			ctx, cancel := context.WithTimeout(h.life, batchTimeout)
+			defer cancel()
+			_, _ = sendBatch.Call(ctx, h.config.Node, l.address, batch) // Raft makes up for a loss.
+			if l.inFlight.Add(-1) == window-1 {
+				h.report(func() {})
+			}
+		})
+	}
+}
+
+// admit checks that a call comes from a fellow member of the same era.
+func (h *Host) admit(cluster uint64, era *pb.Era, from uint32) error {
+	switch own := h.identity().Cluster; {
+	case own == 0:
+		return wire.Unavailable("this node has not joined a cluster yet")
+	case cluster != own:
+		return wire.Errorf(pb.Failure_WRONG_CLUSTER, "this node belongs to cluster %016x, not %016x", own, cluster)
+	case h.linkTo(member(from)) == nil:
+		return wire.Malformed("there is no other member %d", from)
+	}
+	return h.meetEra(era)
+}
+
+func (h *Host) receiveBatch(ctx context.Context, batch *pb.RaftBatch) (*pb.Empty, error) {
+	if err := h.admit(batch.Cluster, batch.Era, batch.From); err != nil {
+		return nil, err
+	}
+	for _, m := range batch.Messages {
+		if int64(m.Group) >= int64(len(h.groups)) || !wellFormed(m) {
+			return nil, wire.Malformed("a Raft message of type %d for group %d makes no sense", m.Type, m.Group)
+		}
+	}
+	return &pb.Empty{}, h.post(ctx, func() { h.sortBatch(batch) })
+}
+
+func wellFormed(m *pb.RaftMessage) bool {
+	if m.Term == 0 || max(m.Term, m.LogTerm, m.Index, m.Commit, m.RejectHint) > maxCounter {
+		return false
+	}
+	switch raftpb.MessageType(m.Type) {
+	case raftpb.MsgApp:
+		term := m.LogTerm
+		for _, e := range m.Entries {
+			if e.Term < max(term, 1) || len(e.Command) > MaxCommand {
+				return false
+			}
+			term = e.Term
+		}
+		return term <= m.Term
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:
+		return len(m.Context) == 0 || len(m.Context) == 8
+	case raftpb.MsgAppResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
+		return true
+	default:
+		return false
+	}
+}
+
+// sortBatch puts a peer's batches back in the order in which they were sent.
+func (h *Host) sortBatch(batch *pb.RaftBatch) {
+	if !h.started {
+		return
+	}
+	l := h.linkTo(member(batch.From))
+	if batch.Run != l.run {
+		l.early = nil
+		h.takeBatch(l, batch)
+		return
+	}
+	at, _ := slices.BinarySearchFunc(l.early, batch, func(a, b *pb.RaftBatch) int { return cmp.Compare(a.Number, b.Number) })
+	l.early = slices.Insert(l.early, at, batch)
+	for len(l.early) > maxEarly || len(l.early) > 0 && l.early[0].Number <= l.received+1 {
+		h.takeBatch(l, l.early[0])
+		l.early = slices.Delete(l.early, 0, 1)
+	}
+	if len(l.early) > 0 && !h.gapTimer {
+		h.gapTimer = true
+		h.workers.Go(func() {
+			if wire.Sleep(h.life, gapWait) == nil {
+				h.report(h.skipGaps)
+			}
+		})
+	}
+}
+
+func (h *Host) skipGaps() {
+	h.gapTimer = false
+	for _, l := range h.links {
+		for _, batch := range l.early {
+			h.takeBatch(l, batch)
+		}
+		l.early = nil
+	}
+}
+
+func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
+	if batch.Run != l.run || batch.Number > l.received {
+		h.shakeHands(l, batch)
+	}
+	// The era may have ended while the batch waited.
+	if batch.Echo != h.challenge || !sameEra(batch.Era, h.identity().Era) {
+		return
+	}
+	l.heard = h.ticks
+	for _, m := range batch.Messages {
+		h.groups[m.Group].receive(l.peer, m)
+	}
+}
+
+func (h *Host) shakeHands(l *link, batch *pb.RaftBatch) {
+	if batch.Run != l.run || batch.Polls != l.polls {
+		h.forgetPromises()
+	}
+	changed := batch.Challenge != l.challenge || batch.Echo != l.echo
+	if batch.Challenge != l.challenge || batch.Echo != h.challenge {
+		l.urgent, l.acked = true, nil
+	}
+	l.run, l.received, l.polls, l.challenge, l.echo = batch.Run, batch.Number, batch.Polls, batch.Challenge, batch.Echo
+	if changed && l.echo == h.challenge {
+		for _, g := range h.groups {
+			g.drain()
+			g.resume(l.peer)
+		}
+	}
+}
+
+// forgetPromises is step 2 above. What waits to be sent goes too: it may answer
+// a request of the dead run, or rest on what that run had acknowledged.
+func (h *Host) forgetPromises() {
+	h.challenge = nonce()
+	if !h.started {
+		return
+	}
+	for _, g := range h.groups {
+		g.drain()
+		g.forgetPromises()
+		g.drain()
+	}
+	for _, l := range h.links {
+		l.outbox, l.urgent, l.acked = nil, true, nil
+	}
+}
+
+// receive gives Raft a peer's message, unless R15 forbids it, or it claims what
+// cannot be, which Raft would answer with a panic.
+func (g *Group) receive(from member, in *pb.RaftMessage) {
+	kind := raftpb.MessageType(in.Type)
+	switch kind {
+	case raftpb.MsgApp:
+		if len(in.Entries) > 0 && g.host.writer.overloaded() {
+			return
+		}
+	case raftpb.MsgAppResp:
+		if in.Term == g.log.term && in.Index > g.log.last().index {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		if in.Term >= g.log.term && in.Commit > g.log.last().index {
+			return
+		}
+	case raftpb.MsgHeartbeatResp:
+		if len(in.Context) > 0 && (g.reign == nil || binary.LittleEndian.Uint64(in.Context) > g.reign.readsMade) {
+			return
+		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if g.behind() && (entryID{in.LogTerm, in.Index}).before(g.floor) {
+			return
+		}
+	default: // These lead to a campaign, or to its success.
+		if g.behind() {
+			return
+		}
+	}
+	m := &raftpb.Message{
+		Type: &kind, From: new(from.raftID()), To: new(g.host.self.raftID()), Term: &in.Term, LogTerm: &in.LogTerm,
+		Index: &in.Index, Commit: &in.Commit, Reject: &in.Reject, RejectHint: &in.RejectHint, Context: in.Context,
+	}
+	for i, e := range in.Entries {
+		m.Entries = append(m.Entries, &raftpb.Entry{Term: &e.Term, Index: new(in.Index + 1 + uint64(i)), Data: e.Command})
+	}
+	g.step(m)
+	g.drain()
+}

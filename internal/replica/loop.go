@@ -1,0 +1,202 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+const (
+	// tickEvery is the time between heartbeats. A process that is held up loses
+	// its ticks, and so does not blame the others for the silence.
+	tickEvery = 100 * time.Millisecond
+	// A follower campaigns after electionTicks to twice that without a leader.
+	electionTicks = 5
+
+	maxEvents = 1024
+	// maxBacklog is how much log may wait for the disk before no more is taken.
+	maxBacklog = 32 << 20
+	// maxLogBytes is how far a group's log may grow for a follower's sake.
+	maxLogBytes = 1 << 30
+)
+
+// post hands work to the loop.
+func (h *Host) post(ctx context.Context, event func()) error {
+	select {
+	case h.events <- event:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-h.life.Done():
+		return wire.Unavailable("%v", errStopped)
+	}
+}
+
+// report is post for the host's own goroutines, which stop when the loop does.
+func (h *Host) report(event func()) { _ = h.post(h.life, event) }
+
+// wait receives from a channel, unless the caller gives up or the host stops.
+func wait[T any](ctx context.Context, h *Host, from <-chan T) (value T, err error) {
+	select {
+	case value = <-from:
+	case <-ctx.Done():
+		err = ctx.Err()
+	case <-h.life.Done():
+		err = wire.Unavailable("%v", errStopped)
+	}
+	return value, err
+}
+
+// inLoop returns what a function returns in the loop.
+func inLoop[T any](ctx context.Context, h *Host, f func() T) (value T, err error) {
+	result := make(chan T, 1)
+	if err := h.post(ctx, func() { result <- f() }); err != nil {
+		return value, err
+	}
+	return wait(ctx, h, result)
+}
+
+func (h *Host) loop() {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case unreadableLog:
+			h.stop(cause.error)
+		default:
+			panic(cause)
+		}
+	}()
+	// Members that start together must not time out together.
+	ticker := time.NewTimer(rand.N(tickEvery))
+	defer ticker.Stop()
+	for {
+		tick := false
+		select {
+		case event := <-h.events:
+			event()
+		case <-ticker.C:
+			ticker.Reset(tickEvery)
+			tick = true
+		case <-h.life.Done():
+			return
+		}
+		// Whatever has queued up shares one write and one batch to each peer.
+		for range len(h.events) {
+			(<-h.events)()
+		}
+		if tick {
+			h.tick()
+		}
+		h.settle()
+		for _, l := range h.links {
+			h.flushLink(l, tick)
+		}
+		h.writer.submit()
+	}
+}
+
+func (h *Host) tick() {
+	h.ticks++
+	if !h.started {
+		return
+	}
+	for _, g := range h.groups {
+		g.tick()
+	}
+	h.truncateLogs()
+}
+
+// settle lets each group that something has happened to do what follows.
+func (h *Host) settle() {
+	for _, g := range h.touched {
+		g.settle()
+		g.touched = false
+	}
+	h.touched = h.touched[:0]
+}
+
+// logWriter gathers the groups' changes while the disk syncs the last lot.
+type logWriter struct {
+	db     *pebble.DB
+	batch  *pebble.Batch
+	number uint64 // Of the write that batch will be.
+	synced uint64 // Of the last that is durable.
+	queue  chan *pebble.Batch
+}
+
+func newLogWriter(db *pebble.DB) logWriter {
+	return logWriter{db: db, batch: db.NewBatch(), number: 1, queue: make(chan *pebble.Batch, 1)}
+}
+
+func (w *logWriter) submit() {
+	if w.synced == w.number-1 && !w.batch.Empty() {
+		w.queue <- w.batch
+		w.batch = w.db.NewBatch()
+		w.number++
+	}
+}
+
+func (w *logWriter) overloaded() bool { return w.batch.Len() > maxBacklog }
+
+func (h *Host) writeLog() {
+	for {
+		batch, err := wait(h.life, h, h.writer.queue)
+		if err != nil {
+			return
+		}
+		// A plain commit would not return a failed sync, but call Fatalf.
+		if err = h.disk.log.ApplyNoSyncWait(batch, pebble.Sync); err == nil {
+			err = batch.SyncWait()
+		}
+		if err != nil {
+			h.stop(fmt.Errorf("syncing the Raft log in %s: %w", h.config.Dir, err))
+			return
+		}
+		h.report(h.logSynced)
+		_ = batch.Close() // It only goes back to a pool.
+	}
+}
+
+func (h *Host) logSynced() {
+	h.writer.synced++
+	for _, g := range h.groups {
+		if len(g.held) > 0 || g.recovering {
+			g.touch()
+		}
+	}
+}
+
+// truncateLogs flushes the state when some log has grown long, and then cuts
+// every log down to what it should keep.
+func (h *Host) truncateLogs() {
+	keep := h.config.KeepLogBytes
+	due := false
+	for _, g := range h.groups {
+		due = due || g.log.size() > 2*keep && g.log.bytes(g.log.base, g.dispensable()) > 2*keep
+	}
+	if !due || h.flushing {
+		return
+	}
+	h.flushing = true
+	flushed := make([]uint64, len(h.groups))
+	for i, g := range h.groups {
+		flushed[i] = g.log.applied.index
+	}
+	h.workers.Go(func() {
+		if err := h.disk.flush(h.life); err != nil {
+			h.stop(fmt.Errorf("flushing the state: %w", err))
+			return
+		}
+		h.report(func() {
+			h.flushing = false
+			for i, g := range h.groups {
+				g.log.truncate(min(flushed[i], g.dispensable()), keep)
+			}
+		})
+	})
+}

@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+func (h *Host) status(ctx context.Context, _ *pb.Empty) (*pb.MetaStatus, error) {
+	return inLoop(ctx, h, func() *pb.MetaStatus {
+		id := h.identity()
+		status := &pb.MetaStatus{Address: h.config.Self, Cluster: id.Cluster, Recovering: h.recovering() || id.Blank}
+		for _, g := range h.groups {
+			group := g.status()
+			status.Groups = append(status.Groups, group)
+			if g.recovering && status.Awaits == "" {
+				status.Awaits = group.Awaits
+			}
+		}
+		return status
+	})
+}
+
+func (g *Group) status() *pb.MetaStatus_Group {
+	h := g.host
+	status := &pb.MetaStatus_Group{
+		Group: uint32(g.id), Role: "candidate", Leader: g.leaderAddress(), Term: g.log.term,
+		Applied: g.log.applied.index, Commit: g.log.applied.index, LogBytes: g.log.size(),
+	}
+	if g.raft != nil {
+		status.Commit = g.raft.BasicStatus().GetCommit()
+	}
+	switch {
+	case g.reign != nil:
+		status.Role = "leader"
+	case g.recovering:
+		status.Role = "recovering"
+	case g.role == raft.StateFollower:
+		status.Role = "follower"
+	}
+	switch {
+	case g.recovering && status.Leader == "" && h.awaits != "":
+		status.Awaits = h.awaits
+	case g.recovering:
+		status.Awaits = fmt.Sprintf("the log of group %d up to entry %d, which its leader will send", g.id, g.floor.index)
+	case status.Leader == "":
+		status.Awaits = fmt.Sprintf("an election, which needs %d of the %d meta nodes up, recovered and connected",
+			h.majority(), len(h.config.Members))
+	}
+	return status
+}
+
+func refusal(format string, args ...any) error {
+	return &wire.Error{Code: pb.Failure_REFUSED, Errno: syscall.EINVAL, Message: fmt.Sprintf(format, args...)}
+}
+
+// forceRecovery begins an era in which the members that answer now recover from
+// each other alone.
+func (h *Host) forceRecovery(ctx context.Context, request *pb.ForceRecoveryRequest) (*pb.ForceRecoveryReply, error) {
+	recovering, err := inLoop(ctx, h, h.recovering)
+	if err != nil {
+		return nil, err
+	}
+	if !recovering {
+		return nil, refusal("%s has recovered already: ask a node that is waiting", h.config.Self)
+	}
+	p := h.pollOthers(ctx)
+	switch {
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case h.awaited(p) == "":
+		return nil, refusal("%s is recovering by itself", h.config.Self)
+	case len(p.replies)+1 < h.majority():
+		return nil, refusal("a cluster needs %d meta nodes, and only %d answer: start empty ones at the lost addresses first",
+			h.majority(), len(p.replies)+1)
+	case p.cluster == 0:
+		return nil, refusal("none of the meta nodes that answer holds any data: start them all")
+	}
+	reply := &pb.ForceRecoveryReply{Warning: "Changes that none of the kept nodes holds are lost for good, even confirmed ones. " +
+		"Restart the stores and the mounts afterwards, and run fsck."}
+	for m, address := range h.config.Members {
+		if p.heard&member(m).bit() != 0 {
+			reply.Kept = append(reply.Kept, address)
+		} else {
+			reply.Abandoned = append(reply.Abandoned, address)
+		}
+	}
+	if !request.AcceptDataLoss {
+		return reply, nil
+	}
+	h.log.Warn("an operator has forced recovery", "kept", reply.Kept, "abandoned", reply.Abandoned)
+	return reply, h.disk.changeIdentity(func(id *pb.MetaIdentity) error {
+		number := id.Era.GetNumber()
+		for _, other := range p.replies {
+			number = max(number, other.Identity.Era.GetNumber())
+		}
+		id.Era = &pb.Era{Number: number + 1, Kept: p.heard}
+		if id.Cluster == 0 {
+			id.Cluster = p.cluster
+		}
+		h.trusted.Store(p.heard)
+		return nil
+	})
+}
+
+func sameEra(a, b *pb.Era) bool { return a.GetNumber() == b.GetNumber() && a.GetKept() == b.GetKept() }
+
+// meetEra returns nil if a fellow member's era is this member's, or now is. One
+// that a forced recovery left out may have applied what the others have since
+// replaced, so it gives up its data.
+func (h *Host) meetEra(era *pb.Era) error {
+	if sameEra(era, h.identity().Era) {
+		return nil
+	}
+	return h.disk.changeIdentity(func(id *pb.MetaIdentity) error {
+		switch own := id.Era.GetNumber(); {
+		case sameEra(era, id.Era):
+		case era.GetNumber() <= own:
+			return wire.Unavailable("a forced recovery has left that node out")
+		case era.Number == own+1 && era.Kept&h.self.bit() != 0:
+			id.Era = era
+		default:
+			return h.disk.condemn("an operator has forced a recovery without this node")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,336 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A member cannot tell its own disk from an old copy of it, so every start is a
+// recovery (R15). The member is deaf to Raft until it has polled enough others to
+// meet every majority that it could have been part of. For each group it then
+// adopts the newest term, and takes the newest log as its floor: it votes only
+// for candidates that reach the floor, and campaigns only once it does so itself.
+// That is as good as holding that log, and Raft does the copying.
+
+const (
+	pollTimeout = time.Second
+	// Members that start together find each other within the first, quick polls.
+	quickPolls     = 50
+	quickPollPause = 10 * time.Millisecond
+	pollPause      = 200 * time.Millisecond
+)
+
+// poll is the outcome of asking all other members.
+type poll struct {
+	own     *pb.MetaIdentity
+	cluster uint64          // The member's own, or else the one that most replies name.
+	replies []*pb.PollReply // From members of that cluster, or of none yet.
+	heard   uint64          // The set of those, and this member.
+	silent  []string        // The others, each with the reason.
+	foreign []error         // Of those that belong elsewhere.
+}
+
+// recoverGroups polls until every group has caught up. A floor may name entries
+// that were never committed and are gone, so later polls replace it.
+func (h *Host) recoverGroups() {
+	for round := 0; ; round++ {
+		done, err := h.recoverOnce()
+		if err != nil {
+			h.stop(err)
+		}
+		pause := pollPause
+		if round < quickPolls {
+			pause = quickPollPause
+		}
+		if done || wire.Sleep(h.life, pause) != nil {
+			return
+		}
+	}
+}
+
+func (h *Host) recoverOnce() (done bool, err error) {
+	var polls uint64
+	if done, err = inLoop(h.life, h, func() bool { polls = h.polls; return !h.recovering() }); err != nil {
+		return false, err
+	}
+	if done {
+		h.trusted.Store(0)
+		h.log.Info("caught up in every group")
+		return true, h.disk.changeIdentity(func(id *pb.MetaIdentity) error { id.Blank = false; return nil })
+	}
+	p := h.pollOthers(h.life)
+	if len(p.foreign) >= h.majority() {
+		return false, fmt.Errorf("this node and its directory %s do not belong with the other meta nodes: %w",
+			h.config.Dir, errors.Join(p.foreign...))
+	}
+	if awaits := h.awaited(p); awaits != "" {
+		return false, h.post(h.life, func() { h.noteAwaits(awaits) })
+	}
+	if p.own.Cluster == 0 {
+		if err := h.join(p, polls); err != nil || h.identity().Cluster == 0 {
+			return false, err
+		}
+	}
+	h.announce(h.identity().Cluster)
+	return false, h.post(h.life, func() { h.adopt(p) })
+}
+
+func (h *Host) pollOthers(ctx context.Context) *poll {
+	p := &poll{own: h.identity(), heard: h.self.bit()}
+	replies, errs := make([]*pb.PollReply, len(h.links)), make([]error, len(h.links))
+	var calls sync.WaitGroup
+	for i, l := range h.links {
+		request := &pb.PollRequest{Asker: p.own, Run: h.run, Target: uint32(l.peer), Forced: h.trusted.Load() != 0}
+		calls.Go(func() { replies[i], errs[i] = h.pollOne(ctx, l, request) })
+	}
+	calls.Wait()
+
+	p.cluster = p.own.Cluster
+	named := map[uint64]int{}
+	for _, reply := range replies {
+		if id := reply.GetIdentity().GetCluster(); id != 0 && p.own.Cluster == 0 {
+			if named[id]++; named[id] > named[p.cluster] {
+				p.cluster = id
+			}
+		}
+	}
+	for i, l := range h.links {
+		err := errs[i]
+		if err == nil {
+			err = h.checkReply(p, l, replies[i])
+		}
+		if err == nil {
+			p.replies, p.heard = append(p.replies, replies[i]), p.heard|l.peer.bit()
+			continue
+		}
+		p.silent = append(p.silent, fmt.Sprintf("%s (%v)", l.address, err))
+		if wire.Is(err, pb.Failure_WRONG_CLUSTER) {
+			p.foreign = append(p.foreign, fmt.Errorf("%s: %w", l.address, err))
+		}
+	}
+	return p
+}
+
+// pollOne asks a member, and failing that asks the others to ask it, so that one
+// broken link does not keep this member out.
+func (h *Host) pollOne(ctx context.Context, target *link, request *pb.PollRequest) (*pb.PollReply, error) {
+	ask := func(l *link) (*pb.PollReply, error) {
+		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+		defer cancel()
+		return sendPoll.Call(ctx, h.config.Node, l.address, request)
+	}
+	reply, err := ask(target)
+	if !wire.Is(err, pb.Failure_UNAVAILABLE) {
+		return reply, err
+	}
+	relayed := make([]*pb.PollReply, len(h.links))
+	var calls sync.WaitGroup
+	for i, l := range h.links {
+		if l != target {
+			calls.Go(func() { relayed[i], _ = ask(l) })
+		}
+	}
+	calls.Wait()
+	for _, reply := range relayed {
+		if reply != nil {
+			return reply, nil
+		}
+	}
+	return nil, err
+}
+
+func (h *Host) checkReply(p *poll, l *link, reply *pb.PollReply) error {
+	other := reply.Identity
+	if err := disagreement(&pb.MetaIdentity{Cluster: p.cluster, Members: p.own.Members, Groups: p.own.Groups}, other); err != nil {
+		return wire.Errorf(pb.Failure_WRONG_CLUSTER, "%v", err)
+	}
+	absurd := func(g *pb.PollReply_Group) bool { return max(g.Term, g.LastTerm, g.LastIndex) > maxCounter }
+	if member(other.Member) != l.peer || len(reply.Groups) != len(h.groups) || slices.ContainsFunc(reply.Groups, absurd) {
+		return wire.Malformed("its answer makes no sense")
+	}
+	if p.own.Cluster != 0 && other.Cluster != 0 {
+		return h.meetEra(other.Era)
+	}
+	return nil
+}
+
+// pristine reports whether no election has ever reached those who replied.
+func (p *poll) pristine() bool {
+	return !slices.ContainsFunc(p.replies, func(reply *pb.PollReply) bool {
+		return slices.ContainsFunc(reply.Groups, func(g *pb.PollReply_Group) bool { return g.Term != 0 })
+	})
+}
+
+// awaited says why a poll is not enough to recover from, or "" if it is.
+func (h *Host) awaited(p *poll) string {
+	const override = "force this node's recovery, which may lose confirmed changes"
+	whole := 0 // Those that are not known to have lost their disks.
+	for _, reply := range p.replies {
+		if !reply.Identity.Blank {
+			whole++
+		}
+	}
+	blank := len(p.replies) - whole
+	if p.own.Blank {
+		blank++
+	}
+	silent := strings.Join(p.silent, "; ")
+	switch trusted := h.trusted.Load(); {
+	case p.cluster == 0 && silent != "":
+		return "an answer from " + silent + ". A cluster is founded only when every meta node is up and empty: start them all"
+	case p.cluster == 0 && h.self != 0:
+		return h.config.Members[0] + ", which is founding the cluster"
+	case trusted != 0 && p.heard&trusted == trusted, trusted == 0 && whole >= h.majority():
+		return ""
+	case silent != "":
+		return "an answer from " + silent + ". This node may have lost changes that only they hold. " +
+			"Start them, or mend the network; if they are gone for good, " + override
+	case blank >= h.majority() && !p.pristine():
+		return fmt.Sprintf("an operator: %d of the %d meta nodes have lost their data, and the rest may not hold every change. "+
+			"Put their directories back; if those are gone for good, %s", blank, len(h.config.Members), override)
+	}
+	return ""
+}
+
+// join stores the cluster's id, which the first member draws if there is none.
+// It does nothing if a restart has been heard of since the poll began: the id may
+// come from a founder that has lost it, and is about to draw another.
+func (h *Host) join(p *poll, polls uint64) error {
+	cluster := p.cluster
+	if cluster == 0 {
+		cluster = nonce()
+	}
+	// Polls are answered in turn with this change, so none slips in between.
+	err := h.disk.changeIdentity(func(id *pb.MetaIdentity) error {
+		if quiet, err := inLoop(h.life, h, func() bool { return h.polls == polls }); !quiet || id.Cluster != 0 {
+			return err
+		}
+		// Nothing can have been forgotten before the first election.
+		id.Cluster, id.Blank = cluster, !p.pristine()
+		for _, reply := range p.replies {
+			if era := reply.Identity.Era; era.GetNumber() > id.Era.GetNumber() {
+				id.Era = era
+			}
+		}
+		return nil
+	})
+	if err == nil && h.identity().Cluster != 0 {
+		h.log.Info("joined", "cluster", fmt.Sprintf("%016x", cluster))
+	}
+	return err
+}
+
+func (h *Host) noteAwaits(awaits string) {
+	// At a first start the others are usually only a moment behind.
+	if h.ticks > 2*electionTicks && h.ticks >= h.nextWarning {
+		h.nextWarning = h.ticks + uint64(time.Minute/tickEvery)
+		h.log.Warn("cannot recover yet", "awaits", awaits)
+	}
+	h.awaits = awaits
+}
+
+// adopt takes each group's floor, and at first its term, from a sufficient poll.
+func (h *Host) adopt(p *poll) {
+	h.awaits = ""
+	for i, g := range h.groups {
+		var term uint64
+		g.floor = entryID{}
+		for _, reply := range p.replies {
+			theirs := reply.Groups[i]
+			term = max(term, theirs.Term)
+			if last := (entryID{theirs.LastTerm, theirs.LastIndex}); g.floor.before(last) {
+				g.floor = last
+			}
+		}
+		if !h.started {
+			if err := g.start(term); err != nil {
+				h.stop(fmt.Errorf("starting group %d: %w", g.id, err))
+				return
+			}
+			if len(h.links) == 0 {
+				g.campaign()
+			}
+		}
+		g.touch()
+	}
+	if !h.started {
+		h.started = true
+		h.forgetPromises()
+	}
+}
+
+// checkRecovered ends a group's recovery once its log reaches the floor on disk.
+func (g *Group) checkRecovered() {
+	if !g.recovering {
+		return
+	}
+	if g.behind() {
+		g.floorWrite = 0
+		return
+	}
+	if g.floorWrite == 0 {
+		g.floorWrite = g.log.write
+	}
+	g.recovering = g.floorWrite > g.host.writer.synced
+}
+
+func (h *Host) recovering() bool {
+	return slices.ContainsFunc(h.groups, func(g *Group) bool { return g.recovering })
+}
+
+func (h *Host) answerPoll(ctx context.Context, request *pb.PollRequest) (*pb.PollReply, error) {
+	asker := request.Asker
+	if err := disagreement(h.identity(), asker); err != nil {
+		return &pb.PollReply{Identity: h.identity()}, nil // The asker will see why.
+	}
+	if h.linkTo(member(asker.Member)) == nil {
+		return nil, wire.Malformed("the poll does not come from another member")
+	}
+	if target := h.linkTo(member(request.Target)); target != nil {
+		if request.Relayed {
+			return nil, wire.Malformed("%s leads to %s", target.address, h.config.Self)
+		}
+		request.Relayed = true
+		return sendPoll.Call(ctx, h.config.Node, target.address, request)
+	}
+	// One of an earlier era is answered too, so that it learns of this one.
+	if own := h.identity(); own.Cluster != 0 && asker.Cluster != 0 && asker.Era.GetNumber() > own.Era.GetNumber() {
+		if err := h.meetEra(asker.Era); err != nil {
+			return nil, err
+		}
+	}
+	if request.Forced && asker.Era.GetKept()&h.self.bit() != 0 && asker.Era.GetNumber() >= h.identity().Era.GetNumber() {
+		h.trusted.Store(asker.Era.Kept)
+	}
+	var reply *pb.PollReply
+	err := h.disk.changeIdentity(func(id *pb.MetaIdentity) (err error) {
+		reply, err = inLoop(ctx, h, func() *pb.PollReply { return h.describe(request) })
+		return err
+	})
+	return reply, err
+}
+
+func (h *Host) describe(request *pb.PollRequest) *pb.PollReply {
+	if asker := request.Asker.Member; h.askers[asker] != request.Run {
+		h.askers[asker] = request.Run
+		h.polls++
+		h.forgetPromises()
+	}
+	reply := &pb.PollReply{Identity: proto.CloneOf(h.identity())}
+	reply.Identity.Blank = reply.Identity.Blank && h.recovering()
+	for _, g := range h.groups {
+		last := g.log.last()
+		reply.Groups = append(reply.Groups, &pb.PollReply_Group{Term: g.log.term, LastTerm: last.term, LastIndex: last.index})
+	}
+	return reply
+}
