@@ -1,0 +1,146 @@
+// Package kv is how the replicated state machines read and write Pebble: ordered
+// keys, protobuf values, and no error returns. A machine that skipped a command
+// because its disk failed would part from its peers, so any error here stops the
+// process, which then recovers from the others.
+package kv
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+)
+
+// Key is a key or a prefix. Its methods return a longer copy, and numbers are
+// big-endian, so that keys sort as their parts do.
+type Key []byte
+
+// Byte appends one byte.
+func (k Key) Byte(b byte) Key { return append(k.grown(1), b) }
+
+// Uint appends eight bytes.
+func (k Key) Uint(n uint64) Key { return binary.BigEndian.AppendUint64(k.grown(8), n) }
+
+// Bytes appends bytes as they are.
+func (k Key) Bytes(b []byte) Key { return append(k.grown(len(b)), b...) }
+
+func (k Key) grown(n int) Key { return append(make(Key, 0, len(k)+n), k...) }
+
+// UintAt reads what Uint appended at an offset.
+func (k Key) UintAt(offset int) uint64 { return binary.BigEndian.Uint64(k[offset:]) }
+
+// LastUint reads what Uint appended last.
+func (k Key) LastUint() uint64 { return k.UintAt(len(k) - 8) }
+
+// Next returns the first key after k.
+func (k Key) Next() Key { return k.Byte(0) }
+
+// End returns the first key after all that start with k.
+func (k Key) End() Key {
+	end := k.grown(0)
+	for i := len(end) - 1; i >= 0; i-- {
+		if end[i]++; end[i] != 0 {
+			return end[:i+1]
+		}
+	}
+	return nil
+}
+
+// Read passes a key's value to use, which must not keep it, and reports whether
+// there is one.
+func Read(state pebble.Reader, key Key, use func(value []byte)) bool {
+	value, closer, err := state.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false
+	}
+	must(err)
+	use(value)
+	must(closer.Close())
+	return true
+}
+
+// Get returns the message at a key, or nil.
+func Get[M any](state pebble.Reader, key Key) (message *M) {
+	Read(state, key, func(value []byte) { message = Decode[M](value) })
+	return message
+}
+
+// GetUint returns the number at a key, or 0.
+func GetUint(state pebble.Reader, key Key) (n uint64) {
+	Read(state, key, func(value []byte) { n = Key(value).UintAt(0) })
+	return n
+}
+
+// Set stores bytes.
+func Set(state *pebble.Batch, key Key, value []byte) { must(state.Set(key, value, nil)) }
+
+// Put stores a message.
+func Put(state *pebble.Batch, key Key, message proto.Message) { Set(state, key, Encode(nil, message)) }
+
+// PutUint stores a number.
+func PutUint(state *pebble.Batch, key Key, n uint64) { Set(state, key, Key(nil).Uint(n)) }
+
+// Delete removes a key.
+func Delete(state *pebble.Batch, key Key) { must(state.Delete(key, nil)) }
+
+// Encode appends a message to head.
+func Encode(head []byte, message proto.Message) []byte {
+	value, err := proto.MarshalOptions{}.MarshalAppend(head, message)
+	must(err)
+	return value
+}
+
+// Decode reads what Encode wrote.
+func Decode[M any](value []byte) *M {
+	message := new(M)
+	must(proto.Unmarshal(value, any(message).(proto.Message)))
+	return message
+}
+
+// Under yields the keys that start with a prefix, as Range does.
+func Under(state pebble.Reader, prefix Key) iter.Seq2[Key, []byte] {
+	return Range(state, prefix, prefix.End())
+}
+
+// Range yields the keys in [from, to) with their values, which last until the
+// next step. It does not see what is written meanwhile.
+func Range(state pebble.Reader, from, to Key) iter.Seq2[Key, []byte] {
+	return func(yield func(Key, []byte) bool) {
+		cursor := Open(state, from, to)
+		defer cursor.Close()
+		for ok := cursor.First(); ok && yield(cursor.Key(), cursor.Value()); {
+			ok = cursor.Next()
+		}
+	}
+}
+
+// Any reports whether a key starts with the prefix.
+func Any(state pebble.Reader, prefix Key) bool {
+	for range Under(state, prefix) {
+		return true
+	}
+	return false
+}
+
+// Cursor moves freely within a range of keys. Only Close reports a failure, so
+// what was read counts only once it has returned.
+type Cursor struct{ *pebble.Iterator }
+
+// Open returns a cursor on [from, to).
+func Open(state pebble.Reader, from, to Key) Cursor {
+	iterator, err := state.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
+	must(err)
+	return Cursor{iterator}
+}
+
+// Close releases the cursor.
+func (c Cursor) Close() { must(c.Iterator.Close()) }
+
+func must(err error) {
+	if err != nil {
+		panic(fmt.Errorf("the metadata on this disk cannot be used: %w", err))
+	}
+}

@@ -1,0 +1,278 @@
+package timeline
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// tick is the unit in which silence is counted. Counting ticks, not reading
+	// a clock, means that a pause of the servers themselves fences nobody.
+	tick = 250 * time.Millisecond
+	// silenceLimit counts wire.FenceAfter from the first missed heartbeat, with a
+	// second's slack for a client that wakes just in time.
+	silenceLimit = wire.HeartbeatEvery + wire.FenceAfter + time.Second
+	// forgetBatch is how many events are removed at once.
+	forgetBatch = 1024
+)
+
+// leader is what the timeline knows only while this node leads it.
+type leader struct {
+	*Service
+	ctx context.Context
+
+	mu       sync.Mutex // May be taken inside a View, never around one.
+	applied  map[uint32]uint64
+	advanced chan struct{} // Closed and replaced when applied changes.
+	silent   map[realm.Session]time.Duration
+	stuck    map[realm.Session]*stuckClient
+	flushes  map[[2]uint64]time.Time
+	health   map[uint32]placement.Health
+	joined   bool // A store joined during this tick.
+	free     uint64
+	capacity uint64
+}
+
+// stuckClient has lost writes, and refuses changes until it has reported that.
+type stuckClient struct {
+	silent time.Duration
+	reset  bool
+}
+
+func (s *Service) lead(ctx context.Context, _ uint64) {
+	l := &leader{
+		Service: s, ctx: ctx,
+		applied: map[uint32]uint64{}, advanced: make(chan struct{}),
+		silent: map[realm.Session]time.Duration{}, stuck: map[realm.Session]*stuckClient{},
+		flushes: map[[2]uint64]time.Time{}, health: map[uint32]placement.Health{},
+	}
+	s.leader.Store(l)
+	defer s.leader.Store(nil)
+	for wire.Sleep(ctx, tick) == nil {
+		l.fenceSilent()
+		l.tendMap()
+		l.forgetEvents()
+	}
+}
+
+func (l *leader) fenceSilent() {
+	var overdue []realm.Session
+	l.group.View(func(pebble.Reader) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		maps.DeleteFunc(l.silent, func(id realm.Session, _ time.Duration) bool { return l.machine.sessions[id] == nil })
+		for id := range l.machine.sessions {
+			if l.silent[id] += tick; l.silent[id] > silenceLimit {
+				overdue = append(overdue, id)
+			}
+		}
+		maps.DeleteFunc(l.stuck, func(_ realm.Session, client *stuckClient) bool {
+			client.silent += tick
+			return client.silent > 5*wire.HeartbeatEvery
+		})
+		maps.DeleteFunc(l.flushes, func(_ [2]uint64, deadline time.Time) bool { return time.Since(deadline) > maxFlush })
+	})
+	var fences sync.WaitGroup
+	for _, id := range overdue {
+		fences.Go(func() { // A failure is tried again at the next tick.
+			_, _ = l.endSession(l.ctx, &pb.EndSessionRequest{Session: uint64(id), Reason: "silent for " + wire.FenceAfter.String()})
+		})
+	}
+	fences.Wait()
+}
+
+func (l *leader) tendMap() {
+	cluster := l.clusterMap()
+	l.mu.Lock()
+	l.free, l.capacity = 0, 0
+	for _, store := range cluster.Stores {
+		health := l.health[store.Id]
+		health.Silent += tick
+		l.health[store.Id] = health
+		if !store.Out {
+			l.free += health.Status.GetFreeBytes() / placement.Replicas
+			l.capacity += health.Status.GetCapacityBytes() / placement.Replicas
+		}
+	}
+	// Stores that start together are placed together, so that nothing has to move.
+	wait := l.joined
+	l.joined = false
+	l.mu.Unlock()
+	if wait {
+		return
+	}
+	if change := l.plan(cluster); change != nil {
+		replan := &pb.TimelineCommand_Replan{Base: uint64(cluster.Position), Change: change}
+		if _, err := propose[pb.Empty](l.ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Replan_{Replan: replan}}); err == nil {
+			for _, store := range change.Stores {
+				l.log.Info("store changed", "store", store.Id, "address", store.Address, "down", store.Down, "out", store.Out, "full", store.Full)
+			}
+			if len(change.Groups) > 0 {
+				l.log.Info("groups changed", "groups", len(change.Groups))
+			}
+		}
+	}
+}
+
+func (l *leader) plan(cluster *placement.Map) *pb.MapChange {
+	l.mu.Lock()
+	health := maps.Clone(l.health)
+	l.mu.Unlock()
+	return placement.Plan(cluster, health)
+}
+
+func (l *leader) clusterMap() (cluster *placement.Map) {
+	l.group.View(func(pebble.Reader) { cluster = l.machine.cluster })
+	return cluster
+}
+
+func (l *leader) forgetEvents() {
+	for {
+		var through uint64
+		l.group.View(func(pebble.Reader) { through = l.machine.totals.Forgotten + forgetBatch })
+		l.mu.Lock()
+		applied := slices.Collect(maps.Values(l.applied))
+		l.mu.Unlock()
+		if len(applied) < l.machine.shards || slices.Min(applied) < through {
+			return
+		}
+		if _, err := propose[pb.Empty](l.ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Forget{Forget: through}}); err != nil {
+			return
+		}
+	}
+}
+
+func (l *leader) openSession(ctx context.Context, request *pb.OpenSessionRequest) (*pb.OpenSessionReply, error) {
+	if request.Nonce == 0 || len(request.Client) > maxLabel {
+		return nil, wire.Malformed("a session needs a nonce, and a name of at most %d bytes", maxLabel)
+	}
+	return propose[pb.OpenSessionReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Open{Open: request}})
+}
+
+func (l *leader) endSession(ctx context.Context, request *pb.EndSessionRequest) (*pb.EndSessionReply, error) {
+	reply, err := propose[pb.EndSessionReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_End{End: request}})
+	if err == nil && request.Reason != "" {
+		l.log.Warn("session fenced", "session", request.Session, "reason", request.Reason)
+	}
+	return reply, err
+}
+
+func (l *leader) heartbeat(_ context.Context, request *pb.HeartbeatRequest) (reply *pb.HeartbeatReply, err error) {
+	id := realm.Session(request.Session)
+	l.group.View(func(pebble.Reader) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		reply = &pb.HeartbeatReply{
+			Map:       l.machine.cluster.Since(realm.Position(request.MapPosition)),
+			FreeBytes: l.free, CapacityBytes: l.capacity,
+		}
+		switch {
+		case id == 0:
+		case request.Session > l.machine.totals.Position:
+			err = wire.Unavailable("this node has not heard of session %d", id)
+		case request.Stuck:
+			reply.Reset_ = l.stuck[id] != nil && l.stuck[id].reset
+			l.stuck[id] = &stuckClient{reset: reply.Reset_}
+		case l.machine.sessions[id] == nil:
+			err = errFenced(request.Session)
+		default:
+			l.silent[id] = 0
+		}
+	})
+	return reply, err
+}
+
+func (l *leader) listSessions(ctx context.Context, _ *pb.Empty) (*pb.SessionsReply, error) {
+	if err := l.group.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	reply := &pb.SessionsReply{}
+	l.group.View(func(pebble.Reader) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for id, session := range l.machine.sessions {
+			if l.stuck[id] == nil {
+				reply.Sessions = append(reply.Sessions, &pb.SessionsReply_State{Session: session.Session, SilentSeconds: uint32(l.silent[id] / time.Second)})
+			}
+		}
+		for id := range l.stuck {
+			reply.Sessions = append(reply.Sessions, &pb.SessionsReply_State{Session: &pb.Session{Id: uint64(id)}, Stuck: true})
+		}
+	})
+	slices.SortFunc(reply.Sessions, func(a, b *pb.SessionsReply_State) int { return cmp.Compare(a.Session.Id, b.Session.Id) })
+	return reply, nil
+}
+
+func (l *leader) reset(_ context.Context, request *pb.ResetRequest) (*pb.Empty, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	client := l.stuck[realm.Session(request.Session)]
+	if client == nil {
+		return nil, wire.Refused(syscall.ESRCH)
+	}
+	client.reset = true
+	return &pb.Empty{}, nil
+}
+
+func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinReply, error) {
+	if request.Address == "" || request.Nonce == 0 || len(request.Address)+len(request.Domain) > maxLabel {
+		return nil, wire.Malformed("a store needs a nonce, and an address and domain of at most %d bytes", maxLabel)
+	}
+	reply, err := propose[pb.JoinReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Join{Join: request}})
+	if err != nil {
+		return nil, err
+	}
+	l.log.Info("store joined", "store", reply.Id, "address", request.Address, "incarnation", reply.Incarnation)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.health[reply.Id], l.joined = placement.Health{}, true
+	return reply, nil
+}
+
+func (l *leader) report(_ context.Context, request *pb.ReportRequest) (reply *pb.ReportReply, _ error) {
+	l.group.View(func(pebble.Reader) {
+		m := l.machine
+		reply = &pb.ReportReply{Position: m.totals.Position, Map: m.cluster.Since(realm.Position(request.MapPosition))}
+		for _, event := range slices.Backward(m.fenced) {
+			if event.Position <= request.FencedAfter {
+				break
+			}
+			reply.Fenced = append(reply.Fenced, event.GetEnded())
+		}
+		if store := m.cluster.Store(request.Status.GetId()); store != nil && store.Incarnation == request.Status.Incarnation {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.health[store.Id] = placement.Health{Status: request.Status}
+		}
+	})
+	return reply, nil
+}
+
+func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, error) {
+	if err := l.group.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	var status *pb.TimelineStatus
+	var cluster *placement.Map
+	l.group.View(func(pebble.Reader) {
+		m := l.machine
+		cluster = m.cluster
+		status = &pb.TimelineStatus{Position: m.totals.Position, Snapshots: m.totals.Snapshots, Sessions: uint64(len(m.sessions))}
+	})
+	status.Map = cluster.Since(0)
+	status.Settled = l.plan(cluster) == nil &&
+		!slices.ContainsFunc(cluster.Groups, func(group *pb.Group) bool { return len(group.Former) > 0 })
+	return status, nil
+}

@@ -1,0 +1,191 @@
+// Package timeline owns the one log of what must have a single order: snapshots,
+// the shape of the directory tree, the outcomes of operations across shards,
+// sessions, and the cluster map. Each command that changes one of these yields
+// an event at the next position, and every shard applies the events in order.
+//
+// The Machine's state survives a crash, through Raft. What the leader has heard
+// (heartbeats, store reports, how far each shard is) does not, and every
+// deadline starts afresh with each leader.
+//
+// Keys, after the group's prefix:
+//
+//	c                    pb.TimelineTotals
+//	e position           pb.Event, until every shard has applied it
+//	d dir                pb.TimelineDir
+//	n dir name           pb.Snapshot
+//	s session            pb.TimelineSession
+//	t session ticket     pb.SnapshotOutcome
+//	j store              the nonce of its last join
+//	m ...                the cluster map (see package saved)
+package timeline
+
+import (
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/placement/saved"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/replica"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+var (
+	prefix       = kv.Key(replica.Prefix(realm.Timeline))
+	totalsKey    = prefix.Byte('c')
+	eventKeys    = prefix.Byte('e')
+	dirKeys      = prefix.Byte('d')
+	snapshotKeys = prefix.Byte('n')
+	sessionKeys  = prefix.Byte('s')
+	ticketKeys   = prefix.Byte('t')
+	joinKeys     = prefix.Byte('j')
+	mapKeys      = prefix.Byte('m')
+)
+
+// maxFenced bounds the list of fenced sessions that stores are told of. It only
+// spares them useless writes: the shards refuse the commits in any case.
+const maxFenced = 4096
+
+// Machine is the timeline's replicated state.
+type Machine struct {
+	shards int
+
+	totals   *pb.TimelineTotals
+	sessions map[realm.Session]*pb.TimelineSession
+	nonces   map[uint64]realm.Session
+	cluster  *placement.Map
+	fenced   []*pb.Event
+}
+
+// NewMachine returns the timeline of a cluster with so many shards.
+func NewMachine(shards int) *Machine { return &Machine{shards: shards} }
+
+// Load implements replica.Machine.
+func (m *Machine) Load(state pebble.Reader) error {
+	if m.totals = kv.Get[pb.TimelineTotals](state, totalsKey); m.totals == nil {
+		m.totals = &pb.TimelineTotals{}
+	}
+	m.sessions, m.nonces = map[realm.Session]*pb.TimelineSession{}, map[uint64]realm.Session{}
+	for key, value := range kv.Under(state, sessionKeys) {
+		id, session := realm.Session(key.LastUint()), kv.Decode[pb.TimelineSession](value)
+		m.sessions[id], m.nonces[session.Nonce] = session, id
+	}
+	m.cluster = saved.Map(state, mapKeys)
+	return nil
+}
+
+// update is one command being applied.
+type update struct {
+	*Machine
+	state *pebble.Batch
+	time  int64
+}
+
+// Apply implements replica.Machine. It returns a reply or an error.
+func (m *Machine) Apply(state *pebble.Batch, _ uint64, encoded []byte) any {
+	command := kv.Decode[pb.TimelineCommand](encoded)
+	u := update{m, state, command.Time}
+	defer kv.Put(state, totalsKey, m.totals)
+	switch what := command.What.(type) {
+	case *pb.TimelineCommand_Open:
+		return u.open(what.Open)
+	case *pb.TimelineCommand_End:
+		return u.end(what.End)
+	case *pb.TimelineCommand_Create:
+		return u.once(what.Create.Ticket, func() *pb.SnapshotOutcome { return u.createSnapshot(what.Create.Snapshot) })
+	case *pb.TimelineCommand_Delete:
+		return u.once(what.Delete.Ticket, func() *pb.SnapshotOutcome { return u.deleteSnapshot(what.Delete) })
+	case *pb.TimelineCommand_Decide:
+		return u.decide(what.Decide)
+	case *pb.TimelineCommand_Join:
+		return u.join(what.Join)
+	case *pb.TimelineCommand_Replan_:
+		if realm.Position(what.Replan.Base) == m.cluster.Position {
+			u.changeMap(what.Replan.Change)
+		}
+	case *pb.TimelineCommand_Forget:
+		for ; m.totals.Forgotten < what.Forget; m.totals.Forgotten++ {
+			kv.Delete(state, eventKeys.Uint(m.totals.Forgotten+1))
+		}
+	}
+	return &pb.Empty{}
+}
+
+// next returns the position that the next event will have.
+func (m *Machine) next() uint64 { return m.totals.Position + 1 }
+
+func (u update) emit(event *pb.Event) {
+	u.totals.Position++
+	event.Position, event.Time = u.totals.Position, u.time
+	kv.Put(u.state, eventKeys.Uint(event.Position), event)
+}
+
+func (u update) open(request *pb.OpenSessionRequest) *pb.OpenSessionReply {
+	id, repeat := u.nonces[request.Nonce]
+	if !repeat {
+		id = realm.Session(u.next())
+		u.emit(&pb.Event{What: &pb.Event_Opened{Opened: &pb.Empty{}}})
+		u.nonces[request.Nonce] = id
+		u.putSession(&pb.TimelineSession{
+			Session: &pb.Session{Id: uint64(id), Client: request.Client, Opened: u.time},
+			Nonce:   request.Nonce,
+		})
+	}
+	return &pb.OpenSessionReply{Session: uint64(id)}
+}
+
+func (u update) putSession(session *pb.TimelineSession) {
+	u.sessions[realm.Session(session.Session.Id)] = session
+	kv.Put(u.state, sessionKeys.Uint(session.Session.Id), session)
+}
+
+// end also aborts the session's undecided attempts: decide ignores them from now
+// on, and the shards drop them at this event (R14).
+func (u update) end(request *pb.EndSessionRequest) *pb.EndSessionReply {
+	if session := u.sessions[realm.Session(request.Session)]; session != nil {
+		delete(u.sessions, realm.Session(request.Session))
+		delete(u.nonces, session.Nonce)
+		kv.Delete(u.state, sessionKeys.Uint(request.Session))
+		for key := range kv.Under(u.state, ticketKeys.Uint(request.Session)) {
+			kv.Delete(u.state, key)
+		}
+		event := &pb.Event{What: &pb.Event_Ended{Ended: request.Session}}
+		u.emit(event)
+		if request.Reason != "" {
+			u.fenced = append(u.fenced[max(0, len(u.fenced)+1-maxFenced):], event)
+		}
+	}
+	return &pb.EndSessionReply{Position: u.totals.Position}
+}
+
+func (u update) join(request *pb.JoinRequest) any {
+	id := request.Id
+	if id == 0 {
+		id = uint32(len(u.cluster.Stores) + 1)
+		for _, store := range u.cluster.Stores {
+			if store.Address == request.Address {
+				id = store.Id
+			}
+		}
+	} else if u.cluster.Store(id) == nil {
+		return wire.Refused(syscall.ENOENT)
+	}
+	if key := joinKeys.Uint(uint64(id)); u.cluster.Store(id) == nil || kv.GetUint(u.state, key) != request.Nonce {
+		kv.PutUint(u.state, key, request.Nonce)
+		store := &pb.Store{Id: id, Address: request.Address, Domain: request.Domain, Full: u.cluster.Store(id).GetFull()}
+		u.changeMap(&pb.MapChange{Stores: []*pb.Store{store}})
+	}
+	return &pb.JoinReply{Id: id, Incarnation: u.cluster.Store(id).Incarnation, Map: u.cluster.Since(0)}
+}
+
+func (u update) changeMap(change *pb.MapChange) {
+	if placement.Stamp(change, u.next()) {
+		u.totals.Reshuffled = u.next()
+	}
+	u.cluster = u.cluster.With(change)
+	saved.Change(u.state, mapKeys, change)
+	u.emit(&pb.Event{What: &pb.Event_Map{Map: change}})
+}

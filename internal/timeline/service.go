@@ -1,0 +1,213 @@
+package timeline
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/replica"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// maxFollowBytes bounds the events that a shard applies in one command.
+	maxFollowBytes = 256 << 10
+	// maxLabel bounds addresses and the names of clients.
+	maxLabel = 1024
+	// maxFlush bounds how long a snapshot waits for writers.
+	maxFlush = time.Minute
+)
+
+// Service answers calls to the timeline while this node leads it.
+type Service struct {
+	machine *Machine
+	group   *replica.Group
+	router  *wire.Router
+	log     *slog.Logger
+	leader  atomic.Pointer[leader]
+}
+
+// Serve makes the router's node serve the timeline.
+func Serve(machine *Machine, group *replica.Group, router *wire.Router, log *slog.Logger) {
+	s := &Service{machine: machine, group: group, router: router, log: log}
+	group.OnLead(s.lead)
+	handle(s, wire.OpenSession, (*leader).openSession)
+	handle(s, wire.EndSession, (*leader).endSession)
+	handle(s, wire.Heartbeat, (*leader).heartbeat)
+	handle(s, wire.Sessions, (*leader).listSessions)
+	handle(s, wire.Reset, (*leader).reset)
+	handle(s, wire.CreateSnapshot, (*leader).createSnapshot)
+	handle(s, wire.DeleteSnapshot, (*leader).deleteSnapshot)
+	handle(s, wire.Join, (*leader).join)
+	handle(s, wire.Report, (*leader).report)
+	handle(s, wire.TimelineStatus, (*leader).status)
+	handle(s, wire.Follow, (*leader).follow)
+	handle(s, wire.Decide, (*leader).decide)
+	handle(s, wire.Reach, (*leader).reach)
+}
+
+// handle serves a method for as long as one leadership lasts.
+func handle[Q, R any](s *Service, method wire.Method[Q, R], answer func(*leader, context.Context, *Q) (*R, error)) {
+	method.Handle(s.router.Node, func(ctx context.Context, request *Q) (*R, error) {
+		if err := s.group.Leading(); err != nil {
+			return nil, err
+		}
+		l := s.leader.Load()
+		if l == nil {
+			return nil, wire.Unavailable("the timeline's leader is taking over")
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(l.ctx, cancel)()
+		return answer(l, ctx, request)
+	})
+}
+
+func propose[R any](ctx context.Context, l *leader, command *pb.TimelineCommand) (*R, error) {
+	command.Time = time.Now().UnixNano()
+	result, err := l.group.Propose(ctx, kv.Encode(nil, command))
+	if err != nil {
+		return nil, err
+	}
+	if refusal, ok := result.(error); ok {
+		return nil, refusal
+	}
+	return result.(*R), nil
+}
+
+func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotRequest) (*pb.SnapshotReply, error) {
+	if errno := realm.CheckSnapshotName(request.Snapshot.GetName()); errno != 0 {
+		return nil, wire.Refused(errno)
+	}
+	if wait := time.Duration(request.FlushNanoseconds); wait > 0 {
+		if err := l.flush(ctx, request, min(wait, maxFlush)); err != nil {
+			return nil, err
+		}
+	}
+	return l.snapshotRequest(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Create{Create: request}})
+}
+
+func (l *leader) deleteSnapshot(ctx context.Context, request *pb.DeleteSnapshotRequest) (*pb.SnapshotReply, error) {
+	return l.snapshotRequest(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Delete{Delete: request}})
+}
+
+// snapshotRequest answers once the shards concerned have applied the request,
+// and waits for no client and no store (R2).
+func (l *leader) snapshotRequest(ctx context.Context, command *pb.TimelineCommand) (*pb.SnapshotReply, error) {
+	outcome, err := propose[pb.SnapshotOutcome](ctx, l, command)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := l.reach(ctx, outcome.Milestone); err != nil {
+		return nil, err
+	}
+	if outcome.Errno != 0 {
+		return nil, wire.Refused(syscall.Errno(outcome.Errno))
+	}
+	return &pb.SnapshotReply{Position: outcome.Milestone.Position, Snapshot: outcome.Snapshot}, nil
+}
+
+// flush gives the writers under a directory some time to commit. A long wait
+// outlasts one attempt at the call, so its deadline is kept by ticket.
+func (l *leader) flush(ctx context.Context, request *pb.CreateSnapshotRequest, wait time.Duration) error {
+	ticket := [2]uint64{request.Ticket.GetSession(), request.Ticket.GetNumber()}
+	l.mu.Lock()
+	deadline, begun := l.flushes[ticket]
+	if !begun {
+		deadline = time.Now().Add(wait)
+		l.flushes[ticket] = deadline
+	}
+	l.mu.Unlock()
+
+	var dir *pb.TimelineDir
+	var position uint64
+	l.group.View(func(state pebble.Reader) {
+		dir, position = readDir(state, request.Snapshot.Dir), l.machine.totals.Position
+	})
+	bounded, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, shard := range dir.GetShards() {
+		calls.Go(func() {
+			// Whoever has not flushed in time falls after the snapshot.
+			_, _ = wire.Flush.Ask(bounded, l.router, realm.Shard(shard),
+				&pb.FlushRequest{Header: &pb.Header{Shard: shard, Position: position}, Dir: request.Snapshot.Dir})
+		})
+	}
+	calls.Wait()
+	return ctx.Err()
+}
+
+func (l *leader) decide(ctx context.Context, decision *pb.Decision) (*pb.Milestone, error) {
+	makes := slices.ContainsFunc(decision.Moves, func(move *pb.Decision_Move) bool { return move.Dir == 0 })
+	if makes != (decision.Made != nil) || makes && (len(decision.Moves) != 1 || decision.Moves[0].Parent == 0) {
+		return nil, wire.Malformed("a new directory needs one move and an inode")
+	}
+	return propose[pb.Milestone](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Decide{Decide: decision}})
+}
+
+// follow also tells how far a shard is. A shard never goes back, so the word of
+// a deposed leader is as good as any.
+func (l *leader) follow(ctx context.Context, request *pb.FollowRequest) (*pb.Events, error) {
+	if request.Shard == 0 || int(request.Shard) > l.machine.shards {
+		return nil, wire.Malformed("there is no shard %d", request.Shard)
+	}
+	poll, cancel := context.WithTimeout(ctx, wire.LongPoll)
+	defer cancel()
+	var (
+		reply = &pb.Events{}
+		err   error
+	)
+	_ = l.group.Await(poll, func(state pebble.Reader) bool { // Without news, the reply is empty.
+		totals := l.machine.totals
+		if request.Applied < totals.Forgotten || request.Applied > totals.Position {
+			err = wire.Unavailable("the timeline holds events %d to %d, not those after %d", totals.Forgotten+1, totals.Position, request.Applied)
+			return true
+		}
+		l.noteApplied(request.Shard, request.Applied)
+		for position, size := request.Applied+1, 0; position <= totals.Position && size < maxFollowBytes; position++ {
+			kv.Read(state, eventKeys.Uint(position), func(value []byte) {
+				reply.Events = append(reply.Events, kv.Decode[pb.Event](value))
+				size += len(value)
+			})
+		}
+		return len(reply.Events) > 0
+	})
+	return reply, err
+}
+
+func (l *leader) noteApplied(shard uint32, position uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if position > l.applied[shard] {
+		l.applied[shard] = position
+		close(l.advanced)
+		l.advanced = make(chan struct{})
+	}
+}
+
+func (l *leader) reach(ctx context.Context, milestone *pb.Milestone) (*pb.Empty, error) {
+	for {
+		l.mu.Lock()
+		behind := slices.IndexFunc(milestone.GetShards(), func(shard uint32) bool { return l.applied[shard] < milestone.Position })
+		advanced := l.advanced
+		l.mu.Unlock()
+		if behind < 0 {
+			return &pb.Empty{}, nil
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return nil, wire.Unavailable("shard %d has not yet applied position %d", milestone.Shards[behind], milestone.Position)
+		}
+	}
+}

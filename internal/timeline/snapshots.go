@@ -1,0 +1,70 @@
+package timeline
+
+import (
+	"syscall"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// once carries out a request unless its ticket has been seen. Refusals are
+// remembered too, or a late duplicate of one could succeed.
+func (u update) once(ticket *pb.Ticket, do func() *pb.SnapshotOutcome) any {
+	session := u.sessions[realm.Session(ticket.GetSession())]
+	if session == nil {
+		return errFenced(ticket.GetSession())
+	}
+	if ticket.Number < session.OldestTicket {
+		return wire.Malformed("ticket %d was given up", ticket.Number)
+	}
+	tickets := ticketKeys.Uint(ticket.Session)
+	if oldest := min(ticket.Oldest, ticket.Number); oldest > session.OldestTicket {
+		for key := range kv.Range(u.state, tickets.Uint(session.OldestTicket), tickets.Uint(oldest)) {
+			kv.Delete(u.state, key)
+		}
+		session.OldestTicket = oldest
+		u.putSession(session)
+	}
+	outcome := kv.Get[pb.SnapshotOutcome](u.state, tickets.Uint(ticket.Number))
+	if outcome == nil {
+		outcome = do()
+		kv.Put(u.state, tickets.Uint(ticket.Number), outcome)
+	}
+	return outcome
+}
+
+func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
+	dir := readDir(u.state, snapshot.Dir)
+	if dir == nil {
+		return &pb.SnapshotOutcome{Errno: uint32(syscall.ENOENT)}
+	}
+	key := snapshotKeys.Uint(snapshot.Dir).Bytes(snapshot.Name)
+	if existing := kv.Get[pb.Snapshot](u.state, key); existing != nil {
+		// Whoever is told that it exists must be able to read it.
+		return &pb.SnapshotOutcome{Errno: uint32(syscall.EEXIST), Milestone: &pb.Milestone{Position: existing.Sequence, Shards: dir.Shards}}
+	}
+	snapshot.Sequence = u.next()
+	kv.Put(u.state, key, snapshot)
+	u.totals.Snapshots++
+	u.emit(&pb.Event{What: &pb.Event_Created{Created: snapshot}})
+	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: &pb.Milestone{Position: snapshot.Sequence, Shards: dir.Shards}}
+}
+
+func (u update) deleteSnapshot(request *pb.DeleteSnapshotRequest) *pb.SnapshotOutcome {
+	key := snapshotKeys.Uint(request.Dir).Bytes(request.Name)
+	snapshot := kv.Get[pb.Snapshot](u.state, key)
+	if snapshot == nil {
+		return &pb.SnapshotOutcome{Errno: uint32(syscall.ENOENT)}
+	}
+	kv.Delete(u.state, key)
+	u.totals.Snapshots--
+	u.emit(&pb.Event{What: &pb.Event_Deleted{Deleted: snapshot.Sequence}})
+	milestone := &pb.Milestone{Position: u.totals.Position, Shards: readDir(u.state, request.Dir).Shards}
+	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: milestone}
+}
+
+func errFenced(session uint64) error {
+	return wire.Errorf(pb.Failure_FENCED, "session %d has ended", session)
+}

@@ -1,0 +1,40 @@
+package wire
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// The calls that shards make to the timeline's leader.
+var (
+	Follow = Method[pb.FollowRequest, pb.Events]{ID: 60}
+	// Decide answers with a position by which the attempt had been decided, by
+	// this call or an earlier one.
+	Decide = Method[pb.Decision, pb.Milestone]{ID: 61}
+	Reach  = Method[pb.Milestone, pb.Empty]{ID: 62}
+)
+
+// The calls that the timeline and other shards make to a shard's leader.
+var (
+	Prepare = Method[pb.PrepareRequest, pb.PrepareReply]{ID: 70}
+	Flush   = Method[pb.FlushRequest, pb.Empty]{ID: 71}
+)
+
+// CompareAttempts orders two attempts of one session. Nil comes first.
+func CompareAttempts(a, b *pb.Attempt) int {
+	return cmp.Or(
+		cmp.Compare(a.GetNumber(), b.GetNumber()),
+		cmp.Compare(a.GetTerm(), b.GetTerm()),
+		cmp.Compare(a.GetTry(), b.GetTry()))
+}
+
+// DecidedThrough returns the last attempt that a decision rules out: its own if
+// it is an abort, and otherwise every attempt at that commit.
+func DecidedThrough(decision *pb.Decision) *pb.Attempt {
+	if !decision.Commit && decision.Errno == 0 {
+		return decision.Attempt
+	}
+	return &pb.Attempt{Number: decision.Attempt.GetNumber(), Term: math.MaxUint64, Try: math.MaxUint64}
+}
