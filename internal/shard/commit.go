@@ -1,0 +1,192 @@
+package shard
+
+import (
+	"errors"
+	"syscall"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/shard/namespace"
+	"github.com/realmfs/realmfs/internal/shard/records"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// maxOutcomeBytes ends a commit early whose answer would grow too large.
+const maxOutcomeBytes = 1 << 20
+
+// Why a commit could not even start. Nothing is remembered of either.
+var (
+	errAcross = errors.New("the step needs other shards")
+	errLocked = errors.New("an undecided operation is in the way")
+)
+
+// answer is what a shard remembers of a session's last commit.
+type answer struct {
+	outcomes  []*pb.Outcome
+	milestone *pb.Milestone
+}
+
+// answered returns the answer to a commit, or nil if it has yet to be carried out.
+func (m *Machine) answered(id realm.Session, number uint64) (*answer, error) {
+	switch session := m.sessions[id]; {
+	case session == nil:
+		return nil, errFenced(id)
+	case number < session.Number:
+		return nil, wire.Malformed("commit %d comes after commit %d", number, session.Number)
+	case number == session.Number:
+		return &answer{session.Outcomes, session.Milestone}, nil
+	}
+	return nil, nil
+}
+
+// commit carries out the steps that need no other shard, up to the first that does.
+func (u *update) commit(request *pb.CommitRequest) any {
+	id := realm.Session(request.Header.Session)
+	if earlier, err := u.answered(id, request.Number); err != nil {
+		return err
+	} else if earlier != nil {
+		return earlier
+	}
+	if u.prepared[id] != nil {
+		return errLocked // It may be this very commit, which must not happen twice.
+	}
+	var outcomes []*pb.Outcome
+	for size := 0; len(outcomes) < len(request.Steps) && size < maxOutcomeBytes; {
+		step := request.Steps[len(outcomes)]
+		outcome, err := u.step(id, step)
+		if errno, refused := errors.AsType[syscall.Errno](err); refused {
+			outcome = &pb.Outcome{Errno: uint32(errno)}
+		} else if err != nil && len(outcomes) == 0 {
+			return err
+		} else if err != nil {
+			break
+		}
+		outcomes, size = append(outcomes, outcome), size+proto.Size(outcome)
+		if outcome.Errno != 0 && step.GetChanges() != nil {
+			break
+		}
+	}
+	session := u.sessions[id]
+	session.Number, session.Outcomes, session.Milestone = request.Number, outcomes, nil
+	u.putSession(id, session)
+	return &answer{outcomes: outcomes}
+}
+
+func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error) {
+	if wire.Home(step) != u.id {
+		return nil, errAcross
+	}
+	switch op := step.Op.(type) {
+	case *pb.Step_SetAttr:
+		return u.setAttr(op.SetAttr, step.Time)
+	case *pb.Step_SetXattr:
+		return u.setXattr(op.SetXattr, step.Time)
+	case *pb.Step_SetLock:
+		return u.setLock(session, op.SetLock)
+	}
+	plan, err := namespace.For(step, localView{u.Reader, u.id})
+	if err != nil {
+		return nil, err
+	}
+	if !plan.Local() {
+		return nil, errAcross
+	}
+	part := plan.Parts[u.id]
+	if err := u.check(session, part); err != nil {
+		return nil, err
+	}
+	if made := plan.Made; made != nil {
+		u.totals.Serial++
+		made.Ino = uint64(realm.FileIno(u.id, u.totals.Serial))
+		if step.GetMake().Lease && made.Mode&syscall.S_IFMT == syscall.S_IFREG {
+			made.Writer = uint64(session)
+		}
+	}
+	return u.carryOut(session, part, plan.Made), nil
+}
+
+// localView is the live tree as far as one shard holds it.
+type localView struct {
+	records.Reader
+	shard realm.Shard
+}
+
+func (v localView) Entry(place *pb.Place) (*pb.Entry, error) {
+	if realm.Ino(place.Dir).Shard() != v.shard {
+		return nil, errAcross
+	}
+	return lookup(v.Reader, place, realm.Live)
+}
+
+func (v localView) Inode(ino realm.Ino) (*pb.Inode, error) {
+	if ino.Shard() != v.shard {
+		return nil, errAcross
+	}
+	return stat(v.Reader, ino, nil, realm.Live)
+}
+
+// prepare checks a part and locks what it touches, until the timeline decides (R4).
+func (u *update) prepare(prepared *pb.Prepared) any {
+	attempt := prepared.Attempt
+	id := realm.Session(attempt.Session)
+	session := u.sessions[id]
+	if session == nil {
+		return errFenced(id)
+	}
+	reply := &pb.PrepareReply{Position: u.totals.Position}
+	if held := u.prepared[id]; held != nil {
+		reply.Retry = wire.CompareAttempts(held.Attempt, attempt) != 0
+		return reply
+	}
+	// Locks that were taken after the decision would never be given up.
+	if wire.CompareAttempts(attempt, session.Decided) <= 0 || attempt.Number <= session.Number {
+		reply.Retry = true
+		return reply
+	}
+	err := u.check(id, prepared.Part)
+	if errno, refused := errors.AsType[syscall.Errno](err); refused {
+		reply.Errno = uint32(errno)
+	} else if reply.Retry = err != nil; !reply.Retry {
+		u.prepared[id] = prepared
+		kv.Put(u.state, u.keys.prepared.Uint(attempt.Session), prepared)
+	}
+	return reply
+}
+
+func (u *update) unprepare(id realm.Session) {
+	if u.prepared[id] != nil {
+		delete(u.prepared, id)
+		kv.Delete(u.state, u.keys.prepared.Uint(uint64(id)))
+	}
+}
+
+// decided applies this shard's part at the decision's own position, so that every
+// snapshot sees all of the operation or none of it.
+func (u *update) decided(decision *pb.Decision) {
+	for _, move := range decision.Moves {
+		u.Move(move)
+	}
+	id := realm.Session(decision.Attempt.Session)
+	session, held := u.sessions[id], u.prepared[id]
+	session.Decided = wire.DecidedThrough(decision)
+	outcome := &pb.Outcome{Errno: decision.Errno}
+	if decision.Commit {
+		part := &pb.Part{} // A new directory's shard needs no locks, and has not prepared.
+		if held != nil && wire.CompareAttempts(held.Attempt, decision.Attempt) == 0 {
+			part = held.Part
+		}
+		outcome = u.carryOut(id, part, decision.Made)
+	}
+	if held != nil && wire.CompareAttempts(held.Attempt, session.Decided) <= 0 {
+		u.unprepare(id)
+	}
+	final := decision.Commit || decision.Errno != 0
+	if final && realm.Shard(decision.Home) == u.id && decision.Attempt.Number > session.Number {
+		session.Number, session.Outcomes = decision.Attempt.Number, []*pb.Outcome{outcome}
+		session.Milestone = &pb.Milestone{Position: u.totals.Position, Shards: decision.Shards}
+	}
+	u.putSession(id, session)
+}

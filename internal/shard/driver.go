@@ -1,0 +1,196 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/shard/namespace"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.CommitReply, error) {
+	if n := len(request.Steps); n == 0 || n > wire.MaxSteps || request.Number == 0 || wire.Home(request.Steps[0]) != l.machine.id {
+		return nil, wire.Malformed("a commit has a number and 1 to %d steps, and goes to the shard of the first", wire.MaxSteps)
+	}
+	var (
+		done    *answer
+		err     error
+		backoff wire.Backoff
+	)
+	for across := namespace.Crosses(request.Steps[0]); done == nil; {
+		if across {
+			done, err = l.drive(ctx, request)
+		} else {
+			done, err = propose[answer](ctx, l, &pb.ShardCommand{What: &pb.ShardCommand_Commit{Commit: request}})
+		}
+		switch {
+		case errors.Is(err, errAcross):
+			across = true
+		case errors.Is(err, errLocked):
+			if err := backoff.Wait(ctx); err != nil {
+				return nil, err
+			}
+		case err != nil:
+			return nil, err
+		}
+	}
+	if slices.ContainsFunc(done.milestone.GetShards(), func(shard uint32) bool { return realm.Shard(shard) != l.machine.id }) {
+		if _, err := wire.Reach.Ask(ctx, l.router, realm.Timeline, done.milestone); err != nil {
+			return nil, err
+		}
+	}
+	reply := &pb.CommitReply{Outcomes: done.outcomes}
+	l.group.View(func(pebble.Reader) { reply.Position = l.machine.totals.Position })
+	for _, outcome := range done.outcomes {
+		for _, inode := range outcome.Inodes {
+			if inode.Writer == request.Header.Session {
+				_ = l.guests.pin(request.Header, realm.Ino(inode.Ino), realm.Live) // A leased file is not being reaped.
+			}
+		}
+	}
+	return reply, nil
+}
+
+// drive makes one attempt at a commit's first step across shards (R4). It fails
+// with errLocked if the attempt was aborted.
+func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *answer, err error) {
+	session := realm.Session(request.Header.Session)
+	// A repeat of the request would otherwise abort the attempt that it repeats.
+	leave, err := l.drivers.enter(ctx, session)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	view := &remoteView{router: l.router}
+	l.group.View(func(pebble.Reader) {
+		done, err = l.machine.answered(session, request.Number)
+		view.position = l.machine.totals.Position
+	})
+	if done != nil || err != nil {
+		return done, err
+	}
+	// The attempt is seen through even if the client goes away, or locks would linger.
+	attempt, stop := l.poll(l.ctx)
+	defer stop()
+	view.ctx = attempt
+	decision := &pb.Decision{
+		Attempt: &pb.Attempt{Session: uint64(session), Number: request.Number, Term: l.term, Try: l.tries.Add(1)},
+		Home:    uint32(l.machine.id),
+	}
+	plan, err := namespace.For(request.Steps[0], view)
+	if err == nil {
+		err = l.prepareAll(attempt, plan, decision, view.position)
+	}
+	if errno, refused := errors.AsType[syscall.Errno](err); refused {
+		decision.Errno = uint32(errno)
+	} else if wire.Is(err, pb.Failure_MALFORMED) {
+		decision.Errno = uint32(syscall.EINVAL)
+	}
+	decision.Commit = err == nil
+	decided, err := wire.Decide.Ask(l.ctx, l.router, realm.Timeline, decision)
+	if err == nil {
+		err = l.catchUp(ctx, decided.Position)
+	}
+	if err != nil {
+		return nil, wire.Unavailable("deciding a commit across shards: %v", err)
+	}
+	l.group.View(func(pebble.Reader) { done, err = l.machine.answered(session, request.Number) })
+	if done == nil && err == nil {
+		err = errLocked
+	}
+	return done, err
+}
+
+// prepareAll has each shard lock its part, and fills in the decision to commit.
+func (l *leader) prepareAll(ctx context.Context, plan *namespace.Plan, decision *pb.Decision, position uint64) error {
+	shards := plan.Shards()
+	replies, failures := make([]*pb.PrepareReply, len(shards)), make([]error, len(shards))
+	var calls sync.WaitGroup
+	for i, shard := range shards {
+		request := &pb.PrepareRequest{
+			Header:   &pb.Header{Shard: uint32(shard), Position: position},
+			Prepared: &pb.Prepared{Attempt: decision.Attempt, Part: plan.Parts[shard]},
+		}
+		calls.Go(func() { replies[i], failures[i] = wire.Prepare.Ask(ctx, l.router, shard, request) })
+	}
+	calls.Wait()
+	if err := errors.Join(failures...); err != nil {
+		return err
+	}
+	// A refusal stands only if the rest of the plan was sound.
+	if slices.ContainsFunc(replies, (*pb.PrepareReply).GetRetry) {
+		return errLocked
+	}
+	for i, shard := range shards {
+		if replies[i].Errno != 0 {
+			return syscall.Errno(replies[i].Errno)
+		}
+		decision.Shards = append(decision.Shards, uint32(shard))
+		if len(plan.Parts[shard].Changes.GetFiles()) > 0 {
+			decision.HoldersChecked = position // The shard was at least this far.
+		}
+	}
+	decision.Moves, decision.Reaches, decision.Made = plan.Moves, plan.Reaches, plan.Made
+	return nil
+}
+
+func (l *leader) prepare(ctx context.Context, request *pb.PrepareRequest) (*pb.PrepareReply, error) {
+	if request.Prepared.GetAttempt() == nil || request.Prepared.Part == nil {
+		return nil, wire.Malformed("a prepare needs an attempt and a part")
+	}
+	return propose[pb.PrepareReply](ctx, l, &pb.ShardCommand{What: &pb.ShardCommand_Prepare{Prepare: request.Prepared}})
+}
+
+// remoteView is the live tree as the shards tell it.
+type remoteView struct {
+	ctx      context.Context
+	router   *wire.Router
+	position uint64
+}
+
+func (v *remoteView) header(ino realm.Ino) *pb.Header {
+	return &pb.Header{Shard: uint32(ino.Shard()), Position: v.position}
+}
+
+func (v *remoteView) Entry(place *pb.Place) (*pb.Entry, error) {
+	dir := realm.Ino(place.Dir)
+	reply, err := wire.Lookup.Ask(v.ctx, v.router, dir.Shard(), &pb.LookupRequest{Header: v.header(dir), Place: place})
+	v.position = max(v.position, reply.GetPosition())
+	return reply.GetEntry(), err
+}
+
+func (v *remoteView) Inode(ino realm.Ino) (*pb.Inode, error) {
+	reply, err := wire.Stat.Ask(v.ctx, v.router, ino.Shard(), &pb.StatRequest{Header: v.header(ino), Ino: uint64(ino)})
+	v.position = max(v.position, reply.GetPosition())
+	return reply.GetInode(), err
+}
+
+// abortStalled ends the attempts whose driver seems to have died. Being wrong
+// costs a retry, since the first decision wins.
+func (l *leader) abortStalled() {
+	var stalled []*pb.Attempt
+	ages := map[*pb.Prepared]int{}
+	l.group.View(func(pebble.Reader) {
+		for _, prepared := range l.machine.prepared {
+			if ages[prepared] = l.preparedTicks[prepared] + 1; ages[prepared] > ticksIn(stalledAfter) {
+				stalled = append(stalled, prepared.Attempt)
+			}
+		}
+	})
+	l.preparedTicks = ages
+	ctx, done := l.poll(l.ctx)
+	defer done()
+	var aborts sync.WaitGroup
+	for _, attempt := range stalled {
+		aborts.Go(func() { _, _ = wire.Decide.Ask(ctx, l.router, realm.Timeline, &pb.Decision{Attempt: attempt}) })
+	}
+	aborts.Wait()
+}
+

@@ -1,0 +1,290 @@
+package shard
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// pinLimit is how long the pins of a session that does not attend are honoured.
+	pinLimit = wire.FenceAfter + wire.LongPoll + time.Second
+	// recallLimit has a second's slack for a client that wakes just in time.
+	recallLimit = wire.FenceAfter + time.Second
+)
+
+// guests is what a leader knows of the sessions that use its shard: which files
+// they have open, and what they have yet to be told. Keeping it out of the Raft
+// log makes an open cost no write. Its lock may be taken inside a View.
+type guests struct {
+	mu       sync.Mutex
+	sessions map[realm.Session]*guest
+	pinned   map[realm.Ino]int
+	doomed   map[realm.Ino]bool // Orphans whose removal has been proposed.
+	recalls  map[realm.Ino]*recall
+	unheard  int // Guests whose open files are not known.
+	flushes  uint64
+}
+
+type guest struct {
+	pins    map[realm.Ino]uint64 // Each with its Header.pin.
+	unheard bool                 // It may have opened files under an earlier leader.
+	silent  int                  // Ticks since it last attended or pinned.
+
+	contexts map[realm.Ino]*pb.Context
+	flush    uint64 // Asked of it,
+	flushed  uint64 // and done.
+	news     bool   // Something has not been sent yet.
+	call     uint64 // Only its latest Attend is answered with news.
+	changed  chan struct{}
+}
+
+type recall struct {
+	holder realm.Session
+	ticks  int
+}
+
+// newGuests starts from nothing, so no orphan goes until every session has said
+// what it has open, or has had the time to.
+func newGuests(m *Machine) *guests {
+	g := &guests{
+		sessions: map[realm.Session]*guest{}, pinned: map[realm.Ino]int{},
+		doomed: map[realm.Ino]bool{}, recalls: map[realm.Ino]*recall{},
+		unheard: len(m.sessions),
+		flushes: m.totals.Index << 20, // Above what any earlier leader asked for.
+	}
+	for id := range m.sessions {
+		g.guest(id).unheard = true
+	}
+	return g
+}
+
+func (g *guests) guest(id realm.Session) *guest {
+	if g.sessions[id] == nil {
+		g.sessions[id] = &guest{pins: map[realm.Ino]uint64{}, contexts: map[realm.Ino]*pb.Context{}, changed: make(chan struct{})}
+	}
+	return g.sessions[id]
+}
+
+func (s *guest) wake() {
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+func (s *guest) tell() {
+	s.news = true
+	s.wake()
+}
+
+// complete reports whether all open files are known.
+func (g *guests) complete() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.unheard == 0
+}
+
+// pin keeps an inode for a session, if the header asks for that.
+func (g *guests) pin(header *pb.Header, ino realm.Ino, at realm.Position) error {
+	if header.Pin == 0 || header.Session == 0 || at != realm.Live {
+		return nil
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.doomed[ino] {
+		return wire.Refused(syscall.ESTALE)
+	}
+	s := g.guest(realm.Session(header.Session))
+	s.silent = 0
+	g.addPin(s, ino, header.Pin)
+	return nil
+}
+
+func (g *guests) addPin(s *guest, ino realm.Ino, pin uint64) {
+	earlier, had := s.pins[ino]
+	if s.pins[ino] = max(earlier, pin); !had {
+		g.pinned[ino]++
+	}
+}
+
+func (g *guests) unpin(s *guest, ino realm.Ino) {
+	delete(s.pins, ino)
+	if g.pinned[ino]--; g.pinned[ino] == 0 {
+		delete(g.pinned, ino)
+	}
+}
+
+func (g *guests) heard(s *guest) {
+	if s.unheard {
+		s.unheard = false
+		g.unheard--
+	}
+}
+
+// condemn reports whether an orphan may go, and if so refuses further pins of it
+// until forget. A lease on one that nobody has open is recalled.
+func (g *guests) condemn(ino realm.Ino, writer realm.Session) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.pinned[ino] > 0 {
+		return false
+	}
+	if writer != 0 {
+		g.recallLocked(ino, writer)
+		return false
+	}
+	g.doomed[ino] = true
+	return true
+}
+
+func (g *guests) forget(ino realm.Ino) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.doomed, ino)
+}
+
+// recall asks for a lease back. With holder 0 it notes that there is no need.
+func (g *guests) recall(ino realm.Ino, holder realm.Session) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.recallLocked(ino, holder)
+}
+
+func (g *guests) recallLocked(ino realm.Ino, holder realm.Session) {
+	if earlier := g.recalls[ino]; holder == 0 {
+		delete(g.recalls, ino)
+	} else if earlier == nil || earlier.holder != holder {
+		g.recalls[ino] = &recall{holder: holder}
+		g.guest(holder).tell()
+	}
+}
+
+func (g *guests) push(id realm.Session, ino realm.Ino, context *pb.Context) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s := g.guest(id)
+	s.contexts[ino] = context
+	s.tell()
+}
+
+// attend takes a session's report, and returns its news once there is any.
+func (g *guests) attend(ctx context.Context, request *pb.AttendRequest) *pb.AttendReply {
+	id := realm.Session(request.Header.Session)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s := g.guest(id)
+	g.report(s, request)
+	s.call++
+	s.wake()
+	for call := s.call; !s.news && !request.Leaving; {
+		ended := g.wait(ctx, s)
+		if s.call != call {
+			return &pb.AttendReply{}
+		}
+		if ended {
+			break
+		}
+	}
+	reply := &pb.AttendReply{}
+	for ino, recall := range g.recalls {
+		if recall.holder == id {
+			reply.Recalls = append(reply.Recalls, uint64(ino))
+		}
+	}
+	slices.Sort(reply.Recalls)
+	for _, ino := range slices.Sorted(maps.Keys(s.contexts)) {
+		reply.Contexts = append(reply.Contexts, &pb.AttendReply_NewContext{Ino: uint64(ino), Context: s.contexts[ino]})
+	}
+	if s.flush > s.flushed {
+		reply.Flush = s.flush
+	}
+	clear(s.contexts) // If the reply is lost, the shard makes the clones late.
+	s.news = false
+	return reply
+}
+
+func (g *guests) report(s *guest, request *pb.AttendRequest) {
+	g.heard(s)
+	s.silent = 0
+	if request.Flushed <= s.flush {
+		s.flushed = max(s.flushed, request.Flushed)
+	}
+	// Marking the open files with the report's own number keeps an older report,
+	// should one arrive late, from unpinning them.
+	for _, ino := range request.Open {
+		g.addPin(s, realm.Ino(ino), request.UnpinBelow)
+	}
+	for ino, pin := range s.pins {
+		if pin < request.UnpinBelow {
+			g.unpin(s, ino)
+		}
+	}
+}
+
+// wait gives up the lock until a guest has changed, or the context has ended.
+func (g *guests) wait(ctx context.Context, s *guest) (ended bool) {
+	changed := s.changed
+	g.mu.Unlock()
+	defer g.mu.Lock()
+	select {
+	case <-changed:
+		return false
+	case <-ctx.Done():
+		return true
+	}
+}
+
+// flush has sessions commit their logs, and waits for those that attend.
+func (g *guests) flush(ctx context.Context, ids []realm.Session) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.flushes++
+	number := g.flushes
+	for _, id := range ids {
+		s := g.guest(id)
+		s.flush = number
+		s.tell()
+	}
+	for _, id := range ids {
+		for s := g.guest(id); s.flushed < number && g.sessions[id] == s; {
+			if g.wait(ctx, s) {
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
+}
+
+// tend counts a tick, and returns the sessions that have ignored a recall for too long.
+func (g *guests) tend(m *Machine, outage func() bool) (overdue []realm.Session) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for id, s := range g.sessions {
+		if s.silent++; s.silent > ticksIn(pinLimit) || m.sessions[id] == nil && s.silent > ticksIn(wire.LongPoll+time.Second) {
+			for ino := range s.pins {
+				g.unpin(s, ino)
+			}
+			g.heard(s)
+			s.wake()
+			delete(g.sessions, id)
+		}
+	}
+	excused := len(g.recalls) > 0 && outage()
+	for ino, recall := range g.recalls {
+		switch recall.ticks++; {
+		case m.leases[ino].session != recall.holder:
+			delete(g.recalls, ino)
+		case excused:
+			recall.ticks = 0
+		case recall.ticks > ticksIn(recallLimit):
+			overdue = append(overdue, recall.holder)
+		}
+	}
+	return overdue
+}

@@ -1,0 +1,228 @@
+package shard
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// tick is the pace of background work, and the unit of the leader's deadlines.
+	// Counting ticks means that a pause of this node is held against nobody.
+	tick = 250 * time.Millisecond
+	// stalledAfter is how long an operation across shards may hold its locks.
+	stalledAfter = time.Second
+	// orphanGrace lets a client open a file that it has just looked up.
+	orphanGrace = 2 * time.Second
+)
+
+func ticksIn(d time.Duration) int { return int(d / tick) }
+
+// leader is what a shard knows and does only while this node leads it.
+type leader struct {
+	*Service
+	ctx   context.Context
+	term  uint64
+	tasks sync.WaitGroup
+
+	position atomic.Uint64 // The shard has applied at least this.
+	tries    atomic.Uint64
+	drivers  turns[realm.Session]
+	writers  turns[realm.Ino]
+	guests   *guests
+	courier  courier
+
+	preparedTicks map[*pb.Prepared]int // Only abortStalled uses this.
+
+	recentMu sync.Mutex
+	recent   []uint64 // The Raft index that had been applied at each of the last ticks.
+}
+
+func (s *Service) lead(ctx context.Context, term uint64) {
+	l := &leader{
+		Service: s, ctx: ctx, term: term,
+		courier: courier{sent: map[queueID]uint64{}, removed: map[queueID]uint64{}, busy: map[queueID]bool{}},
+	}
+	s.group.View(func(pebble.Reader) {
+		l.position.Store(s.machine.totals.Position)
+		l.guests = newGuests(s.machine)
+	})
+	s.leader.Store(l)
+	defer s.leader.Store(nil)
+	l.tasks.Go(l.follow)
+	l.tasks.Go(l.trim)
+	// These are apart because each may wait for other nodes.
+	l.tasks.Go(func() { l.everyTick(l.noteIndex, l.sendNotices) })
+	l.tasks.Go(func() { l.everyTick(l.abortStalled, l.tendGuests) })
+	l.everyTick(l.reap)
+	l.tasks.Wait()
+}
+
+func (l *leader) everyTick(chores ...func()) {
+	for wire.Sleep(l.ctx, tick) == nil {
+		for _, chore := range chores {
+			chore()
+		}
+	}
+}
+
+func (l *leader) noteIndex() {
+	var index uint64
+	l.group.View(func(pebble.Reader) { index = l.machine.totals.Index })
+	l.recentMu.Lock()
+	defer l.recentMu.Unlock()
+	l.recent = append(l.recent[max(0, len(l.recent)-ticksIn(max(releaseGrace, orphanGrace))):], index)
+}
+
+// indexBefore returns a Raft index that was applied at least so long ago.
+func (l *leader) indexBefore(d time.Duration) uint64 {
+	l.recentMu.Lock()
+	defer l.recentMu.Unlock()
+	if i := len(l.recent) - 1 - ticksIn(d); i >= 0 {
+		return l.recent[i]
+	}
+	return 0
+}
+
+// follow brings the timeline's events into the shard's own log. Asking for more
+// is also what tells the timeline that the last ones are applied.
+func (l *leader) follow() {
+	for l.ctx.Err() == nil {
+		from := l.position.Load()
+		news, err := wire.Follow.Ask(l.ctx, l.router, realm.Timeline, &pb.FollowRequest{Shard: uint32(l.machine.id), Applied: from})
+		if err == nil && len(news.Events) > 0 {
+			err = l.run(l.ctx, &pb.ShardCommand{What: &pb.ShardCommand_Advance{Advance: news}})
+		}
+		if err != nil {
+			_ = wire.Sleep(l.ctx, tick)
+			continue
+		}
+		l.group.View(func(state pebble.Reader) {
+			l.position.Store(l.machine.totals.Position)
+			l.pushContexts(state, news.Events)
+		})
+	}
+}
+
+// paced runs a command of background work, and then leaves the log to the
+// clients for as long as that took.
+func (l *leader) paced(command *pb.ShardCommand) error {
+	start := time.Now()
+	if err := l.run(l.ctx, command); err != nil {
+		return err
+	}
+	return wire.Sleep(l.ctx, time.Since(start))
+}
+
+func (l *leader) trim() {
+	l.everyTick(func() {
+		for l.needsTrim() && l.paced(&pb.ShardCommand{What: &pb.ShardCommand_Trim{Trim: &pb.Empty{}}}) == nil {
+		}
+	})
+}
+
+func (l *leader) needsTrim() (needs bool) {
+	l.group.View(func(pebble.Reader) { needs = l.machine.records.NeedsTrim() })
+	return needs
+}
+
+// reap removes the orphans that have had their grace and that nobody has open.
+func (l *leader) reap() {
+	keys := l.machine.keys.orphans
+	for from, to := keys, keys.Uint(l.indexBefore(orphanGrace)+1); l.guests.complete(); {
+		var doomed []*pb.ShardCommand_Orphan
+		seen := 0
+		l.group.View(func(state pebble.Reader) {
+			if l.machine.totals.Orphans == 0 {
+				return
+			}
+			for key := range kv.Range(state, from, to) {
+				if l.guests.condemn(realm.Ino(key.LastUint()), l.machine.leases[realm.Ino(key.LastUint())].session) {
+					doomed = append(doomed, &pb.ShardCommand_Orphan{Since: key.UintAt(len(keys)), Ino: key.LastUint()})
+				}
+				from = key.Next()
+				if seen++; seen == trimBudget {
+					break
+				}
+			}
+		})
+		if seen == 0 || l.reapAll(doomed) != nil {
+			return
+		}
+	}
+}
+
+// reapAll goes on until each orphan is gone, or has been leased after all.
+func (l *leader) reapAll(doomed []*pb.ShardCommand_Orphan) error {
+	for len(doomed) > 0 {
+		if err := l.paced(&pb.ShardCommand{What: &pb.ShardCommand_Reap_{Reap: &pb.ShardCommand_Reap{Orphans: doomed}}}); err != nil {
+			return err
+		}
+		l.group.View(func(state pebble.Reader) {
+			for ; len(doomed) > 0; doomed = doomed[1:] {
+				ino := realm.Ino(doomed[0].Ino)
+				_, leased := l.machine.leases[ino]
+				if !leased && kv.Get[pb.Remains](state, l.machine.keys.orphans.Uint(doomed[0].Since).Uint(uint64(ino))) != nil {
+					return
+				}
+				l.guests.forget(ino)
+			}
+		})
+	}
+	return nil
+}
+
+// turns lets callers act one at a time for each key, in the order of their
+// coming. The zero value is ready.
+type turns[K comparable] struct {
+	mu    sync.Mutex
+	lines map[K]*line
+}
+
+type line struct {
+	turn    chan struct{}
+	callers int
+}
+
+func (t *turns[K]) enter(ctx context.Context, key K) (leave func(), err error) {
+	t.mu.Lock()
+	if t.lines == nil {
+		t.lines = map[K]*line{}
+	}
+	l := t.lines[key]
+	if l == nil {
+		l = &line{turn: make(chan struct{}, 1)}
+		t.lines[key] = l
+	}
+	l.callers++
+	t.mu.Unlock()
+	quit := func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if l.callers--; l.callers == 0 {
+			delete(t.lines, key)
+		}
+	}
+	select {
+	case l.turn <- struct{}{}:
+		return func() { <-l.turn; quit() }, nil
+	case <-ctx.Done():
+		quit()
+		return nil, ctx.Err()
+	}
+}
+
+// crowded reports whether others wait behind the caller whose turn it is.
+func (t *turns[K]) crowded(key K) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.lines[key].callers > 1
+}

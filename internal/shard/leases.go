@@ -1,0 +1,142 @@
+package shard
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// acquire is R13. Writers take turns, and the one in front recalls the lease.
+func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.AcquireReply, error) {
+	m, session, ino := l.machine, realm.Session(request.Header.Session), realm.Ino(request.Ino)
+	poll, done := l.poll(ctx)
+	defer done()
+	var holder realm.Session
+	// A holder that asks again must not queue behind those who wait for it.
+	l.group.View(func(pebble.Reader) { holder = m.leases[ino].session })
+	wanted := false
+	if holder != session {
+		leave, err := l.writers.enter(poll, ino)
+		if err != nil {
+			return nil, errLeased(ino)
+		}
+		defer leave()
+		if l.group.Await(poll, func(pebble.Reader) bool {
+			if holder = m.leases[ino].session; holder == session || m.sessions[session] == nil {
+				return true
+			}
+			l.guests.recall(ino, holder)
+			return holder == 0
+		}) != nil {
+			return nil, errLeased(ino)
+		}
+		wanted = l.writers.crowded(ino)
+	}
+	command := &pb.ShardCommand_Acquire{Session: uint64(session), Ino: request.Ino}
+	if err := l.run(ctx, &pb.ShardCommand{What: &pb.ShardCommand_Acquire_{Acquire: command}}); err != nil {
+		return nil, err
+	}
+	var reply *pb.AcquireReply
+	l.group.View(func(state pebble.Reader) {
+		if m.leases[ino].session != session {
+			return
+		}
+		r := m.records.Read(state)
+		file := r.Inode(ino, realm.Live)
+		reply = &pb.AcquireReply{
+			Position: m.totals.Position, Inode: file, Objects: objects(r, file, 0, request.Objects, realm.Live),
+			Context: r.ContextOf(file), Wanted: wanted,
+		}
+	})
+	if reply == nil {
+		return nil, errLeased(ino)
+	}
+	_ = l.guests.pin(request.Header, ino, realm.Live) // A leased file is not being reaped.
+	return reply, nil
+}
+
+func errLeased(ino realm.Ino) error {
+	return wire.Unavailable("another client is writing inode %d", ino)
+}
+
+func (l *leader) attend(ctx context.Context, request *pb.AttendRequest) (reply *pb.AttendReply, err error) {
+	session := realm.Session(request.Header.Session)
+	l.group.View(func(pebble.Reader) {
+		if l.machine.sessions[session] == nil {
+			err = errFenced(session)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	poll, done := l.poll(ctx)
+	defer done()
+	reply = l.guests.attend(poll, request)
+	reply.Position = l.position.Load()
+	return reply, nil
+}
+
+// pushContexts tells the writers in a realm of its new snapshot. Nothing waits
+// for them to hear: the context only lets the stores clone early.
+func (l *leader) pushContexts(state pebble.Reader, events []*pb.Event) {
+	if !slices.ContainsFunc(events, func(event *pb.Event) bool { return event.GetCreated() != nil }) {
+		return
+	}
+	r := l.machine.records.Read(state)
+	span := realm.Span{Born: realm.Position(events[0].Position - 1), Died: realm.Forever}
+	holders := map[uint64]realm.Position{}
+	for ino, lease := range l.machine.leases {
+		var newest realm.Position
+		for _, parent := range lease.parents {
+			if _, known := holders[parent]; !known {
+				holders[parent] = r.DirHolder(realm.Ino(parent), span)
+			}
+			newest = max(newest, holders[parent])
+		}
+		if newest != 0 {
+			l.guests.push(lease.session, ino, r.Context(newest))
+		}
+	}
+}
+
+func (l *leader) flush(ctx context.Context, request *pb.FlushRequest) (*pb.Empty, error) {
+	var writers []realm.Session
+	l.group.View(func(state pebble.Reader) {
+		r := l.machine.records.Read(state)
+		for _, lease := range l.machine.leases {
+			if slices.ContainsFunc(lease.parents, func(dir uint64) bool { return r.Under(realm.Ino(dir), realm.Ino(request.Dir)) }) {
+				writers = append(writers, lease.session)
+			}
+		}
+	})
+	slices.Sort(writers)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(l.ctx, cancel)()
+	return &pb.Empty{}, l.guests.flush(ctx, slices.Compact(writers))
+}
+
+// tendGuests fences the sessions that have ignored a recall (R14), unless it is
+// the servers that keep them from flushing.
+func (l *leader) tendGuests() {
+	var overdue []realm.Session
+	outage := l.outage()
+	l.group.View(func(pebble.Reader) {
+		cluster := l.machine.cluster
+		overdue = l.guests.tend(l.machine, func() bool {
+			return outage || !slices.ContainsFunc(cluster.Groups, func(group *pb.Group) bool { return cluster.Up(group) >= placement.Quorum })
+		})
+	})
+	ctx, done := l.poll(l.ctx)
+	defer done()
+	for _, session := range overdue { // A failure is tried again at the next tick.
+		_, _ = wire.EndSession.Ask(ctx, l.router, realm.Timeline,
+			&pb.EndSessionRequest{Session: uint64(session), Reason: "ignored a recall for " + wire.FenceAfter.String()})
+	}
+}

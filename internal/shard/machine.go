@@ -1,0 +1,271 @@
+// Package shard owns a part of the file system: some directories with their
+// entries, and some inodes with their object maps, leases and locks. It has the
+// last word on what is committed, on which side of a snapshot that falls, and on
+// when a store may let go of a version.
+//
+// The Machine applies the timeline's events in order, through its own Raft log,
+// and never waits to do so (R1). Its state survives a crash. What only the leader
+// knows (pins, recalls, who waits for a lease) does not; clients tell the next
+// leader again.
+//
+// Keys, after the group's prefix:
+//
+//	r ...                      the records (see package records)
+//	c                          pb.ShardTotals
+//	s session                  pb.ShardSession, while the session lives
+//	p session                  pb.Prepared: an undecided part, and its locks
+//	l ino                      empty: the file is leased
+//	k ino                      pb.Locks
+//	K session ino              empty: the session has locks on the file
+//	x index ino                pb.Remains: an orphan since that Raft index
+//	q store releases index     pb.Notices that the store has not yet confirmed
+//	m ...                      the cluster map (see package saved)
+package shard
+
+import (
+	"maps"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/placement/saved"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/replica"
+	"github.com/realmfs/realmfs/internal/shard/records"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// trimBudget is how many records one command of background work deals with: few
+// enough that a commit behind it does not notice.
+const trimBudget = 64
+
+// keys holds the prefixes that the package comment lists.
+type keys struct {
+	records, totals, sessions, prepared, leases, locks, lockers, orphans, queues, cluster kv.Key
+}
+
+// Machine is a shard's replicated state.
+type Machine struct {
+	id   realm.Shard
+	keys keys
+
+	records  *records.Records
+	totals   *pb.ShardTotals
+	sessions map[realm.Session]*pb.ShardSession
+	prepared map[realm.Session]*pb.Prepared
+	leases   map[realm.Ino]lease
+	queues   map[queueID]queue
+	cluster  *placement.Map
+}
+
+// lease is a copy of what a leased inode says, so that a snapshot can find its
+// writers without reading the disk.
+type lease struct {
+	session realm.Session
+	parents []uint64
+}
+
+// NewMachine returns the state machine of a shard.
+func NewMachine(id realm.Shard) *Machine {
+	p := kv.Key(replica.Prefix(id))
+	return &Machine{id: id, keys: keys{
+		records: p.Byte('r'), totals: p.Byte('c'), sessions: p.Byte('s'), prepared: p.Byte('p'), leases: p.Byte('l'),
+		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
+	}}
+}
+
+// Load implements replica.Machine.
+func (m *Machine) Load(state pebble.Reader) error {
+	m.records = records.Load(state, m.keys.records, m.id)
+	if m.totals = kv.Get[pb.ShardTotals](state, m.keys.totals); m.totals == nil {
+		m.totals = &pb.ShardTotals{}
+	}
+	m.sessions = loadBySession[pb.ShardSession](state, m.keys.sessions)
+	m.prepared = loadBySession[pb.Prepared](state, m.keys.prepared)
+	m.leases = map[realm.Ino]lease{}
+	for key := range kv.Under(state, m.keys.leases) {
+		inode := m.records.Read(state).Inode(realm.Ino(key.LastUint()), realm.Live)
+		m.leases[realm.Ino(inode.Ino)] = lease{realm.Session(inode.Writer), inode.Parents}
+	}
+	m.loadQueues(state)
+	m.cluster = saved.Map(state, m.keys.cluster)
+	return nil
+}
+
+func loadBySession[M any](state pebble.Reader, prefix kv.Key) map[realm.Session]*M {
+	messages := map[realm.Session]*M{}
+	for key, value := range kv.Under(state, prefix) {
+		messages[realm.Session(key.LastUint())] = kv.Decode[M](value)
+	}
+	return messages
+}
+
+// update is one command being applied.
+type update struct {
+	*Machine
+	*records.Writer
+	state   *pebble.Batch
+	notices map[queueID]*pb.Notices
+}
+
+// Apply implements replica.Machine. It returns a reply or an error.
+func (m *Machine) Apply(state *pebble.Batch, index uint64, encoded []byte) any {
+	m.totals.Index = index
+	u := &update{Machine: m, Writer: m.records.Write(state, realm.Position(m.totals.Position)), state: state}
+	defer u.finish()
+	switch what := kv.Decode[pb.ShardCommand](encoded).What.(type) {
+	case *pb.ShardCommand_Advance:
+		u.advance(what.Advance.Events)
+	case *pb.ShardCommand_Commit:
+		return u.commit(what.Commit)
+	case *pb.ShardCommand_Prepare:
+		return u.prepare(what.Prepare)
+	case *pb.ShardCommand_Acquire_:
+		return u.acquire(realm.Session(what.Acquire.Session), realm.Ino(what.Acquire.Ino))
+	case *pb.ShardCommand_Reap_:
+		u.reap(what.Reap.Orphans)
+	case *pb.ShardCommand_Trim:
+		u.Trim(trimBudget)
+	case *pb.ShardCommand_Delivered_:
+		u.delivered(what.Delivered.Stretches)
+	}
+	return &pb.Empty{}
+}
+
+func (u *update) finish() {
+	u.Finish()
+	u.queueNotices()
+	kv.Put(u.state, u.keys.totals, u.totals)
+}
+
+// advance skips the events that an earlier leader's command has brought already.
+func (u *update) advance(events []*pb.Event) {
+	for _, event := range events {
+		if event.Position != u.totals.Position+1 {
+			continue
+		}
+		if event.Position == 1 && u.id == realm.Root.Shard() {
+			u.makeRoot(event.Time)
+		}
+		u.totals.Position, u.Now = event.Position, realm.Position(event.Position)
+		switch what := event.What.(type) {
+		case *pb.Event_Created:
+			u.CreateSnapshot(what.Created)
+		case *pb.Event_Deleted:
+			u.DeleteSnapshot(realm.Position(what.Deleted))
+		case *pb.Event_Opened:
+			u.putSession(realm.Session(event.Position), &pb.ShardSession{})
+		case *pb.Event_Ended:
+			u.endSession(realm.Session(what.Ended))
+		case *pb.Event_Decision:
+			u.decided(what.Decision)
+		case *pb.Event_Map:
+			u.cluster = u.cluster.With(what.Map)
+			saved.Change(u.state, u.keys.cluster, what.Map)
+		}
+	}
+}
+
+// makeRoot opens the top directory to everyone, as /tmp is, so that whoever
+// starts a cluster can use it.
+func (u *update) makeRoot(time int64) {
+	u.Put(&pb.Inode{Ino: uint64(realm.Root), Mode: syscall.S_IFDIR | 0o1777, Links: 2, Atime: time, Mtime: time, Ctime: time})
+	u.totals.Inodes++
+}
+
+func (u *update) putSession(id realm.Session, session *pb.ShardSession) {
+	u.sessions[id] = session
+	kv.Put(u.state, u.keys.sessions.Uint(uint64(id)), session)
+}
+
+func (u *update) endSession(id realm.Session) {
+	delete(u.sessions, id)
+	kv.Delete(u.state, u.keys.sessions.Uint(uint64(id)))
+	u.unprepare(id)
+	for _, ino := range slices.Sorted(maps.Keys(u.leases)) {
+		u.release(id, ino)
+	}
+	u.dropLocks(id)
+}
+
+func (u *update) acquire(session realm.Session, ino realm.Ino) any {
+	inode := u.Inode(ino, realm.Live)
+	switch {
+	case u.sessions[session] == nil:
+		return errFenced(session)
+	case inode == nil:
+		return wire.Refused(syscall.ESTALE)
+	case inode.Mode&syscall.S_IFMT != syscall.S_IFREG:
+		return wire.Refused(syscall.EINVAL)
+	case inode.Writer == 0:
+		inode = u.Edit(ino)
+		inode.Writer = uint64(session)
+		u.putInode(inode)
+	}
+	return &pb.Empty{}
+}
+
+func (u *update) release(session realm.Session, ino realm.Ino) *pb.Inode {
+	if u.leases[ino].session != session {
+		return nil
+	}
+	inode := u.Edit(ino)
+	inode.Writer = 0
+	u.putInode(inode)
+	return inode
+}
+
+// putInode stores an inode and keeps the table of leases in step with it.
+func (u *update) putInode(inode *pb.Inode) {
+	u.Put(inode)
+	ino := realm.Ino(inode.Ino)
+	_, wasLeased := u.leases[ino]
+	if inode.Writer != 0 {
+		u.leases[ino] = lease{realm.Session(inode.Writer), inode.Parents}
+		if !wasLeased {
+			kv.Set(u.state, u.keys.leases.Uint(inode.Ino), nil)
+		}
+	} else if wasLeased {
+		delete(u.leases, ino)
+		kv.Delete(u.state, u.keys.leases.Uint(inode.Ino))
+	}
+}
+
+// reap removes orphans that nobody has open. The inode goes first, and the
+// objects a budget at a time.
+func (u *update) reap(orphans []*pb.ShardCommand_Orphan) {
+	budget := trimBudget
+	for _, orphan := range orphans {
+		ino, key := realm.Ino(orphan.Ino), u.keys.orphans.Uint(orphan.Since).Uint(orphan.Ino)
+		remains := kv.Get[pb.Remains](u.state, key)
+		if _, leased := u.leases[ino]; remains == nil || leased {
+			continue
+		}
+		if remains.Inode == nil {
+			remains.Inode = u.Edit(ino)
+			u.Drop(remains.Inode)
+			u.totals.Inodes--
+		}
+		for object := range u.Objects(ino, remains.NextObject, objectCount(remains.Inode.Size), realm.Live) {
+			if budget--; budget < 0 {
+				remains.NextObject = object.Index
+				kv.Put(u.state, key, remains)
+				return
+			}
+			u.SetObject(remains.Inode, &pb.Object{Index: object.Index})
+		}
+		kv.Delete(u.state, key)
+		u.totals.Orphans--
+	}
+}
+
+// objectCount returns how many indexes a file of this size has.
+func objectCount(size uint64) uint64 { return (size + realm.ObjectSize - 1) / realm.ObjectSize }
+
+func errFenced(session realm.Session) error {
+	return wire.Errorf(pb.Failure_FENCED, "session %d has ended", session)
+}

@@ -1,0 +1,214 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/shard/namespace"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// maxLinks bounds an inode's list of parents.
+const maxLinks = 32000
+
+var errReplan = errors.New("the step was planned on what is no longer so")
+
+// check makes sure that carryOut cannot fail on a part. An errno is final.
+func (u *update) check(session realm.Session, part *pb.Part) error {
+	for _, other := range u.prepared {
+		if namespace.Conflict(part, other.Part) {
+			return errLocked
+		}
+	}
+	for _, edit := range part.GetEntries() {
+		dir := realm.Ino(edit.Dir)
+		if edit.Entry == nil || realm.CheckName(edit.Entry.Name) != 0 {
+			return syscall.EINVAL
+		}
+		if !dir.IsDir() || u.Inode(dir, realm.Live) == nil || u.Entry(dir, edit.Entry.Name, realm.Live).GetIno() != edit.Was {
+			return errReplan
+		}
+	}
+	for _, edit := range part.GetLinks() {
+		if err := u.checkLink(edit); err != nil {
+			return err
+		}
+	}
+	if changes := part.GetChanges(); changes != nil {
+		return u.checkChanges(session, changes)
+	}
+	return nil
+}
+
+func (u *update) checkLink(edit *pb.Part_LinkEdit) error {
+	ino := realm.Ino(edit.Ino)
+	parents := u.Inode(ino, realm.Live).GetParents()
+	switch {
+	case edit.From != 0 && !slices.Contains(parents, edit.From):
+		return errReplan
+	case len(parents) == 0:
+		return syscall.ENOENT
+	case edit.From == 0 && len(parents) >= maxLinks:
+		return syscall.EMLINK
+	case edit.To == 0 && ino.IsDir():
+		for range u.Entries(ino, nil, realm.Live) {
+			return syscall.ENOTEMPTY
+		}
+	}
+	return nil
+}
+
+// checkChanges is R13 and R10: the lease is held, the base is as the client
+// thinks, and two stores that count hold each version.
+func (u *update) checkChanges(session realm.Session, changes *pb.Changes) error {
+	files, numbers := map[uint64]bool{}, map[uint64]bool{}
+	durable := true
+	for _, file := range changes.Files {
+		ino := realm.Ino(file.Ino)
+		if u.leases[ino].session != session || u.Inode(ino, realm.Live).Generation != file.Base {
+			return syscall.ESTALE
+		}
+		if files[file.Ino] || file.Size > realm.MaxFileSize {
+			return syscall.EINVAL
+		}
+		files[file.Ino] = true
+		for _, staged := range file.Objects {
+			object, version := staged.Object, staged.Object.GetVersion()
+			if realm.Session(version.GetSession()) != session || realm.Shard(version.Shard) != u.id ||
+				version.Number < u.sessions[session].Settled || numbers[version.Number] ||
+				object.Length == 0 || object.Length > realm.ObjectSize ||
+				object.Index >= objectCount(file.Size) || object.Index*realm.ObjectSize+uint64(object.Length) > file.Size {
+				return syscall.EINVAL
+			}
+			numbers[version.Number] = true
+			durable = durable && u.cluster.Durable(staged)
+		}
+	}
+	if !durable {
+		return syscall.EAGAIN
+	}
+	return nil
+}
+
+// carryOut applies a part that has passed check, and has been locked since.
+func (u *update) carryOut(session realm.Session, part *pb.Part, made *pb.Inode) *pb.Outcome {
+	outcome := &pb.Outcome{}
+	note := func(inode *pb.Inode) {
+		if inode == nil {
+			return
+		}
+		if i := slices.IndexFunc(outcome.Inodes, func(other *pb.Inode) bool { return other.Ino == inode.Ino }); i >= 0 {
+			outcome.Inodes[i] = inode
+		} else {
+			outcome.Inodes = append(outcome.Inodes, inode)
+		}
+	}
+	if note(made); made != nil && realm.Ino(made.Ino).Shard() == u.id {
+		u.putInode(made)
+		u.totals.Inodes++
+	}
+	for _, edit := range part.Entries {
+		note(u.editEntry(edit, made, part.Time))
+	}
+	for _, edit := range part.Links {
+		note(u.editLink(edit, part.Time))
+	}
+	if changes := part.Changes; changes != nil {
+		for _, file := range changes.Files {
+			note(u.changeFile(file, slices.Contains(changes.Releases, file.Ino), part.Time))
+		}
+		for _, ino := range changes.Releases {
+			note(u.release(session, realm.Ino(ino)))
+		}
+		u.sessions[session].Settled = max(u.sessions[session].Settled, changes.Settled)
+	}
+	return outcome
+}
+
+// editEntry returns the directory.
+func (u *update) editEntry(edit *pb.Part_EntryEdit, made *pb.Inode, time int64) *pb.Inode {
+	entry := edit.Entry
+	if entry.Type != 0 && entry.Ino == 0 {
+		entry = &pb.Entry{Name: entry.Name, Ino: made.GetIno(), Type: entry.Type}
+	}
+	u.SetEntry(realm.Ino(edit.Dir), entry)
+	dir := u.Edit(realm.Ino(edit.Dir))
+	dir.Mtime, dir.Ctime = time, time
+	if realm.Ino(edit.Was).IsDir() {
+		dir.Links--
+	}
+	if realm.Ino(entry.Ino).IsDir() {
+		dir.Links++
+	}
+	u.Put(dir)
+	return dir
+}
+
+func (u *update) editLink(edit *pb.Part_LinkEdit, time int64) *pb.Inode {
+	ino := realm.Ino(edit.Ino)
+	inode := u.Edit(ino)
+	inode.Ctime = time
+	if i := slices.Index(inode.Parents, edit.From); i >= 0 {
+		inode.Parents = slices.Delete(inode.Parents, i, i+1)
+	}
+	if edit.To != 0 {
+		inode.Parents = append(inode.Parents, edit.To)
+	}
+	if !ino.IsDir() || len(inode.Parents) == 0 {
+		inode.Links = uint32(len(inode.Parents))
+	}
+	if inode.Links == 0 {
+		kv.Put(u.state, u.keys.orphans.Uint(u.totals.Index).Uint(inode.Ino), &pb.Remains{})
+		u.totals.Orphans++
+	}
+	u.putInode(inode)
+	return inode
+}
+
+func (u *update) changeFile(change *pb.FileChange, release bool, time int64) *pb.Inode {
+	file := u.Edit(realm.Ino(change.Ino))
+	// Objects are put before the rest is cut, so that one that is replaced leaves
+	// no shortened record behind, and its clone is counted as what it is.
+	rewritten := make(map[uint64]bool, len(change.Objects))
+	for _, staged := range change.Objects {
+		u.putObject(file, staged.Object)
+		rewritten[staged.Object.Index] = true
+	}
+	cut := change.Size
+	if change.Cut != nil {
+		cut = min(cut, *change.Cut)
+	}
+	if cut < file.Size {
+		for object := range u.Objects(realm.Ino(file.Ino), cut/realm.ObjectSize, objectCount(file.Size), realm.Live) {
+			left := cut - min(cut, object.Index*realm.ObjectSize)
+			if !rewritten[object.Index] && left < uint64(object.Length) {
+				object.Length = uint32(left)
+				u.SetObject(file, object)
+			}
+		}
+	}
+	file.Size, file.Mtime, file.Ctime = change.Size, change.Mtime, time
+	file.Generation++
+	if release {
+		file.Writer = 0
+	}
+	u.putInode(file)
+	return file
+}
+
+// putObject also settles the clone: if a snapshot holds the base and the write's
+// context did not say so, the stores hear of it now.
+func (u *update) putObject(file *pb.Inode, object *pb.Object) {
+	u.notify(object.Version, false, func(n *pb.Notices) *[]*pb.Version { return &n.Keep })
+	switch base, kept := u.SetObject(file, object); {
+	case !kept:
+	case object.Sequence > base.Sequence:
+		u.totals.ContextClones++
+	default:
+		u.totals.LateClones++
+		u.notify(base.Version, false, func(n *pb.Notices) *[]*pb.Version { return &n.Freeze })
+	}
+}

@@ -1,0 +1,249 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/shard/records"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A page of a listing keeps commits waiting while it is read, so it is small.
+const (
+	maxListEntries = 512
+	maxListBytes   = 1 << 20
+)
+
+// read runs a read of the live tree once this node is known to be current, and
+// one of a snapshot once it has been applied: a snapshot never changes, so any
+// node that has it may answer. It returns the shard's position.
+func (l *leader) read(ctx context.Context, snapshot uint64, use func(records.Reader) error) (position uint64, err error) {
+	if realm.Position(snapshot) == realm.Live {
+		err = l.barrier(ctx)
+	} else {
+		err = l.catchUp(ctx, snapshot)
+	}
+	if err != nil {
+		return 0, err
+	}
+	l.group.View(func(state pebble.Reader) {
+		m := l.machine
+		if position = m.totals.Position; snapshot != 0 && m.records.Snapshot(realm.Position(snapshot)) == nil {
+			err = wire.Refused(syscall.ENOENT)
+		} else {
+			err = use(m.records.Read(state))
+		}
+	})
+	return position, err
+}
+
+// barrier also makes sure that it is still this leadership, whose pins count.
+func (l *leader) barrier(ctx context.Context) error {
+	if err := l.group.Barrier(ctx); err != nil {
+		return err
+	}
+	if l.ctx.Err() != nil {
+		return wire.Unavailable("the leader of shard %d has changed", l.machine.id)
+	}
+	return nil
+}
+
+// lookup returns nil if a directory that exists has no such name.
+func lookup(r records.Reader, place *pb.Place, at realm.Position) (*pb.Entry, error) {
+	dir := realm.Ino(place.GetDir())
+	switch {
+	case !r.Follows(place.GetTrail()):
+		return nil, wire.Refused(syscall.ESTALE)
+	case !dir.IsDir():
+		return nil, wire.Refused(syscall.ENOTDIR)
+	case len(place.Name) > realm.MaxName:
+		return nil, wire.Refused(syscall.ENAMETOOLONG)
+	case bytes.IndexByte(place.Name, 0) >= 0:
+		return nil, wire.Refused(syscall.EINVAL)
+	}
+	entry := r.Entry(dir, place.Name, at)
+	if entry == nil && r.Inode(dir, at).GetLinks() == 0 {
+		return nil, wire.Refused(syscall.ENOENT)
+	}
+	return entry, nil
+}
+
+func stat(r records.Reader, ino realm.Ino, trail []*pb.Edge, at realm.Position) (*pb.Inode, error) {
+	inode := r.Inode(ino, at)
+	if inode == nil || !r.Follows(trail) {
+		return nil, wire.Refused(syscall.ESTALE)
+	}
+	return inode, nil
+}
+
+// objects returns a page of a file's object map.
+func objects(r records.Reader, file *pb.Inode, first uint64, count uint32, at realm.Position) []*pb.Object {
+	end := objectCount(file.Size)
+	if file.Allocated == 0 || first >= end {
+		return nil
+	}
+	return slices.Collect(r.Objects(realm.Ino(file.Ino), first, min(end, first+uint64(min(count, wire.MaxObjectsPerPage))), at))
+}
+
+func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *pb.LookupReply, err error) {
+	reply = &pb.LookupReply{}
+	at := realm.Position(request.Snapshot)
+	reply.Position, err = l.read(ctx, request.Snapshot, func(r records.Reader) (err error) {
+		reply.Entry, err = lookup(r, request.Place, at)
+		if ino := realm.Ino(reply.Entry.GetIno()); ino.Shard() == l.machine.id {
+			if reply.Inode, err = stat(r, ino, nil, at); err != nil {
+				return err
+			}
+			reply.Objects = objects(r, reply.Inode, 0, request.Objects, at)
+			return l.guests.pin(request.Header, ino, at)
+		}
+		return err
+	})
+	return reply, err
+}
+
+func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.StatReply, err error) {
+	reply = &pb.StatReply{}
+	ino, at := realm.Ino(request.Ino), realm.Position(request.Snapshot)
+	reply.Position, err = l.read(ctx, request.Snapshot, func(r records.Reader) (err error) {
+		if reply.Inode, err = stat(r, ino, request.Trail, at); err != nil {
+			return err
+		}
+		reply.Objects = objects(r, reply.Inode, request.FirstObject, request.Objects, at)
+		return l.guests.pin(request.Header, ino, at)
+	})
+	return reply, err
+}
+
+func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.ListReply, err error) {
+	reply = &pb.ListReply{}
+	dir, at := realm.Ino(request.Dir), realm.Position(request.Snapshot)
+	if !dir.IsDir() {
+		return nil, wire.Refused(syscall.ENOTDIR)
+	}
+	limit := int(min(request.Limit-1, maxListEntries-1)) + 1 // No limit means the largest.
+	reply.Position, err = l.read(ctx, request.Snapshot, func(r records.Reader) (err error) {
+		if reply.Dir, err = stat(r, dir, request.Trail, at); err != nil {
+			return err
+		}
+		size := 0
+		for entry := range r.Entries(dir, request.After, at) {
+			if reply.More = len(reply.Entries) == limit || size > maxListBytes; reply.More {
+				break
+			}
+			reply.Entries = append(reply.Entries, entry)
+			if ino := realm.Ino(entry.Ino); request.Inodes && ino.Shard() == l.machine.id {
+				inode, err := stat(r, ino, nil, at)
+				if err != nil {
+					return err
+				}
+				reply.Inodes, size = append(reply.Inodes, inode), size+proto.Size(inode)
+			}
+		}
+		return nil
+	})
+	return reply, err
+}
+
+func (l *leader) snapshots(ctx context.Context, request *pb.SnapshotsRequest) (reply *pb.SnapshotsReply, err error) {
+	reply = &pb.SnapshotsReply{}
+	reply.Position, err = l.read(ctx, 0, func(r records.Reader) error {
+		if !r.Follows(request.Trail) {
+			return wire.Refused(syscall.ESTALE)
+		}
+		reply.Snapshots = slices.DeleteFunc(r.Holders(realm.Ino(request.Dir)), func(snapshot *pb.Snapshot) bool {
+			return len(request.Name) > 0 && !bytes.Equal(snapshot.Name, request.Name)
+		})
+		return nil
+	})
+	return reply, err
+}
+
+// judge is R8. It needs no barrier: a version that is released by what this node
+// has applied stays released, and the other verdicts only keep it for now.
+func (l *leader) judge(_ context.Context, request *pb.JudgeRequest) (*pb.JudgeReply, error) {
+	m := l.machine
+	if len(request.Versions) > wire.MaxVersionsPerPage ||
+		slices.ContainsFunc(request.Versions, func(v *pb.Version) bool { return realm.Shard(v.Shard) != m.id }) {
+		return nil, wire.Malformed("shard %d judges its own versions, a page at a time", m.id)
+	}
+	reply := &pb.JudgeReply{}
+	for versions := range slices.Chunk(request.Versions, trimBudget) { // Commits get their turn in between.
+		l.group.View(func(state pebble.Reader) {
+			reply.Position = m.totals.Position
+			for _, version := range versions {
+				reply.Verdicts = append(reply.Verdicts, m.verdict(state, version))
+			}
+		})
+	}
+	return reply, nil
+}
+
+func (m *Machine) verdict(state pebble.Reader, version *pb.Version) pb.JudgeReply_Verdict {
+	session := m.sessions[realm.Session(version.Session)]
+	switch {
+	case m.records.Read(state).Names(version):
+		return pb.JudgeReply_NAMED
+	case version.Session > m.totals.Position, session != nil && version.Number >= session.Settled:
+		return pb.JudgeReply_STAGED
+	}
+	return pb.JudgeReply_RELEASED
+}
+
+func (l *leader) named(ctx context.Context, request *pb.NamedRequest) (reply *pb.NamedReply, err error) {
+	reply = &pb.NamedReply{}
+	reply.Position, err = l.read(ctx, 0, func(r records.Reader) error {
+		for version := range r.Named(request.Group, request.After) {
+			if reply.More = len(reply.Versions) == wire.MaxVersionsPerPage; reply.More {
+				break
+			}
+			reply.Versions = append(reply.Versions, version)
+		}
+		return nil
+	})
+	return reply, err
+}
+
+func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *pb.ShardStatus, err error) {
+	_, err = l.read(ctx, 0, func(r records.Reader) error {
+		m := l.machine
+		old, untrimmed := r.Old()
+		status = &pb.ShardStatus{
+			Position: m.totals.Position, Inodes: m.totals.Inodes, OldRecords: old, TrimBacklog: untrimmed + m.totals.Orphans,
+			ContextClones: m.totals.ContextClones, LateClones: m.totals.LateClones,
+			Leases: uint64(len(m.leases)), Undecided: uint64(len(m.prepared)),
+		}
+		for id, q := range m.queues {
+			if id.releases {
+				status.TrimBacklog += q.versions
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	status.Uninformed = l.uninformed(ctx, time.Second)
+	return status, nil
+}
+
+// audit reads a frozen state, so that commits go on meanwhile.
+func (l *leader) audit(ctx context.Context, _ *pb.AuditRequest) (*pb.AuditReply, error) {
+	if err := l.barrier(ctx); err != nil {
+		return nil, err
+	}
+	var frozen *pebble.Snapshot
+	var position uint64
+	l.group.View(func(state pebble.Reader) { frozen, position = state.(*pebble.DB).NewSnapshot(), l.machine.totals.Position })
+	reply := records.Audit(frozen, l.machine.keys.records, l.machine.id)
+	reply.Position = position
+	return reply, frozen.Close()
+}

@@ -1,0 +1,99 @@
+package records
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// maxProblems keeps the report of a badly damaged shard readable.
+const maxProblems = 100
+
+type audit struct {
+	Reader
+	*pb.AuditReply
+}
+
+// Audit checks the package's invariants against the keys alone, so the state may
+// be a frozen one that the shard has since moved on from.
+func Audit(state pebble.Reader, prefix kv.Key, shard realm.Shard) *pb.AuditReply {
+	a := audit{Load(state, prefix, shard).Read(state), &pb.AuditReply{}}
+	a.checkFiling()
+	a.checkVersions()
+	a.checkEntries()
+	return a.AuditReply
+}
+
+func (a audit) problem(format string, args ...any) {
+	if len(a.Problems) < maxProblems {
+		a.Problems = append(a.Problems, fmt.Sprintf(format, args...))
+	}
+}
+
+// checkFiling is R7: each old version is filed under its newest holder, or under
+// a newer snapshot that has been deleted.
+func (a audit) checkFiling() {
+	var old uint64
+	for _, k := range []kind{inodeKind, entryKind, objectKind, linkKind} {
+		for range kv.Under(a.state, a.oldKeys(k, nil)) {
+			old++
+		}
+	}
+	a.AuditReply.Records += old
+	counted := map[realm.Position]uint64{}
+	for key := range kv.Under(a.state, a.prefix.Byte(filedKeys)) {
+		under := realm.Position(key.UintAt(len(a.prefix) + 1))
+		counted[under]++
+		oldKey := a.prefix.Bytes(key[len(a.prefix)+9:])
+		var v value
+		if !kv.Read(a.state, oldKey, func(stored []byte) { v = bytes.Clone(stored) }) {
+			a.problem("record %x is filed under snapshot %d, but does not exist", oldKey, under)
+			continue
+		}
+		k, id, died := a.splitOld(oldKey)
+		holder := a.holder(k, id, v, realm.Span{Born: v.born(), Died: died})
+		if holder != under && (holder > under || !slices.Contains(a.deleted, under)) {
+			a.problem("record %x is filed under snapshot %d, but its newest holder is %d", oldKey, under, holder)
+		}
+	}
+	if filed, _ := a.Old(); filed != old || !maps.Equal(counted, a.filed) {
+		a.problem("there are %d old records, but the snapshots count %d, or not those filed under them", old, filed)
+	}
+}
+
+func (a audit) checkVersions() {
+	names := map[string]uint64{}
+	for _, keys := range []kv.Key{a.liveKey(objectKind, nil), a.oldKeys(objectKind, nil)} {
+		for _, v := range kv.Under(a.state, keys) {
+			names[string(a.versionKey(decode[pb.Object](v).Version))]++
+		}
+	}
+	for key, count := range kv.Under(a.state, a.prefix.Byte(versionKeys)) {
+		a.AuditReply.Records++
+		if counted := kv.Key(count).UintAt(0); counted != names[string(key)] {
+			a.problem("version %x is counted %d times, but named %d times", key, counted, names[string(key)])
+		}
+		delete(names, string(key))
+	}
+	for key := range names {
+		a.problem("version %x is named, but not counted", key)
+	}
+}
+
+// checkEntries covers the entries whose inodes live on this shard.
+func (a audit) checkEntries() {
+	for key, v := range kv.Under(a.state, a.liveKey(entryKind, nil)) {
+		a.AuditReply.Records++
+		dir, ino := key.UintAt(len(a.prefix)+1), realm.Ino(decode[pb.Entry](v).Ino)
+		if ino.Shard() == a.shard && !slices.Contains(a.Inode(ino, realm.Live).GetParents(), dir) {
+			a.problem("directory %d names inode %d, which is gone or does not know of it", dir, ino)
+		}
+	}
+}

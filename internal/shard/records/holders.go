@@ -1,0 +1,152 @@
+package records
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// maxLinks bounds the cache of the tree, which is simply emptied when full.
+const maxLinks = 1 << 17
+
+// link is a directory's present place in the tree. TreeLink is nil if it has none.
+type link struct {
+	*pb.TreeLink
+	born realm.Position
+}
+
+func (r Reader) link(dir realm.Ino) link {
+	r.linksMu.Lock()
+	l, cached := r.links[dir]
+	r.linksMu.Unlock()
+	if cached {
+		return l
+	}
+	if v := r.live(linkKind, idOf(dir)); v != nil {
+		l = link{decode[pb.TreeLink](v), v.born()}
+	}
+	r.linksMu.Lock()
+	defer r.linksMu.Unlock()
+	if len(r.links) >= maxLinks {
+		clear(r.links)
+	}
+	r.links[dir] = l
+	return l
+}
+
+// Parents implements realm.Tree.
+func (r Reader) Parents(dir realm.Ino, span realm.Span) iter.Seq2[realm.Ino, realm.Span] {
+	return func(yield func(realm.Ino, realm.Span) bool) {
+		if dir == realm.Root {
+			return
+		}
+		if l := r.link(dir); l.TreeLink != nil {
+			part := span.Within(realm.Span{Born: l.born, Died: realm.Forever})
+			if !part.Empty() && !yield(realm.Ino(l.Parent), part) || !l.Moved || l.born <= span.Born {
+				return
+			}
+		}
+		for v, part := range r.older(linkKind, idOf(dir), span) {
+			if !yield(realm.Ino(decode[pb.TreeLink](v).Parent), part) {
+				return
+			}
+		}
+	}
+}
+
+// Follows reports whether every edge of a trail is in the present tree.
+func (r Reader) Follows(trail []*pb.Edge) bool {
+	return !slices.ContainsFunc(trail, func(edge *pb.Edge) bool {
+		l := r.link(realm.Ino(edge.Dir))
+		return l.TreeLink == nil || l.Parent != edge.Parent || !bytes.Equal(l.Name, edge.Name)
+	})
+}
+
+// Under reports whether a directory is now at or below another.
+func (r Reader) Under(dir, ancestor realm.Ino) bool {
+	for dir != ancestor && dir != 0 {
+		dir = realm.Ino(r.link(dir).GetParent())
+	}
+	return dir != 0
+}
+
+// Holders returns the live snapshots that hold a directory, oldest first.
+func (r Reader) Holders(dir realm.Ino) []*pb.Snapshot {
+	sequences := r.table.Holders(r, dir, realm.Span{Died: realm.Forever})
+	slices.Sort(sequences)
+	holders := make([]*pb.Snapshot, len(sequences))
+	for i, sequence := range sequences {
+		holders[i] = r.snapshots[sequence]
+	}
+	return holders
+}
+
+// DirHolder returns the newest live snapshot in a span that holds a directory, or 0.
+func (r Reader) DirHolder(dir realm.Ino, span realm.Span) realm.Position {
+	return r.table.Newest(r, dir, span)
+}
+
+// Context returns the context that names a live snapshot.
+func (r *Records) Context(sequence realm.Position) *pb.Context {
+	return &pb.Context{Realm: r.snapshots[sequence].Dir, Sequence: uint64(sequence)}
+}
+
+// inodeHolder is for one state of an inode. Any of its links will do.
+func (r Reader) inodeHolder(inode *pb.Inode, span realm.Span) (newest realm.Position) {
+	if ino := realm.Ino(inode.Ino); ino.IsDir() {
+		return r.DirHolder(ino, span)
+	}
+	for _, parent := range inode.Parents {
+		if holder := r.DirHolder(realm.Ino(parent), span); holder != 0 {
+			newest, span.Born = holder, holder
+		}
+	}
+	return newest
+}
+
+// objectHolder follows the file through the span, during which it may have been
+// renamed: a snapshot holds the object if it holds the inode. Only old states of
+// the inode matter, since it is rewritten before any of its objects.
+func (r Reader) objectHolder(ino realm.Ino, span realm.Span) realm.Position {
+	if !r.table.Any(span) {
+		return 0
+	}
+	for v, part := range r.older(inodeKind, idOf(ino), span) {
+		if !r.table.Any(part) {
+			continue
+		}
+		if holder := r.inodeHolder(decode[pb.Inode](v), part); holder != 0 {
+			return holder
+		}
+	}
+	return 0
+}
+
+// holder returns the newest live snapshot in a span that holds an old version.
+func (r Reader) holder(k kind, id kv.Key, v value, span realm.Span) realm.Position {
+	ino := realm.Ino(id.UintAt(0))
+	switch k {
+	case inodeKind:
+		return r.inodeHolder(decode[pb.Inode](v), span)
+	case objectKind:
+		return r.objectHolder(ino, span)
+	case linkKind:
+		// The link that is being judged may be the only way to its parent.
+		return r.DirHolder(realm.Ino(decode[pb.TreeLink](v).Parent), span)
+	default:
+		return r.DirHolder(ino, span)
+	}
+}
+
+// ContextOf returns the context for writes to a live file (R5).
+func (r Reader) ContextOf(file *pb.Inode) *pb.Context {
+	span := realm.Span{Born: r.live(inodeKind, idOf(realm.Ino(file.Ino))).born(), Died: realm.Forever}
+	if holder := r.inodeHolder(file, span); holder != 0 {
+		return r.Context(holder)
+	}
+	return file.Context
+}

@@ -1,0 +1,299 @@
+// Package records keeps one shard's inodes, entries, object maps and copy of the
+// directory tree, with the old versions that snapshots hold (R6, R7).
+//
+// An old version exists exactly while a live snapshot holds it, or a deleted one
+// that has not been trimmed yet, and is filed under the newest such snapshot. A
+// data version is counted once for each object record, live or old, that names
+// it. All of this is in the Raft group's state and survives a crash.
+//
+// Keys, after the prefix. A record's value is the position at which it was
+// written (8 bytes) and then a message.
+//
+//	i ino                    pb.Inode
+//	e dir name               pb.Entry, without its name
+//	o ino index              pb.Object
+//	t dir                    pb.TreeLink
+//	I, E, O, T ... 0 died    old versions of those, apart so as not to slow the live ones
+//	f snapshot old-key       empty: the old version is filed here
+//	F snapshot               how many are filed under it
+//	n snapshot               pb.Snapshot, while it is live
+//	d snapshot               deleted: the last key that trimming has dealt with
+//	v group session number   how many records name the data version
+package records
+
+import (
+	"bytes"
+	"iter"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// kind is the first byte of a live record's key.
+type kind byte
+
+const (
+	inodeKind  kind = 'i'
+	entryKind  kind = 'e'
+	objectKind kind = 'o'
+	linkKind   kind = 't'
+)
+
+const (
+	filedKeys    = 'f'
+	countKeys    = 'F'
+	snapshotKeys = 'n'
+	deletedKeys  = 'd'
+	versionKeys  = 'v'
+)
+
+// oldShift turns a kind into the first byte of its old versions' keys.
+const oldShift = 'a' - 'A'
+
+// Records is what is kept in memory beside the keys.
+type Records struct {
+	prefix    kv.Key
+	shard     realm.Shard
+	table     realm.Table
+	snapshots map[realm.Position]*pb.Snapshot
+	filed     map[realm.Position]uint64 // Deleted snapshots included.
+	deleted   []realm.Position          // Those that wait for trimming, ascending.
+
+	linksMu sync.Mutex // Readers share the cache.
+	links   map[realm.Ino]link
+}
+
+// Load reads what a shard keeps in memory of its records.
+func Load(state pebble.Reader, prefix kv.Key, shard realm.Shard) *Records {
+	r := &Records{
+		prefix: prefix, shard: shard,
+		snapshots: map[realm.Position]*pb.Snapshot{}, filed: map[realm.Position]uint64{}, links: map[realm.Ino]link{},
+	}
+	for _, value := range kv.Under(state, prefix.Byte(snapshotKeys)) {
+		r.remember(kv.Decode[pb.Snapshot](value))
+	}
+	for key, value := range kv.Under(state, prefix.Byte(countKeys)) {
+		r.filed[realm.Position(key.LastUint())] = kv.Key(value).UintAt(0)
+	}
+	for key := range kv.Under(state, prefix.Byte(deletedKeys)) {
+		r.deleted = append(r.deleted, realm.Position(key.LastUint()))
+	}
+	return r
+}
+
+func (r *Records) remember(snapshot *pb.Snapshot) {
+	r.snapshots[realm.Position(snapshot.Sequence)] = snapshot
+	r.table.Add(realm.Position(snapshot.Sequence), realm.Ino(snapshot.Dir))
+}
+
+// Snapshot returns a live snapshot, or nil.
+func (r *Records) Snapshot(sequence realm.Position) *pb.Snapshot { return r.snapshots[sequence] }
+
+// Old returns how many old versions there are, and how many of them are filed
+// under deleted snapshots.
+func (r *Records) Old() (all, untrimmed uint64) {
+	for _, count := range r.filed {
+		all += count
+	}
+	for _, sequence := range r.deleted {
+		untrimmed += r.filed[sequence]
+	}
+	return all, untrimmed
+}
+
+// id names a record among those of its kind.
+func idOf(ino realm.Ino) kv.Key { return kv.Key(nil).Uint(uint64(ino)) }
+
+func (r *Records) liveKey(k kind, id kv.Key) kv.Key { return r.prefix.Byte(byte(k)).Bytes(id) }
+
+// oldKeys is the prefix of the old versions of all records whose ids start so.
+func (r *Records) oldKeys(k kind, id kv.Key) kv.Key { return r.prefix.Byte(byte(k) - oldShift).Bytes(id) }
+
+func (r *Records) oldKey(k kind, id kv.Key, died realm.Position) kv.Key {
+	return r.oldKeys(k, id).Byte(0).Uint(uint64(died))
+}
+
+// splitOld undoes oldKey.
+func (r *Records) splitOld(key kv.Key) (k kind, id kv.Key, died realm.Position) {
+	return kind(key[len(r.prefix)] + oldShift), key[len(r.prefix)+1 : len(key)-9], realm.Position(key.LastUint())
+}
+
+// value is a record as stored.
+type value []byte
+
+func (v value) born() realm.Position { return realm.Position(kv.Key(v).UintAt(0)) }
+
+// decode returns a record's message, or nil if there is no record.
+func decode[M any](v value) *M {
+	if v == nil {
+		return nil
+	}
+	return kv.Decode[M](v[8:])
+}
+
+// Reader reads records, live or as a snapshot saw them. What it returns belongs
+// to the caller.
+type Reader struct {
+	*Records
+	state pebble.Reader
+}
+
+// Read returns a reader of a state that agrees with r.
+func (r *Records) Read(state pebble.Reader) Reader { return Reader{r, state} }
+
+func (r Reader) live(k kind, id kv.Key) (v value) {
+	kv.Read(r.state, r.liveKey(k, id), func(stored []byte) { v = bytes.Clone(stored) })
+	return v
+}
+
+func (r Reader) at(k kind, id kv.Key, at realm.Position) value {
+	if v := r.live(k, id); at == realm.Live || v != nil && v.born() < at {
+		return v
+	}
+	for _, v := range kv.Range(r.state, r.oldKey(k, id, at), r.oldKey(k, id, realm.Forever)) {
+		if value(v).born() < at {
+			return bytes.Clone(v)
+		}
+		break
+	}
+	return nil
+}
+
+// older yields the old versions of a record that overlap a span, newest first,
+// each with the overlap.
+func (r Reader) older(k kind, id kv.Key, span realm.Span) iter.Seq2[value, realm.Span] {
+	return func(yield func(value, realm.Span) bool) {
+		cursor := kv.Open(r.state, r.oldKey(k, id, span.Born+1), r.oldKey(k, id, realm.Forever))
+		defer cursor.Close()
+		for ok := cursor.SeekGE(r.oldKey(k, id, span.Died)) || cursor.Last(); ok; ok = cursor.Prev() {
+			v := value(cursor.Value())
+			part := span.Within(realm.Span{Born: v.born(), Died: realm.Position(kv.Key(cursor.Key()).LastUint())})
+			if !part.Empty() && !yield(v, part) {
+				return
+			}
+		}
+	}
+}
+
+// scan yields the records with ids in [from, to), in order, as they were at a
+// snapshot or are now. Ids and values last until the next step.
+func (r Reader) scan(k kind, from, to kv.Key, at realm.Position) iter.Seq2[kv.Key, value] {
+	return func(yield func(kv.Key, value) bool) {
+		var past *pastCursor
+		if at != realm.Live {
+			past = &pastCursor{Reader: r, kind: k, at: at, cursor: kv.Open(r.state, r.oldKeys(k, from), r.oldKeys(k, to))}
+			defer past.cursor.Close()
+			past.settle(past.cursor.First())
+		}
+		// drain yields the old versions that come before an id.
+		drain := func(before kv.Key) bool {
+			for past != nil && past.id != nil && bytes.Compare(past.id, before) < 0 {
+				if !yield(past.id, past.cursor.Value()) {
+					return false
+				}
+				past.settle(past.cursor.SeekGE(r.oldKey(k, past.id, realm.Forever)))
+			}
+			return true
+		}
+		for key, v := range kv.Range(r.state, r.liveKey(k, from), r.liveKey(k, to)) {
+			if at != realm.Live && value(v).born() >= at {
+				continue
+			}
+			if id := key[len(r.prefix)+1:]; !drain(id) || !yield(id, v) {
+				return
+			}
+		}
+		drain(to)
+	}
+}
+
+// pastCursor rests on each old version that one snapshot saw.
+type pastCursor struct {
+	Reader
+	kind   kind
+	at     realm.Position
+	cursor kv.Cursor
+	id     kv.Key // Nil at the end.
+}
+
+// settle moves on to the next version that was current at the snapshot. It
+// seeks, since a record may have a version for each of thousands of snapshots.
+func (c *pastCursor) settle(valid bool) {
+	for valid {
+		_, id, died := c.splitOld(c.cursor.Key())
+		switch {
+		case died < c.at:
+			valid = c.cursor.SeekGE(c.oldKey(c.kind, id, c.at))
+		case value(c.cursor.Value()).born() >= c.at:
+			valid = c.cursor.SeekGE(c.oldKey(c.kind, id, realm.Forever))
+		default:
+			c.id = bytes.Clone(id)
+			return
+		}
+	}
+	c.id = nil
+}
+
+// Inode returns an inode, or nil.
+func (r Reader) Inode(ino realm.Ino, at realm.Position) *pb.Inode {
+	return decode[pb.Inode](r.at(inodeKind, idOf(ino), at))
+}
+
+// Entry returns what a name in a directory leads to, or nil.
+func (r Reader) Entry(dir realm.Ino, name []byte, at realm.Position) *pb.Entry {
+	entry := decode[pb.Entry](r.at(entryKind, idOf(dir).Bytes(name), at))
+	if entry != nil {
+		entry.Name = name
+	}
+	return entry
+}
+
+// Entries yields a directory's entries whose names come after the given one.
+func (r Reader) Entries(dir realm.Ino, after []byte, at realm.Position) iter.Seq[*pb.Entry] {
+	return func(yield func(*pb.Entry) bool) {
+		// No name has a zero byte, so adding a 1 also skips the old versions of `after`.
+		for id, v := range r.scan(entryKind, idOf(dir).Bytes(after).Byte(1), idOf(dir+1), at) {
+			entry := decode[pb.Entry](v)
+			if entry.Name = bytes.Clone(id[8:]); !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+// Objects yields the part of an object map with indexes in [first, end).
+func (r Reader) Objects(ino realm.Ino, first, end uint64, at realm.Position) iter.Seq[*pb.Object] {
+	return func(yield func(*pb.Object) bool) {
+		if first >= end {
+			return
+		}
+		for _, v := range r.scan(objectKind, idOf(ino).Uint(first), idOf(ino).Uint(end), at) {
+			if !yield(decode[pb.Object](v)) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Records) versionKey(version *pb.Version) kv.Key {
+	return r.prefix.Byte(versionKeys).Uint(uint64(version.GetGroup())).Uint(version.GetSession()).Uint(version.GetNumber())
+}
+
+// Names reports whether some record names a data version.
+func (r Reader) Names(version *pb.Version) bool { return kv.GetUint(r.state, r.versionKey(version)) > 0 }
+
+// Named yields the data versions of a group that records name, after the given one.
+func (r Reader) Named(group uint32, after *pb.Version) iter.Seq[*pb.Version] {
+	return func(yield func(*pb.Version) bool) {
+		from := r.versionKey(&pb.Version{Group: group, Session: after.GetSession(), Number: after.GetNumber()}).Next()
+		for key := range kv.Range(r.state, from, r.prefix.Byte(versionKeys).Uint(uint64(group)+1)) {
+			if !yield(&pb.Version{Group: group, Shard: uint32(r.shard), Session: key.UintAt(len(key) - 16), Number: key.LastUint()}) {
+				return
+			}
+		}
+	}
+}

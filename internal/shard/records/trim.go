@@ -1,0 +1,79 @@
+package records
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// CreateSnapshot is all that a new snapshot costs a shard.
+func (w *Writer) CreateSnapshot(snapshot *pb.Snapshot) {
+	w.remember(snapshot)
+	kv.Put(w.batch, w.prefix.Byte(snapshotKeys).Uint(snapshot.Sequence), snapshot)
+}
+
+// DeleteSnapshot leaves what is filed under the snapshot for Trim.
+func (w *Writer) DeleteSnapshot(sequence realm.Position) {
+	w.table.Remove(sequence, realm.Ino(w.snapshots[sequence].Dir))
+	delete(w.snapshots, sequence)
+	kv.Delete(w.batch, w.prefix.Byte(snapshotKeys).Uint(uint64(sequence)))
+	if w.filed[sequence] > 0 {
+		i, _ := slices.BinarySearch(w.deleted, sequence)
+		w.deleted = slices.Insert(w.deleted, i, sequence)
+		kv.Set(w.batch, w.prefix.Byte(deletedKeys).Uint(uint64(sequence)), nil)
+	}
+}
+
+// NeedsTrim reports whether anything is filed under a deleted snapshot.
+func (r *Records) NeedsTrim() bool { return len(r.deleted) > 0 }
+
+// Trim deals with so many of the old versions that are filed under deleted
+// snapshots: each is filed under the next snapshot that holds it, or dropped.
+func (w *Writer) Trim(budget int) {
+	for budget > 0 && w.NeedsTrim() {
+		sequence := w.deleted[0]
+		filed, progress := w.filedKeys(sequence), w.prefix.Byte(deletedKeys).Uint(uint64(sequence))
+		// Starting after the last key avoids stepping over all those deleted so far.
+		last := filed
+		kv.Read(w.state, progress, func(stored []byte) { last = filed.Bytes(stored) })
+		for key := range kv.Range(w.state, last, filed.End()) {
+			last = bytes.Clone(key)
+			w.refile(w.prefix.Bytes(last[len(filed):]), sequence)
+			kv.Delete(w.batch, last)
+			w.filed[sequence]--
+			if budget--; budget == 0 {
+				break
+			}
+		}
+		w.recount(sequence)
+		switch {
+		case w.filed[sequence] == 0:
+			kv.Delete(w.batch, progress)
+			w.deleted = w.deleted[1:]
+		case budget == 0:
+			kv.Set(w.batch, progress, last[len(filed):])
+		default:
+			panic(fmt.Sprintf("%d records that were filed under snapshot %d are missing", w.filed[sequence], sequence))
+		}
+	}
+}
+
+func (w *Writer) refile(oldKey kv.Key, deleted realm.Position) {
+	var v value
+	if !kv.Read(w.state, oldKey, func(stored []byte) { v = bytes.Clone(stored) }) {
+		panic(fmt.Sprintf("record %x, filed under snapshot %d, is missing", oldKey, deleted))
+	}
+	k, id, _ := w.splitOld(oldKey)
+	if holder := w.holder(k, id, v, realm.Span{Born: v.born(), Died: deleted}); holder != 0 {
+		w.file(oldKey, holder)
+		return
+	}
+	kv.Delete(w.batch, oldKey)
+	if k == objectKind {
+		w.unname(decode[pb.Object](v).Version)
+	}
+}

@@ -1,0 +1,172 @@
+package records
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Writer changes records for one command. Finish must follow.
+type Writer struct {
+	Reader
+	batch *pebble.Batch
+
+	// Now is the timeline position with which changes are stamped.
+	Now realm.Position
+	// Released collects the data versions that no record names any more.
+	Released []*pb.Version
+
+	recounted []realm.Position
+}
+
+// Write returns a writer to a batch that agrees with r.
+func (r *Records) Write(batch *pebble.Batch, now realm.Position) *Writer {
+	return &Writer{Reader: r.Read(batch), batch: batch, Now: now}
+}
+
+// Finish writes what the command's changes add up to.
+func (w *Writer) Finish() {
+	for _, sequence := range w.recounted {
+		if key := w.prefix.Byte(countKeys).Uint(uint64(sequence)); w.filed[sequence] == 0 {
+			delete(w.filed, sequence)
+			kv.Delete(w.batch, key)
+		} else {
+			kv.PutUint(w.batch, key, w.filed[sequence])
+		}
+	}
+}
+
+func (w *Writer) put(k kind, id kv.Key, message proto.Message) {
+	kv.Set(w.batch, w.liveKey(k, id), kv.Encode(kv.Key(nil).Uint(uint64(w.Now)), message))
+}
+
+func (w *Writer) until(v value) realm.Span { return realm.Span{Born: v.born(), Died: w.Now} }
+
+// keep saves the live version of a record as an old one, if a snapshot holds it.
+func (w *Writer) keep(k kind, id kv.Key, v value, holder realm.Position) {
+	if holder != 0 {
+		key := w.oldKey(k, id, w.Now)
+		kv.Set(w.batch, key, v)
+		w.file(key, holder)
+	}
+}
+
+func (w *Writer) file(oldKey kv.Key, holder realm.Position) {
+	kv.Set(w.batch, w.filedKeys(holder).Bytes(oldKey[len(w.prefix):]), nil)
+	w.filed[holder]++
+	w.recount(holder)
+}
+
+func (r *Records) filedKeys(holder realm.Position) kv.Key {
+	return r.prefix.Byte(filedKeys).Uint(uint64(holder))
+}
+
+func (w *Writer) recount(sequence realm.Position) {
+	if !slices.Contains(w.recounted, sequence) {
+		w.recounted = append(w.recounted, sequence)
+	}
+}
+
+// Edit returns an inode that the caller will change and then Put or Drop, or nil.
+// It must come before any change to the file's objects.
+func (w *Writer) Edit(ino realm.Ino) *pb.Inode {
+	v := w.live(inodeKind, idOf(ino))
+	inode := decode[pb.Inode](v)
+	if inode == nil {
+		return nil
+	}
+	if holder := w.inodeHolder(inode, w.until(v)); holder != 0 {
+		w.keep(inodeKind, idOf(ino), v, holder)
+		inode.Context = w.Context(holder)
+	}
+	return inode
+}
+
+// Put stores an inode, new or from Edit.
+func (w *Writer) Put(inode *pb.Inode) {
+	inode.Revision++
+	w.put(inodeKind, idOf(realm.Ino(inode.Ino)), inode)
+}
+
+// Drop removes an inode that came from Edit.
+func (w *Writer) Drop(inode *pb.Inode) {
+	kv.Delete(w.batch, w.liveKey(inodeKind, idOf(realm.Ino(inode.Ino))))
+}
+
+// SetEntry gives a name in a directory to an inode, or to none if the type is 0.
+func (w *Writer) SetEntry(dir realm.Ino, entry *pb.Entry) {
+	id := idOf(dir).Bytes(entry.Name)
+	if v := w.live(entryKind, id); v != nil {
+		w.keep(entryKind, id, v, w.holder(entryKind, id, v, w.until(v)))
+	}
+	if entry.Type == 0 {
+		kv.Delete(w.batch, w.liveKey(entryKind, id))
+	} else {
+		w.put(entryKind, id, &pb.Entry{Ino: entry.Ino, Type: entry.Type})
+	}
+}
+
+// Move gives a directory a new place in the tree, or none if the parent is 0.
+func (w *Writer) Move(move *pb.Decision_Move) {
+	id := idOf(realm.Ino(move.Dir))
+	v := w.live(linkKind, id)
+	if v != nil {
+		w.keep(linkKind, id, v, w.holder(linkKind, id, v, w.until(v)))
+	}
+	if move.Parent == 0 {
+		kv.Delete(w.batch, w.liveKey(linkKind, id))
+	} else {
+		w.put(linkKind, id, &pb.TreeLink{Parent: move.Parent, Name: move.Name, Moved: v != nil})
+	}
+	delete(w.links, realm.Ino(move.Dir))
+}
+
+// SetObject makes an object the one at its index in a file, or leaves a hole there
+// if its length is 0. It returns what was there, and whether a snapshot keeps that.
+func (w *Writer) SetObject(file *pb.Inode, object *pb.Object) (replaced *pb.Object, kept bool) {
+	id := idOf(realm.Ino(file.Ino)).Uint(object.Index)
+	v := w.live(objectKind, id)
+	if object.Length == 0 {
+		kv.Delete(w.batch, w.liveKey(objectKind, id))
+	} else {
+		w.put(objectKind, id, object)
+		key := w.versionKey(object.Version)
+		kv.PutUint(w.batch, key, kv.GetUint(w.state, key)+1)
+		file.Allocated += uint64(object.Length)
+	}
+	if v == nil {
+		return nil, false
+	}
+	replaced = decode[pb.Object](v)
+	file.Allocated -= uint64(replaced.Length)
+	// Edit has just found the newest snapshot that has held the file. Only if
+	// that one has been deleted is there any searching to do.
+	holder := realm.Position(file.Context.GetSequence())
+	if holder <= v.born() {
+		holder = 0
+	} else if w.snapshots[holder] == nil {
+		holder = w.objectHolder(realm.Ino(file.Ino), w.until(v))
+	}
+	if w.keep(objectKind, id, v, holder); holder == 0 {
+		w.unname(replaced.Version)
+	}
+	return replaced, holder != 0
+}
+
+func (w *Writer) unname(version *pb.Version) {
+	key := w.versionKey(version)
+	switch count := kv.GetUint(w.state, key); count {
+	case 0:
+		panic("a record names a version that is not counted: " + version.String())
+	case 1:
+		kv.Delete(w.batch, key)
+		w.Released = append(w.Released, version)
+	default:
+		kv.PutUint(w.batch, key, count-1)
+	}
+}

@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/replica"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Service answers calls to one shard while this node leads it.
+type Service struct {
+	machine *Machine
+	group   *replica.Group
+	router  *wire.Router
+	outage  func() bool
+	log     *slog.Logger
+	leader  atomic.Pointer[leader]
+}
+
+// NewService returns a shard's service. While outage reports that some Raft group
+// has no leader, no client is blamed for being slow.
+func NewService(machine *Machine, group *replica.Group, router *wire.Router, outage func() bool, log *slog.Logger) *Service {
+	s := &Service{machine: machine, group: group, router: router, outage: outage, log: log.With("shard", machine.id)}
+	group.OnLead(s.lead)
+	return s
+}
+
+// Serve makes a node serve all shards, which are given in order.
+func Serve(node *wire.Node, shards []*Service) {
+	d := dispatcher{node, shards}
+	handle(d, wire.Lookup, (*leader).lookup)
+	handle(d, wire.Stat, (*leader).stat)
+	handle(d, wire.List, (*leader).list)
+	handle(d, wire.Snapshots, (*leader).snapshots)
+	handle(d, wire.Acquire, (*leader).acquire)
+	handle(d, wire.Attend, (*leader).attend)
+	handle(d, wire.Flush, (*leader).flush)
+	handle(d, wire.Commit, (*leader).commit)
+	handle(d, wire.Prepare, (*leader).prepare)
+	handle(d, wire.Judge, (*leader).judge)
+	handle(d, wire.Named, (*leader).named)
+	handle(d, wire.ShardStatus, (*leader).status)
+	handle(d, wire.Audit, (*leader).audit)
+}
+
+type dispatcher struct {
+	node   *wire.Node
+	shards []*Service
+}
+
+// handle passes a call to the leader of its shard, once that has caught up with
+// the caller (R3).
+func handle[Q, R any](d dispatcher, method wire.Method[Q, R], answer func(*leader, context.Context, *Q) (*R, error)) {
+	method.Handle(d.node, func(ctx context.Context, request *Q) (*R, error) {
+		header := any(request).(interface{ GetHeader() *pb.Header }).GetHeader()
+		if header.GetShard() == 0 || int(header.Shard) > len(d.shards) {
+			return nil, wire.Malformed("there is no shard %d", header.GetShard())
+		}
+		s := d.shards[header.Shard-1]
+		if err := s.group.Leading(); err != nil {
+			return nil, err
+		}
+		l := s.leader.Load()
+		if l == nil {
+			return nil, wire.Unavailable("the leader of shard %d is taking over", header.Shard)
+		}
+		// The root exists from position 1.
+		if err := l.catchUp(ctx, max(header.Position, header.Session, 1)); err != nil {
+			return nil, err
+		}
+		return answer(l, ctx, request)
+	})
+}
+
+func (l *leader) catchUp(ctx context.Context, position uint64) error {
+	if l.position.Load() >= position {
+		return nil
+	}
+	if !l.await(ctx, func(pebble.Reader) bool { return l.machine.totals.Position >= position }) {
+		return wire.Unavailable("shard %d has not yet heard of position %d", l.machine.id, position)
+	}
+	return nil
+}
+
+// await waits for the state to satisfy a condition, for one long poll at most.
+func (l *leader) await(ctx context.Context, condition func(pebble.Reader) bool) bool {
+	ctx, done := l.poll(ctx)
+	defer done()
+	return l.group.Await(ctx, condition) == nil
+}
+
+// poll returns a context that ends after a long poll, or with the leadership.
+func (l *leader) poll(ctx context.Context) (_ context.Context, done func()) {
+	ctx, cancel := context.WithTimeout(ctx, wire.LongPoll)
+	unhook := context.AfterFunc(l.ctx, cancel)
+	return ctx, func() { unhook(); cancel() }
+}
+
+func propose[R any](ctx context.Context, l *leader, command *pb.ShardCommand) (*R, error) {
+	result, err := l.group.Propose(ctx, kv.Encode(nil, command))
+	if err != nil {
+		return nil, err
+	}
+	if refusal, ok := result.(error); ok {
+		return nil, refusal
+	}
+	return result.(*R), nil
+}
+
+// run proposes a command that has no reply.
+func (l *leader) run(ctx context.Context, command *pb.ShardCommand) error {
+	_, err := propose[pb.Empty](ctx, l, command)
+	return err
+}
