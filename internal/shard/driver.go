@@ -193,4 +193,3 @@ func (l *leader) abortStalled() {
 	}
 	aborts.Wait()
 }
-

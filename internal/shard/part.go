@@ -28,7 +28,7 @@ func (u *update) check(session realm.Session, part *pb.Part) error {
 		if edit.Entry == nil || realm.CheckName(edit.Entry.Name) != 0 {
 			return syscall.EINVAL
 		}
-		if !dir.IsDir() || u.Inode(dir, realm.Live) == nil || u.Entry(dir, edit.Entry.Name, realm.Live).GetIno() != edit.Was {
+		if !dir.IsDir() || u.Inode(dir, realm.Live).GetLinks() == 0 || u.Entry(dir, edit.Entry.Name, realm.Live).GetIno() != edit.Was {
 			return errReplan
 		}
 	}

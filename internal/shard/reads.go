@@ -242,7 +242,9 @@ func (l *leader) audit(ctx context.Context, _ *pb.AuditRequest) (*pb.AuditReply,
 	}
 	var frozen *pebble.Snapshot
 	var position uint64
-	l.group.View(func(state pebble.Reader) { frozen, position = state.(*pebble.DB).NewSnapshot(), l.machine.totals.Position })
+	l.group.View(func(state pebble.Reader) {
+		frozen, position = state.(*pebble.DB).NewSnapshot(), l.machine.totals.Position
+	})
 	reply := records.Audit(frozen, l.machine.keys.records, l.machine.id)
 	reply.Position = position
 	return reply, frozen.Close()

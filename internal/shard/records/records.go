@@ -111,7 +111,9 @@ func idOf(ino realm.Ino) kv.Key { return kv.Key(nil).Uint(uint64(ino)) }
 func (r *Records) liveKey(k kind, id kv.Key) kv.Key { return r.prefix.Byte(byte(k)).Bytes(id) }
 
 // oldKeys is the prefix of the old versions of all records whose ids start so.
-func (r *Records) oldKeys(k kind, id kv.Key) kv.Key { return r.prefix.Byte(byte(k) - oldShift).Bytes(id) }
+func (r *Records) oldKeys(k kind, id kv.Key) kv.Key {
+	return r.prefix.Byte(byte(k) - oldShift).Bytes(id)
+}
 
 func (r *Records) oldKey(k kind, id kv.Key, died realm.Position) kv.Key {
 	return r.oldKeys(k, id).Byte(0).Uint(uint64(died))
@@ -284,7 +286,9 @@ func (r *Records) versionKey(version *pb.Version) kv.Key {
 }
 
 // Names reports whether some record names a data version.
-func (r Reader) Names(version *pb.Version) bool { return kv.GetUint(r.state, r.versionKey(version)) > 0 }
+func (r Reader) Names(version *pb.Version) bool {
+	return kv.GetUint(r.state, r.versionKey(version)) > 0
+}
 
 // Named yields the data versions of a group that records name, after the given one.
 func (r Reader) Named(group uint32, after *pb.Version) iter.Seq[*pb.Version] {

@@ -1421,6 +1421,7 @@ type ShardTotals struct {
 	Orphans       uint64                 `protobuf:"varint,4,opt,name=orphans,proto3" json:"orphans,omitempty"`
 	ContextClones uint64                 `protobuf:"varint,5,opt,name=context_clones,json=contextClones,proto3" json:"context_clones,omitempty"`
 	LateClones    uint64                 `protobuf:"varint,6,opt,name=late_clones,json=lateClones,proto3" json:"late_clones,omitempty"`
+	Index         uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"` // In the Raft log, of the last command applied.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1493,6 +1494,13 @@ func (x *ShardTotals) GetContextClones() uint64 {
 func (x *ShardTotals) GetLateClones() uint64 {
 	if x != nil {
 		return x.LateClones
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
 	}
 	return 0
 }
@@ -1678,6 +1686,59 @@ func (x *Locks) GetLocks() []*Lock {
 	return nil
 }
 
+// Remains is empty until an orphan's inode has gone and only objects are left.
+type Remains struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inode         *Inode                 `protobuf:"bytes,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	NextObject    uint64                 `protobuf:"varint,2,opt,name=next_object,json=nextObject,proto3" json:"next_object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remains) Reset() {
+	*x = Remains{}
+	mi := &file_meta_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remains) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remains) ProtoMessage() {}
+
+func (x *Remains) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remains.ProtoReflect.Descriptor instead.
+func (*Remains) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Remains) GetInode() *Inode {
+	if x != nil {
+		return x.Inode
+	}
+	return nil
+}
+
+func (x *Remains) GetNextObject() uint64 {
+	if x != nil {
+		return x.NextObject
+	}
+	return 0
+}
+
 type Decision_Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
@@ -1689,7 +1750,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1762,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1809,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1821,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1862,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1874,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1922,7 @@ type Part_LinkEdit struct {
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1934,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +1981,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +1993,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2033,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2045,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,16 +2075,68 @@ func (x *ShardCommand_Acquire) GetIno() uint64 {
 	return 0
 }
 
+type ShardCommand_Orphan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardCommand_Orphan) Reset() {
+	*x = ShardCommand_Orphan{}
+	mi := &file_meta_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardCommand_Orphan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardCommand_Orphan) ProtoMessage() {}
+
+func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardCommand_Orphan.ProtoReflect.Descriptor instead.
+func (*ShardCommand_Orphan) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{16, 1}
+}
+
+func (x *ShardCommand_Orphan) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *ShardCommand_Orphan) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
 type ShardCommand_Reap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Orphans       []uint64               `protobuf:"varint,1,rep,packed,name=orphans,proto3" json:"orphans,omitempty"`
+	Orphans       []*ShardCommand_Orphan `protobuf:"bytes,1,rep,name=orphans,proto3" json:"orphans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2035,7 +2148,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2048,10 +2161,10 @@ func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reap.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reap) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16, 1}
+	return file_meta_proto_rawDescGZIP(), []int{16, 2}
 }
 
-func (x *ShardCommand_Reap) GetOrphans() []uint64 {
+func (x *ShardCommand_Reap) GetOrphans() []*ShardCommand_Orphan {
 	if x != nil {
 		return x.Orphans
 	}
@@ -2067,7 +2180,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2192,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2205,7 @@ func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16, 2}
+	return file_meta_proto_rawDescGZIP(), []int{16, 3}
 }
 
 func (x *ShardCommand_Delivered) GetStretches() []*ShardCommand_Delivered_Stretch {
@@ -2114,7 +2227,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2239,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2252,7 @@ func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered_Stretch.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered_Stretch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16, 2, 0}
+	return file_meta_proto_rawDescGZIP(), []int{16, 3, 0}
 }
 
 func (x *ShardCommand_Delivered_Stretch) GetStore() uint32 {
@@ -2275,7 +2388,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fSnapshotOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
-	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\"\x93\x05\n" +
+	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\"\xe3\x05\n" +
 	"\fShardCommand\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
 	"\x06commit\x18\x02 \x01(\v2\x16.realmfs.CommitRequestH\x00R\x06commit\x12-\n" +
@@ -2286,9 +2399,12 @@ const file_meta_proto_rawDesc = "" +
 	"\tdelivered\x18\a \x01(\v2\x1f.realmfs.ShardCommand.DeliveredH\x00R\tdelivered\x1a5\n" +
 	"\aAcquire\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
-	"\x03ino\x18\x02 \x01(\x04R\x03ino\x1a \n" +
-	"\x04Reap\x12\x18\n" +
-	"\aorphans\x18\x01 \x03(\x04R\aorphans\x1a\xbf\x01\n" +
+	"\x03ino\x18\x02 \x01(\x04R\x03ino\x1a0\n" +
+	"\x06Orphan\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x10\n" +
+	"\x03ino\x18\x02 \x01(\x04R\x03ino\x1a>\n" +
+	"\x04Reap\x126\n" +
+	"\aorphans\x18\x01 \x03(\v2\x1c.realmfs.ShardCommand.OrphanR\aorphans\x1a\xbf\x01\n" +
 	"\tDelivered\x12E\n" +
 	"\tstretches\x18\x01 \x03(\v2'.realmfs.ShardCommand.Delivered.StretchR\tstretches\x1ak\n" +
 	"\aStretch\x12\x14\n" +
@@ -2296,7 +2412,7 @@ const file_meta_proto_rawDesc = "" +
 	"\breleases\x18\x02 \x01(\bR\breleases\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x04R\athroughB\x06\n" +
-	"\x04what\"\xbb\x01\n" +
+	"\x04what\"\xd1\x01\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -2304,7 +2420,8 @@ const file_meta_proto_rawDesc = "" +
 	"\aorphans\x18\x04 \x01(\x04R\aorphans\x12%\n" +
 	"\x0econtext_clones\x18\x05 \x01(\x04R\rcontextClones\x12\x1f\n" +
 	"\vlate_clones\x18\x06 \x01(\x04R\n" +
-	"lateClones\"\xcc\x01\n" +
+	"lateClones\x12\x14\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\"\xcc\x01\n" +
 	"\fShardSession\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\x120\n" +
@@ -2316,7 +2433,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
 	"\x05moved\x18\x03 \x01(\bR\x05moved\",\n" +
 	"\x05Locks\x12#\n" +
-	"\x05locks\x18\x01 \x03(\v2\r.realmfs.LockR\x05locksB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x05locks\x18\x01 \x03(\v2\r.realmfs.LockR\x05locks\"P\n" +
+	"\aRemains\x12$\n" +
+	"\x05inode\x18\x01 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12\x1f\n" +
+	"\vnext_object\x18\x02 \x01(\x04R\n" +
+	"nextObjectB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_meta_proto_rawDescOnce sync.Once
@@ -2330,7 +2451,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 	return file_meta_proto_rawDescData
 }
 
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_meta_proto_goTypes = []any{
 	(*Event)(nil),                          // 0: realmfs.Event
 	(*Attempt)(nil),                        // 1: realmfs.Attempt
@@ -2353,80 +2474,84 @@ var file_meta_proto_goTypes = []any{
 	(*ShardSession)(nil),                   // 18: realmfs.ShardSession
 	(*TreeLink)(nil),                       // 19: realmfs.TreeLink
 	(*Locks)(nil),                          // 20: realmfs.Locks
-	(*Decision_Move)(nil),                  // 21: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 22: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 23: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 24: realmfs.Part.LinkEdit
-	(*TimelineCommand_Replan)(nil),         // 25: realmfs.TimelineCommand.Replan
-	(*ShardCommand_Acquire)(nil),           // 26: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Reap)(nil),              // 27: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 28: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Delivered_Stretch)(nil), // 29: realmfs.ShardCommand.Delivered.Stretch
-	(*Snapshot)(nil),                       // 30: realmfs.Snapshot
-	(*Empty)(nil),                          // 31: realmfs.Empty
-	(*MapChange)(nil),                      // 32: realmfs.MapChange
-	(*Inode)(nil),                          // 33: realmfs.Inode
-	(*Changes)(nil),                        // 34: realmfs.Changes
-	(*Header)(nil),                         // 35: realmfs.Header
-	(*OpenSessionRequest)(nil),             // 36: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 37: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 38: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 39: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 40: realmfs.JoinRequest
-	(*Session)(nil),                        // 41: realmfs.Session
-	(*CommitRequest)(nil),                  // 42: realmfs.CommitRequest
-	(*Outcome)(nil),                        // 43: realmfs.Outcome
-	(*Lock)(nil),                           // 44: realmfs.Lock
-	(*Entry)(nil),                          // 45: realmfs.Entry
+	(*Remains)(nil),                        // 21: realmfs.Remains
+	(*Decision_Move)(nil),                  // 22: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 23: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 24: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 25: realmfs.Part.LinkEdit
+	(*TimelineCommand_Replan)(nil),         // 26: realmfs.TimelineCommand.Replan
+	(*ShardCommand_Acquire)(nil),           // 27: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 28: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 29: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 30: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Delivered_Stretch)(nil), // 31: realmfs.ShardCommand.Delivered.Stretch
+	(*Snapshot)(nil),                       // 32: realmfs.Snapshot
+	(*Empty)(nil),                          // 33: realmfs.Empty
+	(*MapChange)(nil),                      // 34: realmfs.MapChange
+	(*Inode)(nil),                          // 35: realmfs.Inode
+	(*Changes)(nil),                        // 36: realmfs.Changes
+	(*Header)(nil),                         // 37: realmfs.Header
+	(*OpenSessionRequest)(nil),             // 38: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 39: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 40: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 41: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 42: realmfs.JoinRequest
+	(*Session)(nil),                        // 43: realmfs.Session
+	(*CommitRequest)(nil),                  // 44: realmfs.CommitRequest
+	(*Outcome)(nil),                        // 45: realmfs.Outcome
+	(*Lock)(nil),                           // 46: realmfs.Lock
+	(*Entry)(nil),                          // 47: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	30, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	31, // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	32, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	33, // 1: realmfs.Event.opened:type_name -> realmfs.Empty
 	2,  // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	32, // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	34, // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	1,  // 4: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	21, // 5: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	33, // 6: realmfs.Decision.made:type_name -> realmfs.Inode
-	22, // 7: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	23, // 8: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	24, // 9: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	34, // 10: realmfs.Part.changes:type_name -> realmfs.Changes
+	22, // 5: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	35, // 6: realmfs.Decision.made:type_name -> realmfs.Inode
+	23, // 7: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	24, // 8: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	25, // 9: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	36, // 10: realmfs.Part.changes:type_name -> realmfs.Changes
 	1,  // 11: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	3,  // 12: realmfs.Prepared.part:type_name -> realmfs.Part
-	35, // 13: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	37, // 13: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	4,  // 14: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
 	0,  // 15: realmfs.Events.events:type_name -> realmfs.Event
-	35, // 16: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	36, // 17: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	37, // 18: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	38, // 19: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	39, // 20: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	37, // 16: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	38, // 17: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	39, // 18: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	40, // 19: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	41, // 20: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	2,  // 21: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	40, // 22: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	25, // 23: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	41, // 24: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	42, // 22: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	26, // 23: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	43, // 24: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	1,  // 25: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	30, // 26: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	32, // 26: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	9,  // 27: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
 	8,  // 28: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	42, // 29: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	44, // 29: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	4,  // 30: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	26, // 31: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	27, // 32: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	31, // 33: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
-	28, // 34: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	43, // 35: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	27, // 31: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	29, // 32: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	33, // 33: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
+	30, // 34: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	45, // 35: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
 	9,  // 36: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
 	1,  // 37: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	44, // 38: realmfs.Locks.locks:type_name -> realmfs.Lock
-	45, // 39: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	32, // 40: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	29, // 41: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	46, // 38: realmfs.Locks.locks:type_name -> realmfs.Lock
+	35, // 39: realmfs.Remains.inode:type_name -> realmfs.Inode
+	47, // 40: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	34, // 41: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	28, // 42: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	31, // 43: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2470,7 +2595,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -768,7 +768,7 @@ func (x *SnapshotsReply) GetSnapshots() []*Snapshot {
 }
 
 // Takes a file's write lease, recalling it from its holder. It gives up with
-// UNAVAILABLE after wire.LongPoll; asking again keeps the place in the queue.
+// UNAVAILABLE after wire.LongPoll; the client then asks again.
 // It is idempotent, so a client never has it in flight together with a release
 // of the same file, and it releases whatever lease is recalled, known or not.
 type AcquireRequest struct {

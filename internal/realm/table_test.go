@@ -1,0 +1,67 @@
+package realm
+
+import (
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// history is the whole tree at each position.
+type history []map[Ino]Ino
+
+func (h history) Parents(dir Ino, span Span) iter.Seq2[Ino, Span] {
+	return func(yield func(Ino, Span) bool) {
+		for at := min(span.Died, Position(len(h)-1)); at > span.Born; at-- {
+			if parent := h[at][dir]; parent != 0 && !yield(parent, Span{at - 1, at}) {
+				return
+			}
+		}
+	}
+}
+
+func under(tree map[Ino]Ino, dir, ancestor Ino) bool {
+	for dir != 0 && dir != ancestor {
+		dir = tree[dir]
+	}
+	return dir != 0
+}
+
+func TestHoldersAreThoseThatHadTheDirectoryBelowThem(t *testing.T) {
+	const dirs, positions = 6, 40
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		pick := func() Ino { return Ino(1 + random.IntN(dirs)) }
+		var table Table
+		live := map[Position]Ino{}
+		past := history{{2: 1, 3: 1, 4: 2, 5: 4, 6: 3}}
+		for at := Position(1); at <= positions; at++ {
+			tree := maps.Clone(past[at-1])
+			switch dir, parent, victim := pick(), pick(), Position(random.IntN(positions)); {
+			case live[victim] != 0:
+				table.Remove(victim, live[victim])
+				delete(live, victim)
+			case random.IntN(2) == 0:
+				table.Add(at, dir)
+				live[at] = dir
+			case !under(tree, parent, dir):
+				tree[dir] = parent
+			}
+			past = append(past, tree)
+		}
+		dir, span := pick(), Span{Position(random.IntN(positions)), Position(random.IntN(positions + 1))}
+		want := []Position{0}
+		for at := span.Born + 1; at <= span.Died; at++ {
+			if live[at] != 0 && under(past[at], dir, live[at]) {
+				want = append(want, at)
+			}
+		}
+		if got := slices.Sorted(slices.Values(table.Holders(past, dir, span))); !slices.Equal(got, want[1:]) {
+			t.Fatalf("seed %d: directory %d is held in %v by %v, want %v", seed, dir, span, got, want[1:])
+		}
+		if got := table.Newest(past, dir, span); got != want[len(want)-1] {
+			t.Fatalf("seed %d: the newest holder of directory %d in %v is %d, want the last of %v", seed, dir, span, got, want)
+		}
+	}
+}
