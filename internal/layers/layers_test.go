@@ -26,11 +26,13 @@ var mayImport = map[string][]string{
 
 	// Servers reach the network only through what they are given, so that they
 	// also run in a simulation. They know nothing of the client.
-	"internal/replica":  nil,
-	"internal/timeline": {"internal/replica"},
-	"internal/shard":    {"internal/replica"},
-	"internal/meta":     {"internal/replica", "internal/timeline", "internal/shard"},
-	"internal/store":    nil,
+	"internal/replica":         nil,
+	"internal/kv":              nil,
+	"internal/placement/saved": {"internal/kv"},
+	"internal/timeline":        {"internal/replica", "internal/kv", "internal/placement/saved"},
+	"internal/shard":           {"internal/replica", "internal/kv", "internal/placement/saved"},
+	"internal/meta":            {"internal/replica", "internal/timeline", "internal/shard"},
+	"internal/store":           nil,
 
 	"client":           {"internal/wire/transport"},
 	"internal/control": {"client"},
