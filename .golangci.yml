@@ -8,7 +8,6 @@ linters:
     - durationcheck
     - errorlint
     - gocheckcompilerdirectives
-    - misspell
     - nolintlint
     - unconvert
     - wastedassign

@@ -349,9 +349,10 @@ func (f *fsck) judge(ctx context.Context, view view, unnamed map[version][]uint3
 			}
 			for i, v := range page {
 				for _, store := range unnamed[keyOf(v)] {
-					if verdicts[i] == pb.JudgeReply_RELEASED {
+					switch verdicts[i] {
+					case pb.JudgeReply_RELEASED:
 						released = append(released, finding{leaked, store, keyOf(v)})
-					} else if verdicts[i] == pb.JudgeReply_STAGED {
+					case pb.JudgeReply_STAGED:
 						staged++
 					}
 				}

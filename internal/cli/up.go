@@ -118,8 +118,8 @@ func welcome(cluster *local.Cluster, took time.Duration, detach bool) string {
 	say("realmfs is up in %s after %.1f s: %s, %s, %s, %s.", cluster.Dir, took.Seconds(),
 		count(len(layout.Metas), "meta"), count(layout.Shards, "shard"), count(len(layout.Stores), "store"), count(layout.Mounts, "mount"))
 	for _, node := range cluster.Nodes() {
-		if pid, paused := cluster.Process(node); paused {
-			say("%s is paused, and was left so ('kill -CONT %d' resumes it).", node, pid)
+		if trouble := cluster.Trouble(node); trouble != "" {
+			say("%s", trouble)
 		}
 	}
 	say("\nTry this:")

@@ -7,16 +7,17 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/wire"
-	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/transport"
 )
 
 const (
 	upLimit    = 2 * time.Minute
+	// healthLimit is how long a cold start waits for more than a working cluster.
+	healthLimit = 5 * time.Second
 	probeLimit = 5 * time.Second
 	probeEvery = 20 * time.Millisecond
 )
@@ -38,9 +39,6 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 func (c *Cluster) Up(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, upLimit)
 	defer cancel()
-	network := transport.New()
-	defer network.Close()
-	caller := wire.NewNode(network)
 
 	servers, err := c.startMissing(Meta, Store)
 	if err != nil {
@@ -52,7 +50,7 @@ func (c *Cluster) Up(ctx context.Context) error {
 		return err
 	}
 	if len(servers) == len(c.Nodes(Meta, Store)) {
-		if err := c.awaitColdStart(ctx, caller); err != nil {
+		if err := c.awaitColdStart(ctx, servers); err != nil {
 			return err
 		}
 	}
@@ -85,19 +83,26 @@ func listens(ctx context.Context, address string) error {
 	return conn.Close()
 }
 
-// awaitColdStart waits until data has somewhere to go.
-func (c *Cluster) awaitColdStart(ctx context.Context, caller *wire.Node) error {
-	return c.probeUntil(ctx, Node{Meta, 0}, func(ctx context.Context) error {
-		router, err := wire.Discover(ctx, caller, c.Layout.Metas)
-		if err != nil {
-			return err
+// awaitColdStart waits for health, so that a new cluster does not begin by moving
+// its first files around. If repair takes long, somewhere to put data is enough.
+func (c *Cluster) awaitColdStart(ctx context.Context, servers []Node) error {
+	for began := time.Now(); ; {
+		report, err := c.Status(ctx)
+		if err == nil {
+			if report.Healthy || report.ReplicaGroups > 0 && time.Since(began) > healthLimit {
+				return nil
+			}
+			err = errors.New(strings.Join(report.Problems, "; "))
 		}
-		status, err := wire.TimelineStatus.Ask(ctx, router, 0, &pb.Empty{})
-		if err == nil && len(status.GetMap().GetGroups()) == 0 {
-			err = errors.New("there are no replica groups yet")
+		for _, node := range servers {
+			if gone(c.Process(node)) {
+				return c.exited(node)
+			}
 		}
-		return err
-	})
+		if wire.Sleep(ctx, probeEvery) != nil {
+			return fmt.Errorf("the cluster is not ready: %w", err)
+		}
+	}
 }
 
 // AwaitMount waits until mount k works. A paused one is passed over: whoever

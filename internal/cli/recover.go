@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/wire/transport"
+)
+
+func newForceRecovery() *cobra.Command {
+	var acceptLoss, asJSON bool
+	cmd := &cobra.Command{
+		Use:   "force-recovery HOST:PORT",
+		Short: "Make a waiting meta node carry on without those that are gone for good",
+		Long: `Make a waiting meta node carry on without those that are gone for good.
+
+A meta node that has restarted cannot know that its disk is current, so it waits to
+hear from enough others. If 'realmfs status' shows such a wait, bring the others back
+if you possibly can. This is the last resort: whatever only they hold is lost, even if
+it was confirmed. Without --accept-data-loss it only says what it would do.`,
+		Example: `  realmfs force-recovery meta1:7100
+  realmfs force-recovery meta1:7100 --accept-data-loss`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			network := transport.New()
+			defer network.Close()
+			recovery, err := admin.ForceRecovery(cmd.Context(), network, args[0], acceptLoss)
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return printJSON(cmd, recovery)
+			}
+			cmd.Printf("Kept:       %s\nAbandoned:  %s\n\n%s\n", strings.Join(recovery.Kept, ", "), strings.Join(recovery.Abandoned, ", "), recovery.Warning)
+			if recovery.Done {
+				cmd.Println("Recovery has begun; 'realmfs status' shows how it goes.")
+			} else {
+				cmd.Println("Nothing was changed. Add --accept-data-loss to go ahead.")
+			}
+			return nil
+		},
+	}
+	cmd.Flags().BoolVar(&acceptLoss, "accept-data-loss", false, "go ahead")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}

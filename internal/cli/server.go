@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+)
+
+// serverFlags are shared by meta and store.
+type serverFlags struct {
+	daemonFlags
+	data, listen, advertise string
+	metas                   []string
+}
+
+func (f *serverFlags) register(cmd *cobra.Command, metasUsage string) {
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&f.data, "data", "", "keep this node's data in `DIR`")
+	flags.StringVar(&f.listen, "listen", "", "accept calls at `[HOST]:PORT`")
+	flags.StringVar(&f.advertise, "advertise", "", "the `HOST:PORT` by which others reach this node (default: --listen)")
+	flags.StringSliceVar(&f.metas, "metas", nil, metasUsage)
+	f.daemonFlags.register(cmd)
+	cmd.Args = cobra.NoArgs
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error { return f.check(cmd) }
+}
+
+func (f *serverFlags) check(cmd *cobra.Command) error {
+	if f.data == "" || f.listen == "" || len(f.metas) == 0 {
+		return fmt.Errorf("--data, --listen and --metas are all needed (see '%s --help')", cmd.CommandPath())
+	}
+	f.advertise = cmp.Or(f.advertise, f.listen)
+	if err := cmp.Or(checkAddresses("--listen", f.listen), checkAddresses("--advertise", f.advertise), checkAddresses("--metas", f.metas...)); err != nil {
+		return err
+	}
+	if host, port, _ := net.SplitHostPort(f.advertise); host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
+		return fmt.Errorf("other machines cannot reach this node at %q: give its name with --advertise HOST:PORT", f.advertise)
+	}
+	return nil
+}

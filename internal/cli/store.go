@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"log/slog"
+	"net"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/realmfs/realmfs/internal/store"
+	"github.com/realmfs/realmfs/internal/wire/transport"
+)
+
+func newStore() *cobra.Command {
+	var flags serverFlags
+	var domain string
+	var capacity byteCount
+	cmd := &cobra.Command{
+		Use:   "store",
+		Short: "Run a storage server, which keeps file data",
+		Long: `Run a storage server, which keeps file data. Run one for each disk.
+
+It joins the cluster by itself. A cluster needs at least three, and keeps the three
+copies of an object in different failure domains where it can. Traffic is neither
+encrypted nor authenticated, so listen only on a network that you trust.`,
+		Example: `  realmfs store --data /disk1/realmfs --listen :7201 --advertise store7:7201 \
+      --metas meta1:7100,meta2:7100 --domain rack3`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if domain == "" {
+				domain, _, _ = net.SplitHostPort(flags.advertise)
+			}
+			network := transport.New()
+			defer network.Close()
+			return flags.run(cmd, func(log *slog.Logger) error {
+				return store.Run(cmd.Context(), store.Config{
+					Network: network, FS: vfs.Default, Dir: flags.data, Log: log,
+					Listen: flags.listen, Advertise: flags.advertise, Metas: flags.metas, Domain: domain, Capacity: int64(capacity),
+				})
+			})
+		},
+	}
+	flags.register(cmd, "`HOST:PORT,...` of some of the meta nodes")
+	cmd.Flags().StringVar(&domain, "domain", "", "the `NAME` of what may fail with this store, such as its rack (default: its host)")
+	cmd.Flags().Var(&capacity, "capacity", "use only this much of the disk, such as 500G")
+	return cmd
+}

@@ -1,0 +1,239 @@
+package e2e
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"math"
+	random "math/rand/v2"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	rpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/lab/local"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/transport"
+)
+
+func TestWrongAddressesAndDirectoriesGetAClearMessage(t *testing.T) {
+	t.Parallel()
+	ours := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	shot := saveShot(t, ours.MountPath(0), "shot")
+	theirs := labtest.Start(t, local.Options{Metas: 1, Stores: 3})
+	check(t, theirs.Down())
+	meta, store := ours.Address(meta0), ours.Address(store0)
+	free, spare := theirs.Address(meta0), theirs.Address(store0)
+
+	for name, c := range map[string]struct{ saying, command string }{
+		"no port":             {"HOST:PORT", "status --metas somewhere"},
+		"nobody there":        {"connection refused", "status --metas " + free},
+		"status of a store":   {"another kind of node", "status --metas " + store},
+		"mount of a store":    {"another kind of node", "mount " + labtest.Dir(t) + " --metas " + store},
+		"store joins a store": {"another kind of node", "store --data " + t.TempDir() + " --listen " + spare + " --metas " + store},
+		"port in use":         {"in use", "store --data " + t.TempDir() + " --listen " + store + " --metas " + meta},
+		"no name to give":     {"--advertise", "store --data " + t.TempDir() + " --listen :1 --metas " + meta},
+		"meta not a member":   {"lacks this one", "meta --data " + t.TempDir() + " --listen " + free + " --metas " + meta},
+		"store's dir in use":  {"in use", "store --data " + ours.DataDir(store0) + " --listen " + spare + " --metas " + meta},
+		"meta's dir in use":   {"in use", "meta --data " + ours.DataDir(meta0) + " --listen " + free + " --metas " + free},
+		"another's store":     {"cluster", "store --data " + theirs.DataDir(store0) + " --listen " + spare + " --metas " + meta},
+		"another's meta":      {"cluster", "meta --data " + theirs.DataDir(meta0) + " --listen " + spare + " --metas " + spare + "," + meta},
+		"store on a meta":     {"meta", "store --data " + theirs.DataDir(meta0) + " --listen " + spare + " --metas " + meta},
+		"meta on a store":     {"store", "meta --data " + theirs.DataDir(store0) + " --listen " + free + " --metas " + free},
+		"too few stores":      {"stores, not 2", "up --stores 2 --dir " + t.TempDir()},
+		"no cluster":          {"realmfs up", "status --dir " + t.TempDir()},
+	} {
+		t.Run(name, func(t *testing.T) { fails(t, c.saying, strings.Fields(c.command)...) })
+	}
+
+	shot.verify(t, ours.MountPath(0))
+	if report := awaitHealth(t, "--dir", ours.Dir); len(report.Stores) != 3 {
+		t.Errorf("the cluster now has %d stores", len(report.Stores))
+	}
+	check(t, theirs.Up(t.Context()))
+	awaitHealth(t, "--dir", theirs.Dir)
+}
+
+func TestMalformedMessagesCrashNothingAndLoseNothing(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Stores: 3, Shards: 2, Mounts: 1})
+	shot := saveShot(t, cluster.MountPath(0), "shot")
+	before := pids(cluster)
+	network := transport.New()
+	defer network.Close()
+
+	servers := append(cluster.Nodes(local.Meta), store0)
+	for _, server := range servers {
+		sendNoise(t, cluster.Address(server))
+	}
+	router, err := wire.Discover(t.Context(), wire.NewNode(network), cluster.MetaAddresses())
+	check(t, err)
+	opened, err := wire.OpenSession.Ask(t.Context(), router, realm.Timeline, &pb.OpenSessionRequest{Client: "vandal", Nonce: 1})
+	check(t, err)
+	seed := random.Uint64()
+	t.Logf("seed %d", seed)
+	vandal := &vandal{Rand: random.New(random.NewPCG(seed, 0)), session: opened.Session}
+
+	var calls errgroup.Group
+	calls.SetLimit(256)
+	for method := range uint16(100) {
+		for _, message := range vandal.messages(method) {
+			for _, server := range servers {
+				calls.Go(func() error {
+					// Some wait for a position that never comes.
+					ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+					defer cancel()
+					network.Call(ctx, cluster.Address(server), wire.Request{Method: method, Cluster: router.Cluster.Id, Message: message})
+					return nil
+				})
+			}
+		}
+	}
+	calls.Wait()
+
+	if after := pids(cluster); !maps.Equal(before, after) {
+		t.Fatalf("the processes were %v and are %v", before, after)
+	}
+	awaitHealth(t, "--dir", cluster.Dir)
+	shot.verify(t, cluster.MountPath(0))
+	saveShot(t, cluster.MountPath(0), "next").verify(t, cluster.MountPath(0))
+	succeeds(t, "fsck", "--dir", cluster.Dir)
+}
+
+// sendNoise sends what is no gRPC, what is no frame of ours, and what is too large.
+func sendNoise(t *testing.T, address string) {
+	for _, opening := range []string{"", "GET / HTTP/1.1\r\n\r\n", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"} {
+		conn, err := net.Dial("tcp", address)
+		check(t, err)
+		conn.Write([]byte(opening + strings.Repeat(rand.Text(), 1000)))
+		conn.Close()
+	}
+	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	check(t, err)
+	defer conn.Close()
+	err = conn.Invoke(t.Context(), "/realmfs.Wire/Call", wrapperspb.Bytes(make([]byte, wire.MaxMessage+wire.MaxBulk+100)), &pb.Empty{})
+	if rpcstatus.Code(err) != codes.ResourceExhausted {
+		t.Errorf("an oversized message to %s got %v", address, err)
+	}
+	conn.Invoke(t.Context(), "/realmfs.Wire/Call", wrapperspb.String("no frame"), &pb.Empty{})
+	conn.Invoke(t.Context(), "/realmfs.Wire/Call", &pb.Empty{}, &pb.Empty{})
+}
+
+func requestOf[Q, R any](method wire.Method[Q, R]) (uint16, proto.Message) {
+	return method.ID, any(new(Q)).(proto.Message)
+}
+
+var requests = sync.OnceValue(func() map[uint16]proto.Message {
+	all := map[uint16]proto.Message{}
+	add := func(id uint16, request proto.Message) { all[id] = request }
+	add(requestOf(wire.Leader))
+	add(requestOf(wire.OpenSession))
+	add(requestOf(wire.Heartbeat))
+	add(requestOf(wire.Reset))
+	add(requestOf(wire.CreateSnapshot))
+	add(requestOf(wire.DeleteSnapshot))
+	add(requestOf(wire.Join))
+	add(requestOf(wire.Report))
+	add(requestOf(wire.Lookup))
+	add(requestOf(wire.Stat))
+	add(requestOf(wire.List))
+	add(requestOf(wire.Snapshots))
+	add(requestOf(wire.Acquire))
+	add(requestOf(wire.Attend))
+	add(requestOf(wire.Commit))
+	add(requestOf(wire.Judge))
+	add(requestOf(wire.Named))
+	add(requestOf(wire.ShardStatus))
+	add(requestOf(wire.Audit))
+	add(requestOf(wire.Write))
+	add(requestOf(wire.Read))
+	add(requestOf(wire.Notify))
+	add(requestOf(wire.Inventory))
+	return all
+})
+
+// vandal makes requests that decode but make no sense. It has a session of its
+// own, to get past the first checks, and never names anybody else's: nodes do
+// not authenticate, so they would rightly obey that.
+type vandal struct {
+	*random.Rand
+	session uint64
+	numbers uint64
+}
+
+func (v *vandal) messages(method uint16) [][]byte {
+	messages := [][]byte{nil, {0xff}, {0x0a, 0xff, 0xff, 0xff, 0xff, 0x0f}, {0x0a, 0}, {0x0a, 0, 0x12, 0, 0x1a, 0, 0x22, 0}}
+	rounds := 40
+	if method == wire.Commit.ID {
+		rounds = 400
+	}
+	for request := requests()[method]; request != nil && rounds > 0; rounds-- {
+		message := request.ProtoReflect().New()
+		v.fill(message)
+		if commit, ok := message.Interface().(*pb.CommitRequest); ok {
+			v.numbers++
+			commit.Number = v.numbers
+			commit.Header = &pb.Header{Shard: 1, Session: v.session}
+		}
+		data, _ := proto.Marshal(message.Interface())
+		messages = append(messages, data)
+	}
+	return messages
+}
+
+func (v *vandal) fill(message protoreflect.Message) {
+	fields := message.Descriptor().Fields()
+	for _, i := range v.Perm(fields.Len()) {
+		switch field := fields.Get(i); {
+		case v.IntN(5) == 0:
+		case field.IsList():
+			for list := message.Mutable(field).List(); v.IntN(3) > 0; {
+				list.Append(v.value(field, list.NewElement()))
+			}
+		default:
+			message.Set(field, v.value(field, message.NewField(field)))
+		}
+	}
+}
+
+func (v *vandal) value(field protoreflect.FieldDescriptor, zero protoreflect.Value) protoreflect.Value {
+	number := pick[uint64](v, 0, 1, 1, 2, 3, uint64(realm.Root), uint64(realm.Root), 1<<20+1, 1<<31, 1<<63, math.MaxUint64)
+	if field.Name() == "session" {
+		number = pick(v, 0, v.session, v.session, v.session, math.MaxUint64)
+	}
+	name := pick(v, "", "x", "..", ".snap", "a/b", "\x00", strings.Repeat("n", 70000))
+	switch field.Kind() {
+	case protoreflect.MessageKind:
+		v.fill(zero.Message())
+		return zero
+	case protoreflect.BoolKind:
+		return protoreflect.ValueOf(v.IntN(2) == 0)
+	case protoreflect.StringKind:
+		return protoreflect.ValueOf(name)
+	case protoreflect.BytesKind:
+		return protoreflect.ValueOf([]byte(name))
+	case protoreflect.EnumKind:
+		return protoreflect.ValueOf(protoreflect.EnumNumber(number))
+	case protoreflect.Uint32Kind, protoreflect.Fixed32Kind:
+		return protoreflect.ValueOf(uint32(number))
+	case protoreflect.Int64Kind:
+		return protoreflect.ValueOf(int64(number))
+	default:
+		return protoreflect.ValueOf(number)
+	}
+}
+
+func pick[T any](v *vandal, values ...T) T { return values[v.IntN(len(values))] }

@@ -1,0 +1,47 @@
+package local
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/wire/transport"
+)
+
+// Status is admin.Status, which here also knows of servers that never joined
+// and which processes are dead or paused. Mounts have no say in health.
+func (c *Cluster) Status(ctx context.Context) (*admin.Report, error) {
+	target := admin.Target{Metas: c.Layout.Metas, Stores: c.Layout.Stores, Names: map[string]string{}}
+	servers := c.Nodes(Meta, Store)
+	for _, node := range servers {
+		target.Names[c.Address(node)] = node.String()
+	}
+	if !slices.ContainsFunc(c.Nodes(Meta), func(node Node) bool { return !gone(c.Process(node)) }) {
+		// Whoever may answer at those ports, it is not this cluster.
+		return nil, fmt.Errorf("no meta node is running: 'realmfs up --dir %s' starts the cluster", c.Dir)
+	}
+	network := transport.New()
+	defer network.Close()
+	report, err := admin.Status(ctx, network, target)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range servers {
+		if trouble := c.Trouble(node); trouble != "" {
+			report.Ill("%s", trouble)
+		}
+	}
+	return report, nil
+}
+
+// Trouble says what is wrong with a node's process and what to do, or nothing.
+func (c *Cluster) Trouble(node Node) string {
+	switch pid, paused := c.Process(node); {
+	case pid == 0:
+		return fmt.Sprintf("%s is not running: 'realmfs up --dir %s --detach' starts it", node, c.Dir)
+	case paused:
+		return fmt.Sprintf("%s is paused: 'kill -CONT %d' resumes it", node, pid)
+	}
+	return ""
+}
