@@ -23,7 +23,7 @@ const (
 )
 
 func connect(ctx context.Context, network wire.Network, metas []string) (*wire.Router, error) {
-	ctx, cancel := context.WithTimeout(ctx, askLimit+time.Duration(len(metas))*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, 2*askLimit)
 	defer cancel()
 	return wire.Discover(ctx, wire.NewNode(network), metas)
 }

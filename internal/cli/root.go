@@ -41,6 +41,7 @@ func Main(args []string) int {
 }
 
 func newRoot() *cobra.Command {
+	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:   "realmfs",
 		Short: "A distributed file system with instant, consistent snapshots of any directory",
@@ -66,9 +67,9 @@ func newRoot() *cobra.Command {
 
 	add(groupSnapshot, "Snapshots:")
 
-	add(groupNode, "The processes of a cluster:")
+	add(groupNode, "The processes of a cluster:", newStore())
 
-	add(groupAdmin, "Looking after a cluster:", newFsck(), newClients())
+	add(groupAdmin, "Looking after a cluster:", newStatus(), newFsck(), newClients(), newForceRecovery())
 
 	add(groupLab, "Measuring and testing:", newBench())
 

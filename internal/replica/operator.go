@@ -14,7 +14,7 @@ import (
 func (h *Host) status(ctx context.Context, _ *pb.Empty) (*pb.MetaStatus, error) {
 	return inLoop(ctx, h, func() *pb.MetaStatus {
 		id := h.identity()
-		status := &pb.MetaStatus{Address: h.config.Self, Cluster: id.Cluster, Recovering: h.recovering() || id.Blank}
+		status := &pb.MetaStatus{Address: h.config.Self, Members: h.config.Members, Cluster: id.Cluster, Recovering: h.recovering() || id.Blank}
 		for _, g := range h.groups {
 			group := g.status()
 			status.Groups = append(status.Groups, group)

@@ -173,7 +173,7 @@ func (p *poll) pristine() bool {
 
 // awaited says why a poll is not enough to recover from, or "" if it is.
 func (h *Host) awaited(p *poll) string {
-	const override = "force this node's recovery, which may lose confirmed changes"
+	override := "run 'realmfs force-recovery " + h.config.Self + "', which may lose confirmed changes"
 	whole := 0 // Those that are not known to have lost their disks.
 	for _, reply := range p.replies {
 		if !reply.Identity.Blank {

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,21 +56,32 @@ func Discover(ctx context.Context, node *Node, metas []string) (*Router, error) 
 		return nil, errors.New("no meta address was given")
 	}
 	for backoff := (Backoff{}); ; {
-		var failures []error
-		for _, address := range metas {
-			attempt, cancel := context.WithTimeout(ctx, time.Second)
-			cluster, err := Hello.Call(attempt, node, address, &pb.Empty{})
-			cancel()
-			if err == nil {
-				node.SetCluster(cluster.Id)
-				return NewRouter(node, cluster), nil
-			}
-			failures = append(failures, err)
+		cluster, failures := greet(ctx, node, metas)
+		if cluster != nil {
+			node.SetCluster(cluster.Id)
+			return NewRouter(node, cluster), nil
 		}
 		if !slices.ContainsFunc(failures, Passing) || backoff.Wait(ctx) != nil {
 			return nil, fmt.Errorf("reaching the cluster at %s: %w", strings.Join(metas, ", "), errors.Join(failures...))
 		}
 	}
+}
+
+// greet asks them all at once, so that a paused one costs nothing.
+func greet(ctx context.Context, node *Node, metas []string) (*pb.Cluster, []error) {
+	ctx, cancel := context.WithTimeout(ctx, LongPoll)
+	defer cancel()
+	clusters, failures := make([]*pb.Cluster, len(metas)), make([]error, len(metas))
+	var calls sync.WaitGroup
+	for i, address := range metas {
+		calls.Go(func() {
+			if clusters[i], failures[i] = Hello.Call(ctx, node, address, &pb.Empty{}); failures[i] == nil {
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return cmp.Or(clusters...), failures
 }
 
 // Ask calls the leader of a group, again and again until it gets a final answer

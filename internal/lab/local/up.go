@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	upLimit    = 2 * time.Minute
+	upLimit = 2 * time.Minute
 	// healthLimit is how long a cold start waits for more than a working cluster.
 	healthLimit = 5 * time.Second
-	probeLimit = 5 * time.Second
-	probeEvery = 20 * time.Millisecond
+	probeLimit  = 5 * time.Second
+	probeEvery  = 20 * time.Millisecond
 )
 
 // Up is Prepare and then Cluster.Up. If that fails, it stops the cluster.

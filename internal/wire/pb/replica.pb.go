@@ -648,6 +648,7 @@ type MetaStatus struct {
 	Recovering    bool                `protobuf:"varint,3,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	Awaits        string              `protobuf:"bytes,4,opt,name=awaits,proto3" json:"awaits,omitempty"` // While recovering: for what, and what an operator can do.
 	Groups        []*MetaStatus_Group `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
+	Members       []string            `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +714,13 @@ func (x *MetaStatus) GetAwaits() string {
 func (x *MetaStatus) GetGroups() []*MetaStatus_Group {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *MetaStatus) GetMembers() []string {
+	if x != nil {
+		return x.Members
 	}
 	return nil
 }
@@ -1102,7 +1110,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x04keys\x18\b \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\t \x03(\fR\x06values\x12\x12\n" +
 	"\x04last\x18\n" +
-	" \x01(\bR\x04last\"\xf2\x02\n" +
+	" \x01(\bR\x04last\"\x8c\x03\n" +
 	"\n" +
 	"MetaStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -1111,7 +1119,8 @@ const file_replica_proto_rawDesc = "" +
 	"recovering\x18\x03 \x01(\bR\n" +
 	"recovering\x12\x16\n" +
 	"\x06awaits\x18\x04 \x01(\tR\x06awaits\x121\n" +
-	"\x06groups\x18\x05 \x03(\v2\x19.realmfs.MetaStatus.GroupR\x06groups\x1a\xc4\x01\n" +
+	"\x06groups\x18\x05 \x03(\v2\x19.realmfs.MetaStatus.GroupR\x06groups\x12\x18\n" +
+	"\amembers\x18\x06 \x03(\tR\amembers\x1a\xc4\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
