@@ -49,6 +49,9 @@ var (
 // spares them useless writes: the shards refuse the commits in any case.
 const maxFenced = 4096
 
+// maxEventBytes bounds the events that a shard applies in one command.
+const maxEventBytes = 64 << 10
+
 // Machine is the timeline's replicated state.
 type Machine struct {
 	shards int
@@ -75,6 +78,16 @@ func (m *Machine) Load(state pebble.Reader) error {
 	}
 	m.cluster = saved.Map(state, mapKeys)
 	return nil
+}
+
+// Events returns the next few events after a position.
+func (m *Machine) Events(state pebble.Reader, after uint64) (events []*pb.Event) {
+	for position, size := after+1, 0; position <= m.totals.Position && size < maxEventBytes; position++ {
+		kv.Read(state, eventKeys.Uint(position), func(value []byte) {
+			events, size = append(events, kv.Decode[pb.Event](value)), size+len(value)
+		})
+	}
+	return events
 }
 
 // update is one command being applied.

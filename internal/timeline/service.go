@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// maxFollowBytes bounds the events that a shard applies in one command.
-	maxFollowBytes = 256 << 10
 	// maxLabel bounds addresses and the names of clients.
 	maxLabel = 1024
 	// maxFlush bounds how long a snapshot waits for writers.
@@ -174,12 +172,7 @@ func (l *leader) follow(ctx context.Context, request *pb.FollowRequest) (*pb.Eve
 			return true
 		}
 		l.noteApplied(request.Shard, request.Applied)
-		for position, size := request.Applied+1, 0; position <= totals.Position && size < maxFollowBytes; position++ {
-			kv.Read(state, eventKeys.Uint(position), func(value []byte) {
-				reply.Events = append(reply.Events, kv.Decode[pb.Event](value))
-				size += len(value)
-			})
-		}
+		reply.Events = l.machine.Events(state, request.Applied)
 		return len(reply.Events) > 0
 	})
 	return reply, err
