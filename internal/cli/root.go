@@ -71,7 +71,7 @@ func newRoot() *cobra.Command {
 
 	add(groupAdmin, "Looking after a cluster:", newStatus(), newFsck(), newClients(), newForceRecovery())
 
-	add(groupLab, "Measuring and testing:", newBench())
+	add(groupLab, "Measuring and testing:", newBench(), newTorture())
 
 	return root
 }

@@ -1,0 +1,232 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/realmfs/realmfs/internal/lab/faults"
+	"github.com/realmfs/realmfs/internal/lab/history"
+	"github.com/realmfs/realmfs/internal/lab/history/load"
+)
+
+func newTorture() *cobra.Command {
+	var config faults.Config
+	var clusters int
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "torture",
+		Short: "Check the promises on real processes, under load and seeded faults",
+		Long: `Start clusters of real processes, load them through FUSE mounts, and meanwhile kill,
+pause and cut off their nodes and damage their disks. Every call and its answer is
+recorded, and the record is judged against the promises in docs/reliability.md.
+
+It needs root, nftables and loop devices, and about two cores and 2 GB of disk for
+each cluster. The exit code is 0 only if no promise was broken. The records and logs
+are kept. The subcommands are its parts, for a cluster that you run yourself.`,
+		Example: `  realmfs torture
+  realmfs torture --clusters 4 --duration 14m --seed 1`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if clusters < 1 {
+				return errors.New("--clusters must be at least 1")
+			}
+			if config.Dir == "" {
+				if config.Dir, err = os.MkdirTemp("", "realmfs-torture"); err != nil {
+					return err
+				}
+			}
+			config.Progress = cmd.ErrOrStderr()
+			run := fmt.Sprintf("Commit %s, %s from seed %d, %v each, in %s", builtFrom(), count(clusters, "cluster"), config.Seed, config.Duration, config.Dir)
+			cmd.PrintErrln(run)
+			report, err := faults.Campaign(cmd.Context(), config, clusters)
+			if report == nil {
+				return err
+			}
+			if !asJSON {
+				cmd.Println(run)
+			}
+			return cmp.Or(errors.Join(printVerdict(cmd, report, asJSON), err), cmd.Context().Err())
+		},
+	}
+	registerTorture(cmd, &config)
+	cmd.Flags().IntVar(&clusters, "clusters", 1, "how many to run side by side, with consecutive seeds")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.AddCommand(newTortureCluster(), newTortureLoad(), newTortureAudit(), newTortureClear(), newTortureJudge())
+	return cmd
+}
+
+func registerTorture(cmd *cobra.Command, config *faults.Config) {
+	cmd.Flags().StringVar(&config.Dir, "dir", "", "where to keep the clusters and records (default: a new temporary directory)")
+	cmd.Flags().Uint64Var(&config.Seed, "seed", 1, "of the load and the faults")
+	cmd.Flags().DurationVar(&config.Duration, "duration", 2*time.Minute, "how long to inject faults")
+	cmd.Flags().StringSliceVar(&config.Rounds, "rounds", nil, "only these kinds of round: "+strings.Join(faults.Rounds(), ", "))
+}
+
+// builtFrom names the commit, which "go build" records and "go run" does not.
+func builtFrom() string {
+	commit, changed := "unknown", ""
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				commit = setting.Value[:min(10, len(setting.Value))]
+			} else if setting.Key == "vcs.modified" && setting.Value == "true" {
+				changed = " with changes"
+			}
+		}
+	}
+	return commit + changed
+}
+
+func printVerdict(cmd *cobra.Command, report *history.Report, asJSON bool) (err error) {
+	if asJSON {
+		err = printJSON(cmd, report)
+	} else {
+		err = report.Print(cmd.OutOrStdout())
+	}
+	if len(report.Violations) > 0 {
+		return fmt.Errorf("found %s", count(len(report.Violations), "violation"))
+	}
+	if err == nil && report.Checked[history.CheckedSnapshots] == 0 {
+		return errors.New("no snapshot was checked, so this proves nothing")
+	}
+	return err
+}
+
+// newTortureCluster is what torture runs in each network namespace.
+func newTortureCluster() *cobra.Command {
+	var config faults.Config
+	cmd := &cobra.Command{
+		Use: "cluster", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config.Progress = cmd.ErrOrStderr()
+			report, err := faults.Run(cmd.Context(), config)
+			if err != nil {
+				return err
+			}
+			return printJSON(cmd, report)
+		},
+	}
+	registerTorture(cmd, &config)
+	return cmd
+}
+
+// recordFlags are those of the commands that write a record.
+type recordFlags struct {
+	path    string
+	durable bool
+}
+
+func (f *recordFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.path, "record", "", "a new file for the record, outside the mounts")
+	cmd.Flags().BoolVar(&f.durable, "sync", false, "make the record survive a power cut of this machine")
+	_ = cmd.MarkFlagRequired("record") // The flag exists.
+}
+
+func (f *recordFlags) run(ctx context.Context, seed uint64, args []string, run func(context.Context, load.Config) error) error {
+	recorder, err := history.Create(f.path, f.durable)
+	if err != nil {
+		return err
+	}
+	return errors.Join(run(ctx, load.Config{Mounts: namedMounts(args), Seed: seed, Recorder: recorder}), recorder.Close())
+}
+
+// namedMounts calls a mount without a name after its host and path.
+func namedMounts(args []string) (mounts []load.Mount) {
+	host, _ := os.Hostname() // Without one, the path alone has to do.
+	for _, arg := range args {
+		name, dir, named := strings.Cut(arg, "=")
+		if !named {
+			name, dir = host+":"+arg, arg
+		}
+		mounts = append(mounts, load.Mount{Name: name, Dir: dir})
+	}
+	return mounts
+}
+
+func newTortureLoad() *cobra.Command {
+	var record recordFlags
+	var seed uint64
+	var duration time.Duration
+	cmd := &cobra.Command{
+		Use:   "load [NAME=]DIR...",
+		Short: "Load some mounts, and record every call",
+		Long: `Load one directory, seen through one mount or several, and record every call.
+
+It must be empty when the first load starts. Loads on other machines may use it at the
+same time. A mount may be killed and mounted again meanwhile, and so may the load.`,
+		Example: `  realmfs torture load --record node1.jsonl --seed 1 --duration 5m /mnt/a /mnt/b`,
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			ctx, cancel := context.WithCancel(cmd.Context())
+			defer cancel()
+			if duration > 0 {
+				defer time.AfterFunc(duration, cancel).Stop()
+			}
+			return record.run(ctx, seed, args, load.Run)
+		},
+	}
+	record.register(cmd)
+	cmd.Flags().Uint64Var(&seed, "seed", 1, "give each load its own")
+	cmd.Flags().DurationVar(&duration, "duration", time.Minute, "0 means until interrupted")
+	return cmd
+}
+
+func newTortureAudit() *cobra.Command {
+	var record recordFlags
+	cmd := &cobra.Command{
+		Use:     "audit [NAME=]DIR...",
+		Short:   "Record the tree and the snapshots that the loads left, once all have stopped",
+		Example: `  realmfs torture audit --record audit.jsonl /mnt/fresh`,
+		Args:    cobra.MinimumNArgs(1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return record.run(cmd.Context(), 0, args, load.Audit) },
+	}
+	record.register(cmd)
+	return cmd
+}
+
+func newTortureClear() *cobra.Command {
+	return &cobra.Command{
+		Use:   "clear [NAME=]DIR...",
+		Short: "Delete the files and snapshots that the loads left, through the first mount",
+		Args:  cobra.MinimumNArgs(1),
+		RunE:  func(_ *cobra.Command, args []string) error { return load.Clear(namedMounts(args)[0].Dir) },
+	}
+}
+
+func newTortureJudge() *cobra.Command {
+	var options history.Options
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "judge RECORD...",
+		Short: "Merge records, and judge them against the promises",
+		Long: `Merge the records of all loads of one tree, and judge them against the promises.
+
+Calls that are closer in time than --skew count as simultaneous. Faults can be given
+as a record too (see docs/reliability.md); without one, use --unknown-faults.`,
+		Example: `  realmfs torture judge --skew 50ms --unknown-faults node*.jsonl audit.jsonl`,
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			events, err := history.ReadFiles(args...)
+			if err != nil {
+				return err
+			}
+			report, err := history.Judge(events, options)
+			if err != nil {
+				return err
+			}
+			return printVerdict(cmd, report, asJSON)
+		},
+	}
+	cmd.Flags().DurationVar(&options.Skew, "skew", time.Millisecond, "the most by which the machines' clocks differed")
+	cmd.Flags().BoolVar(&options.UnknownFaults, "unknown-faults", false, "allow any delay, and any error that some fault could explain")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}

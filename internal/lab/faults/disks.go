@@ -1,0 +1,177 @@
+package faults
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/lab/local"
+)
+
+const (
+	// diskSize is of a sparse image.
+	diskSize = 4 << 30
+	// EXT4_IOC_SHUTDOWN, and its flag to write nothing more, not even the journal.
+	shutdown, noFlush = 0x8004587d, 2
+)
+
+// disks gives each server a file system of its own.
+type disks struct {
+	cluster *local.Cluster
+	dir     string
+}
+
+func (d *disks) image(node local.Node) string { return filepath.Join(d.dir, node.String()+".img") }
+
+// copyOf is where the one earlier copy of a disk of that kind is kept.
+func (d *disks) copyOf(kind local.Kind) string { return filepath.Join(d.dir, "old-"+string(kind)) }
+
+func (d *disks) create(node local.Node) error {
+	image := d.image(node)
+	if err := errors.Join(os.WriteFile(image, nil, 0o644), os.Truncate(image, diskSize), os.MkdirAll(d.cluster.DataDir(node), 0o755)); err != nil {
+		return err
+	}
+	if err := tool("", "mkfs.ext4", "-q", "-m", "0", "-N", "8192", "-J", "size=8", image); err != nil {
+		return err
+	}
+	if err := d.mount(node); err != nil {
+		return err
+	}
+	return d.wipe(node)
+}
+
+func (d *disks) mount(node local.Node) error {
+	return tool("", "mount", "-o", "loop,discard", d.image(node), d.cluster.DataDir(node))
+}
+
+// unmount waits for a child of ours that has yet to drop what it inherited.
+func (d *disks) unmount(node local.Node) (err error) {
+	for range 500 {
+		if err = unix.Unmount(d.cluster.DataDir(node), 0); !errors.Is(err, unix.EBUSY) {
+			break
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	if err == nil || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ENOENT) {
+		return nil
+	}
+	return &fs.PathError{Op: "unmount", Path: d.cluster.DataDir(node), Err: err}
+}
+
+func (d *disks) withRoot(node local.Node, do func(fd int) error) error {
+	root, err := os.Open(d.cluster.DataDir(node))
+	if err != nil {
+		return err
+	}
+	return errors.Join(do(int(root.Fd())), root.Close())
+}
+
+// cutPower drops what a node that has just been killed had not synced.
+func (d *disks) cutPower(node local.Node) error {
+	if err := d.withRoot(node, func(fd int) error { return unix.IoctlSetPointerInt(fd, shutdown, noFlush) }); err != nil {
+		return err
+	}
+	if err := d.unmount(node); err != nil {
+		return err
+	}
+	return d.mount(node)
+}
+
+func (d *disks) wipe(node local.Node) error {
+	entries, err := os.ReadDir(d.cluster.DataDir(node))
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(d.cluster.DataDir(node), entry.Name())))
+	}
+	return errors.Join(err, d.withRoot(node, unix.Syncfs))
+}
+
+// save copies the disk of a node that stands still.
+func (d *disks) save(node local.Node) error {
+	if err := os.RemoveAll(d.copyOf(node.Kind)); err != nil {
+		return err
+	}
+	return tool("", "cp", "-a", "--sparse=always", d.cluster.DataDir(node), d.copyOf(node.Kind))
+}
+
+func (d *disks) restore(node local.Node) error {
+	if err := d.wipe(node); err != nil {
+		return err
+	}
+	return errors.Join(tool("", "cp", "-aT", d.copyOf(node.Kind), d.cluster.DataDir(node)), d.withRoot(node, unix.Syncfs))
+}
+
+// corrupt flips bits in a disk that stands still, mostly in its larger files.
+// It passes over stretches of zeros, which are probably not in use.
+func (d *disks) corrupt(node local.Node, random *rand.Rand) error {
+	var names []string
+	var ends []int64
+	var total int64
+	err := filepath.WalkDir(d.cluster.DataDir(node), func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		info, err := entry.Info()
+		if err == nil {
+			total += info.Size()
+			names, ends = append(names, name), append(ends, total)
+		}
+		return err
+	})
+	left := 1 << random.IntN(9)
+	for tries := 0; err == nil && total > 0 && left > 0 && tries < 100_000; tries++ {
+		at, i := random.Int64N(total), 0
+		for ends[i] <= at {
+			i++
+		}
+		if i > 0 {
+			at -= ends[i-1]
+		}
+		var flipped bool
+		if flipped, err = flip(names[i], at, 1<<random.IntN(8)); flipped {
+			left--
+		}
+	}
+	return errors.Join(err, d.withRoot(node, unix.Syncfs))
+}
+
+func flip(name string, at int64, bit byte) (bool, error) {
+	file, err := os.OpenFile(name, os.O_RDWR, 0)
+	if err != nil {
+		return false, err
+	}
+	near := make([]byte, 32)
+	_, _ = file.ReadAt(near, at) // What lies past the end counts as zeros.
+	used := !bytes.Equal(near, make([]byte, len(near)))
+	if used {
+		_, err = file.WriteAt([]byte{near[0] ^ bit}, at)
+	}
+	return used, errors.Join(err, file.Close())
+}
+
+// fill keeps a disk full for a while, taking whatever its node frees.
+func (d *disks) fill(node local.Node, length time.Duration) error {
+	ballast, err := unix.Open(d.cluster.DataDir(node), unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0o600)
+	if err != nil {
+		return &fs.PathError{Op: "make ballast in", Path: d.cluster.DataDir(node), Err: err}
+	}
+	var size int64
+	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+		for step := int64(256 << 20); step >= 4096; {
+			if unix.Fallocate(ballast, 0, size, step) == nil {
+				size += step
+			} else {
+				step /= 2
+			}
+		}
+	}
+	if size == 0 {
+		err = errors.New("the ballast took no space")
+	}
+	return errors.Join(err, unix.Ftruncate(ballast, 0), unix.Fsync(ballast), unix.Close(ballast))
+}

@@ -1,0 +1,109 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os/exec"
+	"strings"
+	"sync"
+
+	"github.com/realmfs/realmfs/internal/lab/local"
+)
+
+// enterNamespace brings up the loopback device of a namespace that is still as
+// it was made. Anywhere else, our rules would cut other people's connections.
+func enterNamespace() error {
+	devices, err := net.Interfaces()
+	if err != nil {
+		return err
+	}
+	for _, device := range devices {
+		if device.Flags&net.FlagUp != 0 {
+			return errors.New("this must run in a new network namespace: use 'realmfs torture'")
+		}
+	}
+	return tool("", "ip", "link", "set", "lo", "up")
+}
+
+func tool(input, name string, args ...string) error {
+	cmd := exec.Command(name, args...)
+	cmd.Stdin = strings.NewReader(input)
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %s: %w: %s", name, strings.Join(args, " "), err, output)
+	}
+	return nil
+}
+
+// groupOf is the group id under which a node runs. All nodes have one address,
+// so this is what tells who opened a connection.
+func groupOf(node local.Node) uint32 {
+	return map[local.Kind]uint32{local.Meta: 61000, local.Store: 62000, local.Mount: 63000}[node.Kind] + uint32(node.Index)
+}
+
+// link is one direction between two nodes.
+type link struct{ from, to local.Node }
+
+func links(from, to []local.Node) []link {
+	var all []link
+	for _, a := range from {
+		for _, b := range to {
+			if a != b {
+				all = append(all, link{a, b})
+			}
+		}
+	}
+	return all
+}
+
+func bothWays(a, b []local.Node) []link { return append(links(a, b), links(b, a)...) }
+
+// network drops packets silently, as a broken switch does.
+type network struct {
+	cluster *local.Cluster
+	mu      sync.Mutex
+	cuts    map[link]int // How many faults cut it.
+}
+
+func newNetwork(cluster *local.Cluster) *network {
+	return &network{cluster: cluster, cuts: map[link]int{}}
+}
+
+// change cuts some links and mends others, at one instant.
+func (n *network) change(cut, mend []link) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, l := range cut {
+		n.cuts[l]++
+	}
+	for _, l := range mend {
+		if n.cuts[l]--; n.cuts[l] == 0 {
+			delete(n.cuts, l)
+		}
+	}
+	return n.apply()
+}
+
+func (n *network) apply() error {
+	var marks, drops strings.Builder
+	for _, node := range n.cluster.Nodes() {
+		fmt.Fprintf(&marks, "ct state new meta skgid %d ct mark set %[1]d\n", groupOf(node))
+	}
+	for l := range n.cuts {
+		if _, port, err := net.SplitHostPort(n.cluster.Address(l.to)); err == nil {
+			fmt.Fprintf(&drops, "tcp dport %s ct mark %d drop\n", port, groupOf(l.from))
+		}
+		if _, port, err := net.SplitHostPort(n.cluster.Address(l.from)); err == nil {
+			fmt.Fprintf(&drops, "tcp sport %s ct mark %d drop\n", port, groupOf(l.to))
+		}
+	}
+	// The table is flushed and not replaced, so that connections stay tracked.
+	return tool(fmt.Sprintf(`table ip faults
+flush table ip faults
+table ip faults {
+	chain sent { type filter hook output priority 0;
+%s	}
+	chain received { type filter hook input priority 0;
+%s	}
+}`, &marks, &drops), "nft", "-f", "-")
+}

@@ -1,0 +1,226 @@
+// Package faults tortures a cluster of real processes on this machine. It runs
+// the load of package history/load through FUSE mounts, injects seeded faults
+// meanwhile, and has package history judge the record.
+//
+// Each cluster lives in a network namespace of its own, where nftables cuts its
+// links, and each server has an ext4 file system of its own on a loop device,
+// which can be filled up or lose its unsynced writes. So this needs root.
+//
+// Faults stay within P4: between two times that the cluster is healthy, at most
+// one meta and one store lose data that they had synced.
+//
+// A cluster's directory holds, beside what package local puts there:
+//
+//	record/*.jsonl    the load, the faults and the final audit
+//	report.json
+//	disk/             the servers' disk images, removed after a clean run
+package faults
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/lab/history"
+	"github.com/realmfs/realmfs/internal/lab/local"
+)
+
+// Config describes a run.
+type Config struct {
+	Dir      string
+	Seed     uint64
+	Duration time.Duration
+	Rounds   []string // Which of Rounds to draw from; all by default.
+	Progress io.Writer
+}
+
+// The promises that only whoever runs the cluster can see broken.
+const (
+	crash    = "no crash"
+	recovery = "recovery"
+	space    = "space"
+)
+
+const (
+	mounts = 3
+	// healLimit is how long a cluster gets to be healthy once faults have ended.
+	healLimit = 2 * time.Minute
+	// freeLimit is how long it gets to free everything that has been deleted.
+	freeLimit = time.Minute
+	// sameMachine is the skew between processes that read one clock.
+	sameMachine = time.Millisecond
+)
+
+// Check says why faults cannot be injected here, if they cannot.
+func Check() error {
+	if os.Geteuid() != 0 {
+		return errors.New("this needs root, for network namespaces and loop devices")
+	}
+	for tool, from := range map[string]string{"nft": "nftables", "ip": "iproute2", "mkfs.ext4": "e2fsprogs"} {
+		if _, err := exec.LookPath(tool); err != nil {
+			return fmt.Errorf("this needs %s: install the package %s", tool, from)
+		}
+	}
+	if _, err := os.Stat("/dev/loop-control"); err != nil {
+		return fmt.Errorf("this needs loop devices: %w", err)
+	}
+	return local.CheckFUSE()
+}
+
+// Campaign tortures several clusters side by side, with consecutive seeds, and
+// adds up their reports. Each is a run of "realmfs torture cluster".
+func Campaign(ctx context.Context, config Config, clusters int) (*history.Report, error) {
+	if _, err := deck(config.Rounds); err != nil {
+		return nil, err
+	}
+	if err := Check(); err != nil {
+		return nil, err
+	}
+	reports, failures := make([]history.Report, clusters), make([]error, clusters)
+	var running sync.WaitGroup
+	for i := range clusters {
+		seed := strconv.FormatUint(config.Seed+uint64(i), 10)
+		dir := filepath.Join(config.Dir, "seed-"+seed)
+		running.Go(func() {
+			cmd := self(ctx, "cluster", "--dir", dir, "--seed", seed, "--duration", config.Duration.String(), "--rounds", strings.Join(config.Rounds, ","))
+			cmd.SysProcAttr.Cloneflags, cmd.SysProcAttr.Pdeathsig, cmd.Stderr = syscall.CLONE_NEWNET, syscall.SIGTERM, config.Progress
+			output, err := cmd.Output()
+			if len(output) > 0 {
+				err = json.Unmarshal(output, &reports[i])
+			}
+			if err != nil {
+				failures[i] = fmt.Errorf("the cluster in %s: %w", dir, err)
+			}
+			for k := range reports[i].Violations {
+				reports[i].Violations[k].Text += "\n(seed " + seed + ")"
+			}
+		})
+	}
+	running.Wait()
+	total := new(history.Report)
+	for i := range reports {
+		total.Add(&reports[i])
+	}
+	return total, errors.Join(failures...)
+}
+
+// self prepares another run of this program, which is asked to stop when ctx ends.
+func self(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, "/proc/self/exe", append([]string{"torture"}, args...)...)
+	cmd.Args[0] = "realmfs"
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	return cmd
+}
+
+// Run tortures one cluster. The process must be alone in a new network
+// namespace. If ctx ends, the run is cut short, and what there is gets judged.
+func Run(ctx context.Context, config Config) (*history.Report, error) {
+	r, err := newRig(config)
+	if err != nil {
+		return nil, err
+	}
+	err = r.start(ctx)
+	if err == nil {
+		err = r.torture(ctx)
+	}
+	if err = errors.Join(err, r.stop()); err != nil {
+		return nil, err
+	}
+	records, _ := filepath.Glob(r.record("*")) // The pattern is sound.
+	events, err := history.ReadFiles(records...)
+	if err != nil {
+		return nil, err
+	}
+	report, err := history.Judge(events, history.Options{Skew: sameMachine})
+	if err != nil {
+		return nil, err
+	}
+	text, err := json.MarshalIndent(report, "", "  ")
+	if len(report.Violations) == 0 {
+		err = errors.Join(err, os.RemoveAll(r.disks.dir))
+	}
+	return report, errors.Join(err, os.WriteFile(filepath.Join(r.Dir, "report.json"), text, 0o644))
+}
+
+func (r *rig) torture(ctx context.Context) error {
+	loading, stopLoad := context.WithCancel(ctx)
+	defer stopLoad()
+	load := r.onMounts(loading, "load", "--record", r.record("load"), "--seed", strconv.FormatUint(r.config.Seed, 10), "--duration", "0")
+	if err := load.Start(); err != nil {
+		return err
+	}
+	sleep(ctx, 2*time.Second)
+	healthy := r.playRounds(ctx)
+	stopLoad()
+	_ = load.Wait() // Its state tells more, since it was asked to stop.
+	if err := r.failure(); err != nil {
+		return err
+	}
+	if !load.ProcessState.Success() {
+		r.alarm(history.Progress, "the load did not stop cleanly after the faults had ended: %v", load.ProcessState)
+	} else if healthy && ctx.Err() == nil {
+		r.finish(ctx)
+	}
+	return r.failure()
+}
+
+// onMounts prepares a process that works on the mounts. If they hang, it is killed.
+func (r *rig) onMounts(ctx context.Context, args ...string) *exec.Cmd {
+	for _, node := range r.Nodes(local.Mount) {
+		args = append(args, node.String()+"="+r.MountPath(node.Index))
+	}
+	cmd := self(ctx, args...)
+	cmd.Stderr, cmd.WaitDelay = r.config.Progress, healLimit
+	// A call that the mount has taken cannot be killed until the mount is.
+	cmd.Cancel = func() error {
+		time.AfterFunc(healLimit, func() {
+			if cmd.Process.Signal(syscall.Signal(0)) == nil {
+				r.each(r.Nodes(local.Mount), r.Kill)
+			}
+		})
+		return cmd.Process.Signal(syscall.SIGTERM)
+	}
+	return cmd
+}
+
+// finish reads everything through new mounts, whose caches are empty, and then
+// checks that deleting it frees all of the space.
+func (r *rig) finish(ctx context.Context) {
+	r.say("the faults have ended; auditing")
+	r.each(r.Nodes(local.Mount), r.Stop)
+	r.each(r.Nodes(local.Mount), func(node local.Node) error { r.revive(ctx, node); return nil })
+	audit := func(args ...string) bool {
+		limited, cancel := context.WithTimeout(ctx, healLimit)
+		defer cancel()
+		err := r.onMounts(limited, args...).Run()
+		if err != nil && ctx.Err() == nil {
+			r.alarm(recovery, "the final %s failed: %v", args[0], err)
+		}
+		return err == nil
+	}
+	if !audit("audit", "--record", r.record("audit")) || !r.heal(ctx) || !r.await(ctx, "P4", 0, r.fsck) || !audit("clear") {
+		return
+	}
+	if r.await(ctx, space, freeLimit, r.empty) {
+		r.await(ctx, space, 0, r.fsck)
+	}
+	r.noticeCrashes(ctx)
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

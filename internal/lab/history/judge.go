@@ -1,0 +1,201 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Options tell the judge how far to trust a record.
+type Options struct {
+	// Skew is the most by which the clocks of two records differ.
+	Skew time.Duration
+	// UnknownFaults says that faults are missing from the record. Then delays,
+	// and the errors that some fault could explain, are not held against anyone.
+	UnknownFaults bool
+}
+
+// The promises, beyond P1 to P5, that a violation can name.
+const (
+	CloseToOpen = "close-to-open"
+	Names       = "names"
+	Errors      = "errors"
+	Progress    = "progress"
+)
+
+// Violation is one broken promise.
+type Violation struct {
+	Promise string `json:"promise"`
+	At      Time   `json:"at"`
+	Text    string `json:"text"`
+}
+
+// Report is the verdict, and how much it rests on.
+type Report struct {
+	Violations []Violation    `json:"violations"`
+	Checked    map[string]int `json:"checked"`
+	Faults     map[string]int `json:"faults"`
+	Excused    map[string]int `json:"excused_errors"` // By errno.
+	// SlowestSnapshot is the longest request while only other clients were faulted.
+	SlowestSnapshot time.Duration `json:"slowest_snapshot_ns"`
+}
+
+// What Report.Checked counts.
+const (
+	CheckedSnapshots   = "snapshots"
+	checkedReviews     = "readings of snapshots"
+	checkedElsewhere   = "snapshots read on several mounts"
+	checkedDespite     = "snapshots made while only other clients were faulted"
+	checkedCalls       = "calls by writers"
+	checkedPeeks       = "readings of live files"
+	checkedListings    = "listings"
+	checkedAudits      = "readings of the final tree"
+	checkedLostWriters = "writers whose unconfirmed writes a fence dropped"
+)
+
+// maxPerPromise keeps one bug from drowning out another.
+const maxPerPromise = 10
+
+type judge struct {
+	Options
+	report    Report
+	found     map[string]int
+	events    []*Event // By start.
+	writers   []*writer
+	byName    map[string]*writer
+	snapshots map[string]*snapshot
+	faults    *faults
+}
+
+// Judge compares a record with the promises. An error means that the record
+// itself is unsound.
+func Judge(events []*Event, options Options) (*Report, error) {
+	j := &judge{
+		Options: options, found: map[string]int{}, byName: map[string]*writer{}, snapshots: map[string]*snapshot{},
+		report: Report{Checked: map[string]int{}, Faults: map[string]int{}, Excused: map[string]int{}},
+		events: slices.SortedStableFunc(slices.Values(events), func(a, b *Event) int { return cmp.Compare(a.Start, b.Start) }),
+	}
+	if err := j.index(); err != nil {
+		return nil, fmt.Errorf("the record cannot be judged: %w", err)
+	}
+	j.faults = newFaults(j.events, j.Skew)
+	for _, e := range j.events {
+		j.judgeEvent(e)
+	}
+	for _, w := range j.writers {
+		j.judgeOrder(w)
+		j.judgeFences(w)
+	}
+	slices.SortStableFunc(j.report.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
+	return &j.report, nil
+}
+
+func (j *judge) index() error {
+	calls := map[string][]*Event{}
+	for _, e := range j.events {
+		switch e.Kind {
+		case Snapshot:
+			j.snapshots[e.Name] = &snapshot{request: e, doomed: never, gone: never, final: never}
+		case Delete, Review, List, Peek, Readdir, Audit, Retire, Fault, Alarm:
+		default:
+			calls[e.Who] = append(calls[e.Who], e)
+			j.report.Checked[checkedCalls]++
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(calls)) {
+		w, err := newWriter(calls[name])
+		if err != nil {
+			return err
+		}
+		j.writers, j.byName[name] = append(j.writers, w), w
+	}
+	for _, e := range j.events {
+		if w := j.byName[e.Name]; w != nil && e.Kind == Retire {
+			w.retired = min(w.retired, e.Start)
+		} else if s := j.snapshots[e.Name]; s != nil {
+			s.note(e)
+		}
+	}
+	return nil
+}
+
+func (j *judge) judgeEvent(e *Event) {
+	switch {
+	case e.Kind == Fault:
+		j.report.Faults[e.Name]++
+		return
+	case e.Kind == Alarm:
+		j.violated(e.Name, e.Start, "%s", e.Data)
+		return
+	case e.End >= never:
+		return
+	case e.Kind == Peek && (e.Err == "" || e.Err == "ENOENT"):
+		j.judgePeek(e)
+	case e.Err != "":
+		j.judgeError(e)
+	case e.Kind == Review:
+		j.judgeReview(e)
+	case e.Kind == List:
+		j.judgeList(e)
+	case e.Kind == Readdir:
+		j.judgeReaddir(e)
+	case e.Kind == Audit:
+		j.report.Checked[checkedAudits]++
+		j.judgeTree(e, &snapshot{request: e, final: e.End})
+	}
+	j.judgeDelay(e)
+}
+
+func (j *judge) violated(promise string, at Time, format string, args ...any) {
+	if j.found[promise]++; j.found[promise] <= maxPerPromise {
+		j.report.Violations = append(j.report.Violations, Violation{promise, at, fmt.Sprintf(format, args...)})
+	}
+}
+
+// Add makes r the sum of itself and another run's report.
+func (r *Report) Add(other *Report) {
+	r.Violations = append(r.Violations, other.Violations...)
+	r.SlowestSnapshot = max(r.SlowestSnapshot, other.SlowestSnapshot)
+	add := func(to *map[string]int, from map[string]int) {
+		if *to == nil {
+			*to = map[string]int{}
+		}
+		for key, count := range from {
+			(*to)[key] += count
+		}
+	}
+	add(&r.Checked, other.Checked)
+	add(&r.Faults, other.Faults)
+	add(&r.Excused, other.Excused)
+}
+
+// Print writes the report for people.
+func (r *Report) Print(to io.Writer) error {
+	var text strings.Builder
+	table := func(title string, counts map[string]int) (total int) {
+		if len(counts) > 0 {
+			fmt.Fprintln(&text, title)
+		}
+		for _, key := range slices.Sorted(maps.Keys(counts)) {
+			fmt.Fprintf(&text, "  %9d  %s\n", counts[key], key)
+			total += counts[key]
+		}
+		return total
+	}
+	faults := table("Faults injected", r.Faults)
+	table("Checked", r.Checked)
+	table("Errors that a fault explains", r.Excused)
+	if r.SlowestSnapshot > 0 {
+		fmt.Fprintf(&text, "Slowest snapshot while only other clients were faulted: %v\n", r.SlowestSnapshot.Round(time.Millisecond))
+	}
+	for _, v := range r.Violations {
+		fmt.Fprintf(&text, "VIOLATION of %s at %v: %s\n", v.Promise, v.At, strings.ReplaceAll(v.Text, "\n", "\n    "))
+	}
+	fmt.Fprintf(&text, "%d faults, %d snapshots checked, %d violations\n", faults, r.Checked[CheckedSnapshots], len(r.Violations))
+	_, err := io.WriteString(to, text.String())
+	return err
+}

@@ -1,0 +1,225 @@
+package history
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// The faults whose names mean something to the judge. Any other fault counts as
+// making its nodes unreachable, more or less.
+const (
+	KillMount    = "kill mount"
+	KillAll      = "kill everything"
+	PowerCutAll  = "power cut of everything"
+	LongPause    = "pause mount over 30 s"
+	LongCut      = "cut off mount over 30 s"
+	LongMetaCut  = "cut mount from the metas over 30 s"
+	FullPrefix   = "full disk"
+	metaPrefix   = "meta."
+	storePrefix  = "store."
+	errnoNoSpace = "ENOSPC"
+)
+
+const (
+	// fenceAfter is P5's limit.
+	fenceAfter = 30 * time.Second
+	// mayFenceAfter leaves a client time to be heard again when a fault ends,
+	// and by mustFenceAfter the servers have had time to notice the silence.
+	mayFenceAfter  = fenceAfter - 2*time.Second
+	mustFenceAfter = fenceAfter + 6*time.Second
+	// settle is how long a node may need to get over a fault that has ended.
+	settle = 10 * time.Second
+	// calmLimit is the longest that a call may take while at most other clients
+	// are faulted. It is far above the usual time, and far below fenceAfter.
+	calmLimit = 5 * time.Second
+	// minorityLimit is the longest while one meta and one store are faulted too.
+	minorityLimit = 20 * time.Second
+)
+
+// faults tells when what may go wrong. All spans are merged.
+type faults struct {
+	metas, servers spans // Some meta, or some server, is faulted or settling.
+	outages        spans // Two metas are, or two stores.
+	full           spans
+	silences       []*Event // The faults after which a mount has to be fenced.
+	// By node:
+	afflicted map[string]spans // It is faulted.
+	killed    map[string]spans
+	fenced    map[string]spans // It may be fenced, and have yet to recover.
+	// By mount, on first use:
+	notCalm, notMinor map[string]spans
+}
+
+func newFaults(events []*Event, skew time.Duration) *faults {
+	f := &faults{
+		afflicted: map[string]spans{}, killed: map[string]spans{}, fenced: map[string]spans{},
+		notCalm: map[string]spans{}, notMinor: map[string]spans{},
+	}
+	for _, e := range events {
+		if e.Kind != Fault {
+			continue
+		}
+		during := span{e.Start.add(-skew), e.End.add(skew)}
+		for _, node := range e.Nodes {
+			f.afflicted[node] = append(f.afflicted[node], during)
+			if e.Name == KillMount || e.Name == KillAll || e.Name == PowerCutAll {
+				f.killed[node] = append(f.killed[node], during)
+			}
+		}
+		if strings.HasPrefix(e.Name, FullPrefix) {
+			f.full = append(f.full, during)
+		} else if e.Name == LongPause || e.Name == LongCut || e.Name == LongMetaCut {
+			f.silences = append(f.silences, e)
+		}
+	}
+	f.full = f.full.settled()
+	for node, all := range f.afflicted {
+		f.killed[node] = f.killed[node].settled()
+		role, _, _ := strings.Cut(node, ".")
+		if role += "."; role != metaPrefix && role != storePrefix {
+			f.fenced[node] = fences(node, all, events)
+			continue
+		}
+		f.servers = append(f.servers, all.settled()...).merged(0)
+		if role == metaPrefix {
+			f.metas = append(f.metas, all.settled()...).merged(0)
+		}
+		for other, theirs := range f.afflicted {
+			if other != node && strings.HasPrefix(other, role) {
+				f.outages = append(f.outages, all.settled().intersect(theirs.settled())...).merged(0)
+			}
+		}
+	}
+	return f
+}
+
+func (s spans) settled() spans {
+	out := slices.Clone(s)
+	for i := range out {
+		out[i].to = out[i].to.add(settle)
+	}
+	return out.merged(0)
+}
+
+// fences returns when a mount may refuse calls because it was fenced: from 30
+// seconds into a fault until the calls that were held up have had their errors.
+func fences(mount string, afflicted spans, events []*Event) spans {
+	var out spans
+	for _, fault := range afflicted.merged(fenceAfter - mayFenceAfter) {
+		if fault.length() < mayFenceAfter {
+			continue
+		}
+		end := fault.to
+		for _, e := range events {
+			if e.Mount == mount && e.Start <= fault.to.add(settle) && e.End < never && e.Err != "" {
+				end = max(end, e.End)
+			}
+		}
+		out = append(out, span{fault.from.add(mayFenceAfter), end})
+	}
+	return out.settled()
+}
+
+// judgeError checks that something explains why a call failed.
+func (j *judge) judgeError(e *Event) {
+	s, f := j.snapshots[e.Name], j.faults
+	missing := e.Err == "ENOENT" || e.Err == "ESTALE"
+	if missing && s != nil && (e.Kind == Review && !j.mustExist(s, e) || e.Kind == Delete && (s.final >= e.Start || s.doomed < e.Start)) {
+		return
+	}
+	during := func(s spans) bool { return j.UnknownFaults || s.touches(e.Start, e.End) }
+	killed, fenced, full := during(f.killed[e.Mount]), during(f.fenced[e.Mount]), during(f.full)
+	excused, promise := false, Errors
+	switch e.Err {
+	case "ENOTCONN", "ECONNABORTED":
+		excused = killed
+	case "EIO":
+		excused = fenced
+		if e.Kind == Review {
+			promise = "P4"
+		} else if f.afflicted[e.Mount].settled().touches(e.Start, e.End) {
+			promise = "P5"
+		}
+	case "ESTALE":
+		excused = fenced && e.Kind == Peek // It may have been removed since it was opened.
+	case errnoNoSpace:
+		excused = full && !slices.Contains([]Kind{Unlink, Rmdir, Delete, Retire, Close, Fsync, Review, Peek, List, Readdir}, e.Kind)
+	case ShortWrite:
+		excused = killed || fenced || full
+	}
+	if missing && e.Kind == Review {
+		promise = "P3"
+	}
+	if excused {
+		j.report.Excused[e.Err]++
+		return
+	}
+	j.violated(promise, e.End, "%v failed with %s, which no fault explains. %s", e, e.Err, e.Detail)
+}
+
+// judgeDelay checks that nobody waits for a faulted client, nor long for a
+// minority of the servers.
+func (j *judge) judgeDelay(e *Event) {
+	f := j.faults
+	if w := j.byName[e.Who]; j.UnknownFaults || w != nil && w.shares {
+		return
+	}
+	if _, ok := f.notCalm[e.Mount]; !ok {
+		own := f.afflicted[e.Mount].settled()
+		f.notCalm[e.Mount] = slices.Concat(own, f.servers).merged(0)
+		f.notMinor[e.Mount] = slices.Concat(own, f.outages, f.full).merged(0)
+	}
+	took := span{e.Start, e.End}.length()
+	if e.Kind != Snapshot && took <= calmLimit {
+		return
+	}
+	others := false
+	for node, all := range f.afflicted {
+		others = others || node != e.Mount && all.touches(e.Start, e.End)
+	}
+	if e.Kind == Snapshot && others && !f.notCalm[e.Mount].touches(e.Start, e.End) {
+		j.report.Checked[checkedDespite]++
+		j.report.SlowestSnapshot = max(j.report.SlowestSnapshot, took)
+	}
+	if calm := f.notCalm[e.Mount].longestGap(e.Start, e.End); calm > calmLimit {
+		promise := Progress
+		if others {
+			promise = "P5"
+		}
+		j.violated(promise, e.Start, "%v waited %v while neither a server nor its mount was faulted", e, calm)
+	} else if minor := f.notMinor[e.Mount].longestGap(e.Start, e.End); minor > minorityLimit {
+		j.violated(Progress, e.Start, "%v waited %v while at most one meta and one store were faulted", e, minor)
+	}
+}
+
+// judgeFences checks that a write which a mount had accepted before a long
+// silence, and which a snapshot after the fence lacked, never turns up.
+func (j *judge) judgeFences(w *writer) {
+	for _, silence := range j.faults.silences {
+		if j.UnknownFaults || !slices.Contains(silence.Nodes, w.steps[0].Mount) {
+			continue
+		}
+		limit := sighting{most: w.last()}
+		for _, seen := range w.sightings {
+			start := seen.of.request.Start
+			if start > silence.Start.add(mustFenceAfter+j.Skew) && seen.of.final.add(j.Skew) < silence.End &&
+				!j.faults.metas.touches(silence.Start, start) && seen.most < limit.most {
+				limit = seen
+			}
+		}
+		if limit.of == nil {
+			continue
+		}
+		dropped := w.steps[limit.most+1]
+		if !dropped.succeeded() || dropped.End.add(j.Skew) >= silence.Start {
+			continue
+		}
+		j.report.Checked[checkedLostWriters]++
+		if i := slices.IndexFunc(w.sightings, func(s sighting) bool { return s.least > limit.most }); i >= 0 {
+			later := w.sightings[i].of.request
+			j.violated("P5", later.Start, "%v holds %v. Its mount was silent from %v to %v, and %v lacked it",
+				later, dropped, silence.Start, silence.End, limit.of.request)
+		}
+	}
+}

@@ -1,0 +1,246 @@
+// Package load uses a file system as a render farm would, through plain system
+// calls on its mounts, and records every call for package history to judge.
+//
+// On each mount, writers save, patch, rename and link their own files in shared
+// directories, and append to shared logs. Beside them snapshots are made, read
+// from the other mounts, and deleted, and live files are read. Several
+// processes, on several machines, may load one tree at once. The tree must be
+// empty when the first of them starts.
+//
+// The process must not start others while it runs a load: a child would close
+// the files that it inherits, and so confirm writes behind the record's back.
+package load
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"path"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/lab/history"
+)
+
+// Mount is one client's view of the tree.
+type Mount struct {
+	Name string // As faults name it. Each client has its own.
+	Dir  string
+}
+
+// Config describes a load.
+type Config struct {
+	Mounts   []Mount
+	Seed     uint64
+	Recorder *history.Recorder
+}
+
+// pace is the mean rest between two things that a busy writer does.
+const pace = 40 * time.Millisecond
+
+type load struct {
+	Config
+	name      string
+	changes   atomic.Int64
+	mounts    []*mount
+	snapshots agenda[snapshot] // To be deleted.
+	remains   agenda[string]   // Writers that failed, to be cleared away.
+}
+
+func newLoad(config Config) *load {
+	l := &load{Config: config, name: uniqueID().String()}
+	for _, m := range config.Mounts {
+		l.mounts = append(l.mounts, &mount{Mount: m, load: l, fresh: make(chan snapshot, 1)})
+	}
+	return l
+}
+
+// uniqueID is not seeded, so that a load can be started again on the same tree.
+func uniqueID() history.WriterID {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	return history.NewWriterID(binary.BigEndian.Uint64(random[:]))
+}
+
+// Run loads the mounts until ctx ends, and then waits for the calls in flight.
+// It leaves files and snapshots behind, for Audit.
+func Run(ctx context.Context, config Config) error {
+	if len(config.Mounts) == 0 {
+		return errors.New("no mount to load")
+	}
+	l := newLoad(config)
+	if err := prepare(config.Mounts[0].Dir); err != nil {
+		return fmt.Errorf("make the shared directories in %s: %w", config.Mounts[0].Dir, err)
+	}
+	var workers sync.WaitGroup
+	var stream uint64
+	for _, m := range l.mounts {
+		jobs := []func(context.Context, *client, *mathrand.Rand){
+			busyWriter, busyWriter, idleWriter, takeSnapshot, reviewFresh, reviewAny, deleteSnapshot, peek, retire,
+		}
+		for _, dir := range history.LogDirs() {
+			jobs = append(jobs, logWriter(dir))
+		}
+		for _, job := range jobs {
+			stream++
+			random := mathrand.New(mathrand.NewPCG(config.Seed, stream))
+			workers.Go(func() {
+				for c := m.attach(ctx); c != nil; c = m.attach(ctx) {
+					job(ctx, c, random)
+				}
+			})
+		}
+	}
+	workers.Wait()
+	for _, m := range l.mounts {
+		m.detach()
+	}
+	return nil
+}
+
+// prepare makes the shared directories, which also tell a mount from the bare
+// directory beneath it.
+func prepare(top string) error {
+	for _, dir := range history.Dirs()[1:] {
+		if err := again(func() error { return unix.Mkdir(path.Join(top, dir), 0o755) }); err != nil && !errors.Is(err, unix.EEXIST) {
+			return err
+		}
+	}
+	for _, dir := range history.LogDirs() {
+		fd, err := open(unix.AT_FDCWD, path.Join(top, dir, history.LogName), unix.O_CREAT|unix.O_WRONLY)
+		if err == nil {
+			err = unix.Close(fd)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// mount outlives the processes that serve it.
+type mount struct {
+	Mount
+	load  *load
+	fresh chan snapshot // Just made on another mount.
+
+	mu sync.Mutex
+	// The last is current. The others stay open, lest a number be used again.
+	clients []*client
+}
+
+// client is one process behind a mount. All paths start from its root, so no
+// call can reach another process, or the directory beneath the mount.
+type client struct {
+	*mount
+	root  int
+	epoch history.Time
+	dead  atomic.Bool
+}
+
+// attach waits until the mount works. It returns nil once ctx has ended.
+func (m *mount) attach(ctx context.Context) *client {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for ; ctx.Err() == nil; rest(ctx, 100*time.Millisecond) {
+		if n := len(m.clients); n > 0 && !m.clients[n-1].dead.Load() {
+			return m.clients[n-1]
+		}
+		root, err := open(unix.AT_FDCWD, m.Dir, unix.O_PATH|unix.O_DIRECTORY)
+		if err != nil {
+			continue
+		}
+		if unix.Fstatat(root, history.Dirs()[1], new(unix.Stat_t), 0) != nil {
+			_ = unix.Close(root) // Nothing was written.
+			continue
+		}
+		c := &client{mount: m, root: root, epoch: m.load.Recorder.Now()}
+		m.clients = append(m.clients, c)
+		return c
+	}
+	return nil
+}
+
+func (m *mount) detach() {
+	for _, c := range m.clients {
+		_ = unix.Close(c.root) // Nothing was written.
+	}
+}
+
+// observe records a call that changes nothing.
+func (c *client) observe(e *history.Event, call func() error) bool {
+	recorder := c.load.Recorder
+	e.Mount, e.Epoch, e.Start = c.Name, c.epoch, recorder.Now()
+	err := call()
+	e.End = recorder.Now()
+	if errno := unix.Errno(0); errors.As(err, &errno) {
+		e.Err, e.Entries, e.Names = unix.ErrnoName(errno), nil, nil
+		if err.Error() != errno.Error() {
+			e.Detail = err.Error()
+		}
+		if errno == unix.ENOTCONN || errno == unix.ECONNABORTED {
+			c.dead.Store(true)
+		}
+	} else if err != nil {
+		e.Err = err.Error()
+	}
+	recorder.Add(e)
+	return err == nil
+}
+
+// change records a call before it is made, as well as after.
+func (c *client) change(e *history.Event, call func() error) bool {
+	if e.Who == "" {
+		e.Who, e.N = c.load.name, int(c.load.changes.Add(1))
+	}
+	e.Mount, e.Epoch, e.Start = c.Name, c.epoch, c.load.Recorder.Now()
+	c.load.Recorder.Add(e)
+	return c.observe(e, call)
+}
+
+func rest(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}
+
+// about returns a duration with the given mean.
+func about(random *mathrand.Rand, mean time.Duration) time.Duration {
+	return time.Duration(random.Int64N(2 * int64(mean)))
+}
+
+func pick[T any](random *mathrand.Rand, from []T) T { return from[random.IntN(len(from))] }
+
+// agenda holds things until they are due. It is bounded because each is taken
+// out within minutes, and the load puts in a few a second.
+type agenda[T any] struct {
+	mu    sync.Mutex
+	due   []time.Time
+	items []T
+}
+
+func (a *agenda[T]) add(item T, after time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.due, a.items = append(a.due, time.Now().Add(after)), append(a.items, item)
+}
+
+func (a *agenda[T]) take() (item T, ok bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for i, due := range a.due {
+		if time.Now().After(due) {
+			item = a.items[i]
+			a.due, a.items = append(a.due[:i], a.due[i+1:]...), append(a.items[:i], a.items[i+1:]...)
+			return item, true
+		}
+	}
+	return item, false
+}
