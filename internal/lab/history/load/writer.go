@@ -122,9 +122,10 @@ func (w *writer) open(kind history.Kind, name string, f *file) *handle {
 	h := &handle{number: w.calls + 1, file: f}
 	e := &history.Event{Kind: kind, Path: name, Handle: h.number}
 	flags := pick(w.random, []int{unix.O_WRONLY, unix.O_RDWR}) | unix.O_CREAT
-	if kind == history.OpenLog {
+	switch kind {
+	case history.OpenLog:
 		name, flags = path.Join(name, history.LogName), unix.O_WRONLY|unix.O_APPEND
-	} else if kind == history.Rewrite {
+	case history.Rewrite:
 		flags, f.cells = flags|unix.O_TRUNC, 0
 	}
 	w.call(e, func() (err error) { h.fd, err = open(w.root, name, flags); return err })
