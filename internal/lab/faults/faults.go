@@ -160,10 +160,14 @@ func corruptDisk(b blow) {
 	b.must(b.Resume(b.node))
 }
 
-// outlast makes a fault last longer than a client may be silent.
+// outlast makes a fault last longer than a client may be silent, or than a
+// store may be before its groups get other members.
 func outlast(name string, do fault) fault {
 	return func(b blow) {
 		b.length = 40*time.Second + b.length/2
+		if b.node.Kind != local.Mount {
+			b.length += 30 * time.Second
+		}
 		defer b.rig.begin(name, "", b.node)()
 		do(b)
 	}
@@ -181,9 +185,9 @@ func longMountFaults() []fault {
 
 func longServerFaults(kind local.Kind) []fault {
 	return []fault{
-		outlast(fmt.Sprintf("pause %s over 30 s", kind), blow.freeze),
-		outlast(fmt.Sprintf("kill %s for over 30 s", kind), func(b blow) { b.offline() }),
-		outlast(fmt.Sprintf("cut off %s over 30 s", kind), func(b blow) { b.cut(bothWays(b.alone(), b.Nodes())) }),
+		outlast(fmt.Sprintf("pause %s over 60 s", kind), blow.freeze),
+		outlast(fmt.Sprintf("kill %s for over 60 s", kind), func(b blow) { b.offline() }),
+		outlast(fmt.Sprintf("cut off %s over 60 s", kind), func(b blow) { b.cut(bothWays(b.alone(), b.Nodes())) }),
 	}
 }
 

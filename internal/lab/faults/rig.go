@@ -246,11 +246,16 @@ func (r *rig) fsck(ctx context.Context) error {
 
 func (r *rig) empty(ctx context.Context) error {
 	status, err := r.Status(ctx)
-	if err == nil && (status.StoredBytes != 0 || status.TrimBacklog != 0 || status.Snapshots != 0) {
-		err = fmt.Errorf("everything is deleted, yet status shows %d bytes, %d snapshots and a backlog of %d",
-			status.StoredBytes, status.Snapshots, status.TrimBacklog)
+	switch {
+	case err != nil:
+		return err
+	case !status.Healthy:
+		return fmt.Errorf("not healthy: %s", strings.Join(status.Problems, "; "))
+	case status.StoredBytes != 0 || status.TrimBacklog != 0 || *status.Snapshots != 0:
+		return fmt.Errorf("everything is deleted, yet status shows %d bytes, %d snapshots and a backlog of %d",
+			status.StoredBytes, *status.Snapshots, status.TrimBacklog)
 	}
-	return err
+	return nil
 }
 
 // leader returns the meta that leads a Raft group, if that is known at once.

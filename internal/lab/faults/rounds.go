@@ -30,7 +30,7 @@ func rounds() []round {
 		{"full", 1, 8 * time.Second, (*play).full},
 		{"clients", 2, 55 * time.Second, (*play).clients},
 		{"long-storm", 1, 45 * time.Second, (*play).longStorm},
-		{"long-outage", 1, 45 * time.Second, (*play).longOutage},
+		{"long-outage", 1, 75 * time.Second, (*play).longOutage},
 	}
 }
 
