@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/realmfs/realmfs/client/internal/objectmap"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// attendLimit has a poll made afresh, rather than repeated, when a shard's leader
+// changes: the new one must hear of every file that is open by now.
+const attendLimit = wire.LongPoll * 3 / 2
+
+// interest is what ties the client to a shard.
+type interest struct {
+	inodes map[uint64]*inode // Live, and open or leased.
+	pins   map[uint64]bool   // Of requests whose replies are not yet dealt with.
+	// active is set by each use. The poll goes on until one passes without any, so
+	// that saving file after file does not start and stop it each time.
+	active bool
+}
+
+func (c *Client) interest(shard realm.Shard) *interest {
+	if c.interests[shard] == nil {
+		c.interests[shard] = &interest{inodes: map[uint64]*inode{}, pins: map[uint64]bool{}}
+	}
+	return c.interests[shard]
+}
+
+// track is called whenever an inode may have come into use or gone out of it.
+func (c *Client) track(n *inode) {
+	if !n.inUse() {
+		n.objects = objectmap.Map{Size: n.record.GetSize()}
+	}
+	switch shard := n.node.shard(); {
+	case n.node.Snapshot != 0:
+	case n.inUse():
+		c.interest(shard).inodes[n.node.Ino] = n
+		c.attend(shard)
+	default:
+		delete(c.interest(shard).inodes, n.node.Ino)
+	}
+}
+
+// unpin lets the pins of one request end, other than those of open files.
+func (c *Client) unpin(shard realm.Shard, pin uint64) {
+	delete(c.interest(shard).pins, pin)
+	c.attend(shard)
+}
+
+// attend sees to it that a shard is being polled.
+func (c *Client) attend(shard realm.Shard) {
+	c.interest(shard).active = true
+	if s := c.session; !s.ended && !s.attending[shard] {
+		s.attending[shard] = true
+		c.spawn(func() { c.poll(s, shard) })
+	}
+}
+
+// poll keeps one Attend in flight to a shard until nothing is left to attend to.
+func (c *Client) poll(s *session, shard realm.Shard) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	interest := c.interest(shard)
+	var flushed uint64
+	for s.ctx.Err() == nil {
+		request := &pb.AttendRequest{
+			Header: c.header(shard, s.id, 0), Flushed: flushed, UnpinBelow: c.ticks + 1,
+			Leaving: !interest.active && len(interest.inodes)+len(interest.pins) == 0,
+		}
+		for ino := range interest.inodes {
+			request.Open = append(request.Open, ino)
+		}
+		for pin := range interest.pins {
+			request.UnpinBelow = min(request.UnpinBelow, pin)
+		}
+		interest.active = false
+
+		reply, err := c.sendAttend(s, shard, request)
+		if wire.Is(err, pb.Failure_FENCED) {
+			c.lose(s, err)
+		}
+		if err != nil || s.ended {
+			continue
+		}
+		c.heed(s, reply)
+		if reply.Flush != 0 && c.flushFor(s) == nil {
+			flushed = reply.Flush
+		}
+		if request.Leaving && !interest.active && reply.Flush == 0 {
+			break
+		}
+	}
+	delete(s.attending, shard)
+}
+
+// sendAttend gives up Client.mu while it waits.
+func (c *Client) sendAttend(s *session, shard realm.Shard, request *pb.AttendRequest) (*pb.AttendReply, error) {
+	c.mu.Unlock()
+	defer c.mu.Lock()
+	ctx, cancel := context.WithTimeout(s.ctx, attendLimit)
+	defer cancel()
+	reply, err := ask(ctx, c, wire.Attend, shard, request)
+	if err != nil && ctx.Err() == nil && !wire.Is(err, pb.Failure_FENCED) && !errors.Is(err, errClosed) {
+		c.config.Log.Warn("a shard refused a poll", "shard", shard, "error", err)
+		<-ctx.Done()
+	}
+	return reply, err
+}
+
+// heed acts on a shard's news.
+func (c *Client) heed(s *session, reply *pb.AttendReply) {
+	for _, push := range reply.Contexts {
+		c.counters.ContextPushes++
+		// From here on, what is staged carries the new context: the fence.
+		n := c.inode(Node{Ino: push.Ino})
+		if n.learnContext(push.Context) && len(n.changes) > 0 && !n.changes[len(n.changes)-1].sealed {
+			c.cut(s)
+		}
+	}
+	for _, ino := range reply.Recalls {
+		c.recall(c.inode(Node{Ino: ino}))
+	}
+}
+
+// flushFor commits the log for a snapshot that waits. It gives up in time for the
+// next poll, which keeps the pins alive and brings the request again.
+func (c *Client) flushFor(s *session) error {
+	ctx, cancel := context.WithTimeout(s.ctx, wire.LongPoll)
+	defer cancel()
+	return c.barrier(ctx)
+}

@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+var (
+	errClosed  = fmt.Errorf("the client is closed: %w", syscall.ESHUTDOWN)
+	errLost    = fmt.Errorf("accepted writes were lost with their session: %w", syscall.EIO)
+	errUnknown = fmt.Errorf("the session ended before the outcome was known: %w", syscall.EIO)
+	errLocks   = fmt.Errorf("advisory locks were lost with their session: %w", syscall.EIO)
+	// errAgain never reaches a caller: the session ended with nothing lost, and
+	// before the operation was sent, so it can run in the next.
+	errAgain = errors.New("try again in the next session")
+)
+
+// Errno returns the errno in an error: 0 for nil, and EIO if there is none.
+func Errno(err error) syscall.Errno {
+	if err == nil {
+		return 0
+	}
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return errno
+	}
+	return syscall.EIO
+}
+
+// interrupted returns the error for a context that has ended, or nil.
+func interrupted(ctx context.Context) error {
+	if ctx.Err() == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", syscall.EINTR, ctx.Err())
+}
+
+// signal wakes all who wait for something guarded by Client.mu to change.
+type signal struct{ waiting chan struct{} }
+
+func (s *signal) next() <-chan struct{} {
+	if s.waiting == nil {
+		s.waiting = make(chan struct{})
+	}
+	return s.waiting
+}
+
+func (s *signal) raise() {
+	if s.waiting != nil {
+		close(s.waiting)
+		s.waiting = nil
+	}
+}
+
+// await gives up Client.mu while it waits for an event.
+func (c *Client) await(ctx context.Context, event <-chan struct{}) error {
+	c.mu.Unlock()
+	defer c.mu.Lock()
+	return c.receive(ctx, event)
+}
+
+// receive waits for an event, without Client.mu.
+func (c *Client) receive(ctx context.Context, event <-chan struct{}) error {
+	select {
+	case <-event:
+		return nil
+	case <-ctx.Done():
+		return interrupted(ctx)
+	case <-c.ctx.Done():
+		return errClosed
+	}
+}
+
+// header opens a request to a shard.
+func (c *Client) header(shard realm.Shard, session realm.Session, pin uint64) *pb.Header {
+	return &pb.Header{Shard: uint32(shard), Position: c.position.Load(), Session: uint64(session), Pin: pin}
+}
+
+func (c *Client) heard(position uint64) {
+	for known := c.position.Load(); position > known; known = c.position.Load() {
+		c.position.CompareAndSwap(known, position)
+	}
+}
+
+// ask calls a group's leader until there is a final answer, and notes the
+// position in it. The caller does not hold Client.mu.
+func ask[Q, R any](ctx context.Context, c *Client, method wire.Method[Q, R], group realm.Shard, request *Q) (*R, error) {
+	call, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	reply, err := method.Ask(call, c.router, group, request)
+	switch {
+	case err == nil:
+		if positioned, ok := any(reply).(interface{ GetPosition() uint64 }); ok {
+			c.heard(positioned.GetPosition())
+		}
+		return reply, nil
+	case c.ctx.Err() != nil:
+		return nil, errClosed
+	case ctx.Err() != nil:
+		return nil, interrupted(ctx)
+	case wire.Is(err, pb.Failure_REFUSED):
+		return nil, Errno(err)
+	}
+	return nil, fmt.Errorf("%w: %w", err, syscall.EIO)
+}
+
+// query is one read of a shard's records.
+type query struct {
+	stamp
+	session *session // Set if it pins what it finds.
+	shard   realm.Shard
+}
+
+// inquire reads from the shard of a node, without Client.mu. With pin, what it
+// finds stays pinned until the caller has called finish.
+func inquire[Q, R any](
+	ctx context.Context, c *Client, method wire.Method[Q, R], node Node, pin bool, build func(*pb.Header) *Q,
+) (*R, query, error) {
+	if err := c.checkNode(node); err != nil {
+		return nil, query{}, err
+	}
+	for {
+		c.mu.Lock()
+		c.counters.MetaReads++
+		q := query{stamp: c.stamp(), shard: node.shard()}
+		header := c.header(q.shard, 0, 0)
+		if pin && node.Snapshot == 0 && !c.session.ended {
+			q.session = c.session
+			header.Session, header.Pin = uint64(q.session.id), q.tick
+			c.interest(q.shard).pins[q.tick] = true
+		}
+		c.mu.Unlock()
+
+		reply, err := ask(ctx, c, method, q.shard, build(header))
+		if err == nil {
+			return reply, q, nil
+		}
+		fenced := q.session != nil && wire.Is(err, pb.Failure_FENCED)
+		c.mu.Lock()
+		c.finish(q)
+		if fenced {
+			c.lose(q.session, err)
+		}
+		if node.Snapshot != 0 && errors.Is(err, syscall.ENOENT) {
+			delete(c.snapshots, node.Snapshot)
+			err = syscall.ESTALE
+		}
+		c.mu.Unlock()
+		if !fenced {
+			return nil, q, err
+		}
+	}
+}
+
+// finish says that whatever a query pinned is now open, or not wanted.
+func (c *Client) finish(q query) {
+	if q.session != nil {
+		c.unpin(q.shard, q.tick)
+	}
+}
+
+// checkNode refuses a number that no shard of this cluster can have made.
+func (c *Client) checkNode(node Node) error {
+	if shard := node.shard(); shard == realm.Timeline || uint32(shard) > c.router.Cluster.Shards {
+		return syscall.ESTALE
+	}
+	return nil
+}

@@ -1,0 +1,243 @@
+// Package client reads and writes a realmfs cluster. Client works on inodes, as
+// a FUSE layer needs, and FS on paths. Both are safe for concurrent use.
+//
+// A client owns one session at a time, and with it a log of changes in the order
+// of issue. It commits only prefixes of that log, one after another and exactly
+// once (R12). A write gets its file's lease before it enters the log (R13). If an
+// accepted write is ever lost, so is all that follows it, and no change succeeds
+// until the loss has been reported (R14). What Sync, Flush, Close or a change to
+// the namespace has confirmed survives the client's crash; the rest may not.
+//
+// Errors are or wrap a syscall.Errno. An outage of the servers makes calls wait,
+// not fail. If a call's context ends it returns EINTR, and a change that had
+// entered the log may still take effect. The client checks no permissions.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/client/internal/cache"
+	"github.com/realmfs/realmfs/client/internal/stores"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/transport"
+)
+
+const (
+	defaultCacheBytes = 128 << 20
+	defaultDirtyBytes = 64 << 20
+)
+
+// Config says where the cluster is, and how much memory a client may use.
+type Config struct {
+	Metas      []string     // Addresses of meta nodes. One that answers is enough.
+	Network    wire.Network // Nil for sockets.
+	Name       string       // Shown in the list of sessions.
+	CacheBytes int64        // For file data that was read; 0 for 128 MiB.
+	DirtyBytes int64        // For writes that are not committed yet; 0 for 64 MiB.
+	Log        *slog.Logger // Nil for none.
+}
+
+// Client is a connection to a cluster.
+type Client struct {
+	config  Config
+	ctx     context.Context // Ends when the client stops.
+	cancel  context.CancelFunc
+	tasks   sync.WaitGroup
+	sockets *transport.Network // Set if the client made its own network.
+	router  *wire.Router
+	stores  *stores.Pool
+	cache   *cache.Cache
+	poke    chan struct{} // Asks for a heartbeat now.
+	staging chan struct{} // One token for each object that is being staged.
+
+	position atomic.Uint64 // The furthest that any server has told of (R3).
+	holding  atomic.Int32  // len(holds), for Returned.
+
+	// mu guards the fields below, and every session, inode, change and File. The
+	// unexported methods that take no context expect it held.
+	mu       sync.Mutex
+	closed   bool
+	session  *session  // Never nil. It may have ended.
+	beatAt   time.Time // When the last heartbeat that is over, answered or not, began.
+	space    Space
+	counters Counters
+	changed  signal // The session, the backlog or the holds have changed.
+	ticks    uint64 // See stamp.
+	backlog  backlog
+	holds    map[*File]*hold
+	silent   map[*File]bool // Handles that lost a write and have yet to say so.
+
+	inodes    map[Node]*inode
+	names     map[name]named
+	snapshots map[uint64]time.Time // When each was last seen to exist.
+	interests map[realm.Shard]*interest
+	sweepAt   int
+}
+
+// Connect finds the cluster and opens a session. The context bounds only that.
+func Connect(ctx context.Context, config Config) (*Client, error) {
+	if config.CacheBytes < 0 || config.DirtyBytes < 0 {
+		return nil, fmt.Errorf("a client's memory limits cannot be negative: %w", syscall.EINVAL)
+	}
+	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
+	config.DirtyBytes = cmp.Or(config.DirtyBytes, defaultDirtyBytes)
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	c := &Client{
+		config: config, cache: cache.New(config.CacheBytes),
+		poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
+		backlog: backlog{window: initialWindow},
+		holds:   map[*File]*hold{}, silent: map[*File]bool{},
+		inodes: map[Node]*inode{}, names: map[name]named{}, snapshots: map[uint64]time.Time{},
+		interests: map[realm.Shard]*interest{},
+	}
+	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	if config.Network == nil {
+		c.sockets = transport.New()
+		config.Network = c.sockets
+	}
+	node := wire.NewNode(config.Network)
+	c.stores = stores.NewPool(c.ctx, node, c.beatSoon)
+	if err := c.start(ctx, node); err != nil {
+		return nil, errors.Join(err, c.stop())
+	}
+	return c, nil
+}
+
+func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
+	if c.router, err = wire.Discover(ctx, node, c.config.Metas); err != nil {
+		return err
+	}
+	if _, err := c.heartbeat(ctx, &pb.HeartbeatRequest{}); err != nil {
+		return fmt.Errorf("fetching the cluster map: %w", err)
+	}
+	if err := c.openSession(ctx, newNonce()); err != nil {
+		return fmt.Errorf("opening a session: %w", err)
+	}
+	c.tasks.Go(c.keepSession)
+	return nil
+}
+
+// Close commits the log, ends the session and stops the client. Once the context
+// has ended it only stops, as a crash would.
+func (c *Client) Close(ctx context.Context) error {
+	c.mu.Lock()
+	if c.closed {
+		c.mu.Unlock()
+		return nil
+	}
+	c.closed = true
+	c.changed.raise()
+	for f := range c.holds {
+		c.endHold(f)
+	}
+	err := interrupted(ctx)
+	if err == nil {
+		err = c.barrier(ctx)
+	}
+	s := c.session
+	c.abandon(s)
+	c.mu.Unlock()
+
+	if ctx.Err() == nil {
+		_, ending := wire.EndSession.Ask(ctx, c.router, realm.Timeline, &pb.EndSessionRequest{Session: uint64(s.id)})
+		if ending != nil && !wire.Is(ending, pb.Failure_FENCED) {
+			err = errors.Join(err, fmt.Errorf("ending the session: %w", ending))
+		}
+	}
+	return errors.Join(err, c.stop())
+}
+
+func (c *Client) stop() error {
+	c.mu.Lock()
+	c.cancel()
+	c.mu.Unlock()
+	c.tasks.Wait()
+	c.stores.Wait()
+	if c.sockets != nil {
+		return c.sockets.Close()
+	}
+	return nil
+}
+
+// spawn starts a task that stop will wait for, unless it is too late for that.
+func (c *Client) spawn(task func()) bool {
+	if c.ctx.Err() != nil {
+		return false
+	}
+	c.tasks.Go(task)
+	return true
+}
+
+// Sync commits everything that is in the log.
+func (c *Client) Sync(ctx context.Context) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return errClosed
+	}
+	return c.barrier(ctx)
+}
+
+// Session returns the id of the latest session.
+func (c *Client) Session() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return uint64(c.session.id)
+}
+
+// Space is the room for file data, after replication.
+type Space struct{ FreeBytes, CapacityBytes uint64 }
+
+// StatFS returns the cluster's space as of the last heartbeat.
+func (c *Client) StatFS(context.Context) (Space, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return Space{}, errClosed
+	}
+	return c.space, nil
+}
+
+// Counters say what a client has done since it connected.
+type Counters struct {
+	Commits         uint64 `json:"commits"`
+	Steps           uint64 `json:"steps"`
+	CrossShardSteps uint64 `json:"cross_shard_steps"` // Of writes.
+	StagedObjects   uint64 `json:"staged_objects"`
+	StagedBytes     uint64 `json:"staged_bytes"` // One copy counted.
+	Restaged        uint64 `json:"restaged"`     // Objects whose holders no longer counted.
+	MovedWrites     uint64 `json:"moved_writes"` // Tried again under a new version number.
+	FetchedBytes    uint64 `json:"fetched_bytes"`
+	CacheHits       uint64 `json:"cache_hits"`
+	CacheMisses     uint64 `json:"cache_misses"`
+	HedgedReads     uint64 `json:"hedged_reads"`
+	MetaReads       uint64 `json:"meta_reads"`
+	Recalls         uint64 `json:"recalls"`
+	ContextPushes   uint64 `json:"context_pushes"`
+	SessionsLost    uint64 `json:"sessions_lost"`
+	DirtyBytes      int64  `json:"dirty_bytes"`
+	CachedBytes     int64  `json:"cached_bytes"`
+	Stuck           bool   `json:"stuck"` // Changes are refused until a loss is reported.
+}
+
+// Counters returns the present counts.
+func (c *Client) Counters() Counters {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	counters, pool := c.counters, c.stores
+	counters.StagedObjects, counters.StagedBytes = pool.StagedObjects.Load(), pool.StagedBytes.Load()
+	counters.MovedWrites, counters.HedgedReads = pool.Moved.Load(), pool.Hedged.Load()
+	counters.FetchedBytes, counters.CachedBytes = pool.FetchedBytes.Load(), c.cache.Bytes()
+	counters.DirtyBytes, counters.Stuck = c.backlog.dirty, c.stuck()
+	return counters
+}

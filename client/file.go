@@ -1,0 +1,259 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"os"
+	"syscall"
+
+	"github.com/realmfs/realmfs/client/internal/objectmap"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// OpenOptions say how to open a file.
+type OpenOptions struct {
+	// Flags are those of package os: the access mode, O_CREATE, O_EXCL, O_TRUNC
+	// and O_SYNC. Appending is a property of each write.
+	Flags int
+	// Mode, UID and GID are for a new file.
+	Mode, UID, GID uint32
+	// Check, if set, sees an existing file before anything is changed, and can
+	// refuse it.
+	Check func(Attr) error
+}
+
+func (o OpenOptions) has(flags int) bool { return o.Flags&flags != 0 }
+
+func (o OpenOptions) changes() bool { return o.has(os.O_WRONLY | os.O_RDWR | os.O_TRUNC) }
+
+// File is an open regular file. It stays readable after its last link has gone.
+type File struct {
+	client      *Client
+	inode       *inode
+	writable    bool
+	synchronous bool
+	created     bool
+
+	// Guarded by Client.mu.
+	closed          bool
+	lost            error  // Set for good once it has lost a write or a lock.
+	writes, flushed uint64 // How many changes it has logged, and Flush has confirmed.
+	reads           readPattern
+}
+
+// Node returns what is open.
+func (f *File) Node() Node { return f.inode.node }
+
+// Created reports whether opening made the file.
+func (f *File) Created() bool { return f.created }
+
+func (c *Client) newFile(n *inode, options OpenOptions) *File {
+	f := &File{
+		client: c, inode: n, writable: options.has(os.O_WRONLY | os.O_RDWR),
+		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC),
+	}
+	if n.handles++; f.writable {
+		n.writers++
+	}
+	c.track(n)
+	return f
+}
+
+// Open opens a regular file by name, and sees its latest close.
+func (c *Client) Open(ctx context.Context, at Place, options OpenOptions) (*File, error) {
+	if err := checkLookup(at); err != nil {
+		return nil, err
+	}
+	create := options.has(os.O_CREATE)
+	if at.Name == realm.SnapDir || at.Dir.SnapDir {
+		_, err := c.Lookup(ctx, at, Latest)
+		if create && errors.Is(err, syscall.ENOENT) {
+			return nil, syscall.EROFS
+		} else if err != nil {
+			return nil, err
+		}
+		return nil, syscall.EISDIR
+	}
+	if create && options.has(os.O_EXCL) {
+		return c.create(ctx, at, options)
+	}
+	// A wrong guess costs a call, and most frames are new.
+	for exists := !create || c.mayExist(at); ; exists = !exists {
+		if exists {
+			f, err := c.open(ctx, options, func(want intent) error { return c.lookup(ctx, at, want) })
+			if !create || !errors.Is(err, syscall.ENOENT) {
+				return f, err
+			}
+		} else if f, err := c.create(ctx, at, options); !errors.Is(err, syscall.EEXIST) {
+			return f, err
+		}
+	}
+}
+
+func (c *Client) mayExist(at Place) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, seen := c.names[at.key()]
+	return seen || at.Dir.ReadOnly() || c.stuck()
+}
+
+// OpenNode opens a regular file, and sees its latest close.
+func (c *Client) OpenNode(ctx context.Context, ref Ref, options OpenOptions) (*File, error) {
+	if ref.Node.SnapDir {
+		return nil, syscall.EISDIR
+	}
+	return c.open(ctx, options, func(want intent) error { return c.stat(ctx, ref, want) })
+}
+
+func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent) error) (*File, error) {
+	var f *File
+	var attr Attr
+	err := find(intent{pin: true, objects: objectmap.PageObjects, use: func(n *inode) {
+		held := options
+		if options.has(os.O_TRUNC) {
+			held.Flags |= os.O_RDWR
+		}
+		f, attr = c.newFile(n, held), c.attr(n)
+	}})
+	if err != nil {
+		return nil, err
+	}
+	if options.Check != nil {
+		err = options.Check(attr)
+	}
+	if err == nil {
+		err = attr.checkRegular()
+	}
+	if err == nil && attr.Node.ReadOnly() && options.changes() {
+		err = syscall.EROFS
+	}
+	if err == nil && options.has(os.O_TRUNC) {
+		err = f.Truncate(ctx, 0)
+	}
+	if err != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		f.drop()
+		return nil, err
+	}
+	return f, nil
+}
+
+// create makes a file and takes its lease, in one commit.
+func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*File, error) {
+	request := &pb.Make{
+		Mode: syscall.S_IFREG | options.Mode&^syscall.S_IFMT, Uid: options.UID, Gid: options.GID,
+		Lease: options.has(os.O_WRONLY | os.O_RDWR),
+	}
+	var f *File
+	err := c.make(ctx, at, request, true, func(e *entry, n *inode, outcome *pb.Outcome) {
+		// If the lease has been recalled already, its release is in the log.
+		if n.learnContext(outcome.Context); request.Lease && n.lease.state == unleased {
+			n.lease.state = held
+		}
+		f = c.newFile(n, options)
+		if f.created = true; e.orphaned {
+			f.drop()
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// Stat returns the file's attributes.
+func (f *File) Stat(ctx context.Context, fresh Freshness) (Attr, error) {
+	return f.client.Stat(ctx, Ref{Node: f.Node()}, fresh)
+}
+
+// check returns why the handle can confirm or change nothing, or nil. Since the
+// caller returns that, a loss counts as reported.
+func (f *File) check() error {
+	if f.closed {
+		return syscall.EBADF
+	}
+	f.client.reported(f)
+	return f.lost
+}
+
+// Sync commits everything that the client has written so far, in every file.
+func (f *File) Sync(ctx context.Context) error {
+	c := f.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.endHold(f)
+	return f.confirm(ctx)
+}
+
+func (f *File) confirm(ctx context.Context) error {
+	if err := f.check(); err != nil {
+		return err
+	}
+	writes := f.writes
+	err := f.client.barrier(ctx)
+	if f.lost != nil {
+		f.client.reported(f)
+		return f.lost
+	}
+	if err == nil {
+		f.flushed = max(f.flushed, writes)
+	}
+	return err
+}
+
+// Flush does what close(2) must. If the handle has written, it is Sync, and the
+// same commit gives up the lease. The handle stays usable.
+func (f *File) Flush(ctx context.Context) error {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	return f.flush(ctx)
+}
+
+func (f *File) flush(ctx context.Context) error {
+	c, n := f.client, f.inode
+	if err := f.check(); err != nil || f.writes == 0 {
+		return err
+	}
+	if n.writers == 1 && n.lease.state == held {
+		n.lease.yield = true
+	}
+	c.endHold(f)
+	c.review(n)
+	if f.flushed == f.writes && c.backlog.dirty == 0 {
+		return nil
+	}
+	return f.confirm(ctx)
+}
+
+// Close is Flush, and then ends the handle and its locks, whatever the error.
+func (f *File) Close(ctx context.Context) error {
+	c := f.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if f.closed {
+		return syscall.EBADF
+	}
+	err := f.flush(ctx)
+	if unlocking := f.dropLocks(ctx); err == nil {
+		err = unlocking
+	}
+	f.drop()
+	return err
+}
+
+func (f *File) drop() {
+	if f.closed {
+		return
+	}
+	c, n := f.client, f.inode
+	f.closed = true
+	if n.handles--; f.writable {
+		n.writers--
+	}
+	c.endHold(f)
+	c.reported(f)
+	c.review(n)
+	c.track(n)
+}

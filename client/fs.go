@@ -1,0 +1,317 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
+	"syscall"
+
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+// maxWalks bounds how often a call starts again because directories moved.
+const maxWalks = 32
+
+// FS offers a client's files by path, much as package os does. Paths start at the
+// root, with or without a slash, and are cleaned lexically. Symbolic links are not
+// followed. Every call sees the latest state, and .snap works as in a mount. New
+// files belong to root. Errors are of type *fs.PathError.
+type FS struct{ client *Client }
+
+// FS returns the client's files by path.
+func (c *Client) FS() *FS { return &FS{c} }
+
+// walk is a path resolved, from cached edges where there are any, up to its last
+// element. The root has no name.
+type walk struct{ Place }
+
+func (w walk) isRoot() bool { return w.Name == "" }
+
+func (f *FS) walk(ctx context.Context, p string, cached bool) (walk, error) {
+	c := f.client
+	elements := strings.Split(path.Clean("/" + p)[1:], "/")
+	w := walk{Place{Dir: Root, Name: elements[0]}}
+	for _, next := range elements[1:] {
+		c.mu.Lock()
+		to, known := c.names[w.key()]
+		c.mu.Unlock()
+		if w.Name == realm.SnapDir && !w.Dir.ReadOnly() {
+			to.node = Node{Ino: w.Dir.Ino, SnapDir: true}
+		} else if !cached || !known || !to.node.IsDir() {
+			attr, err := c.Lookup(ctx, w.Place, Latest)
+			if err != nil {
+				return walk{}, err
+			}
+			if to.node = attr.Node; !attr.IsDir() {
+				return walk{}, syscall.ENOTDIR
+			}
+		}
+		w.Place = Place{Dir: to.node, Name: next, Trail: append(w.Trail, Edge{w.Dir, w.Name, to.node})}
+	}
+	return w, nil
+}
+
+// retry runs an operation from cached edges, and again without if they are stale.
+func retry(op, p string, try func(cached bool) error) error {
+	err := try(true)
+	for walks := 1; errors.Is(err, syscall.ESTALE) && walks < maxWalks; walks++ {
+		err = try(false)
+	}
+	if err != nil {
+		return &fs.PathError{Op: op, Path: p, Err: err}
+	}
+	return nil
+}
+
+// at runs an operation on the place of a path. For the root it gives an errno.
+func (f *FS) at(ctx context.Context, op, p string, root syscall.Errno, do func(Place) error) error {
+	return retry(op, p, func(cached bool) error {
+		w, err := f.walk(ctx, p, cached)
+		if err != nil {
+			return err
+		}
+		if w.isRoot() {
+			return root
+		}
+		return do(w.Place)
+	})
+}
+
+// on runs an operation on what a path leads to.
+func (f *FS) on(ctx context.Context, op, p string, do func(Ref, Attr) error) error {
+	return retry(op, p, func(cached bool) error {
+		ref, attr, err := f.resolve(ctx, p, cached)
+		if err != nil {
+			return err
+		}
+		return do(ref, attr)
+	})
+}
+
+func (f *FS) resolve(ctx context.Context, p string, cached bool) (Ref, Attr, error) {
+	w, err := f.walk(ctx, p, cached)
+	if err != nil {
+		return Ref{}, Attr{}, err
+	}
+	if w.isRoot() {
+		attr, err := f.client.Stat(ctx, Ref{Node: Root}, Latest)
+		return Ref{Node: Root}, attr, err
+	}
+	attr, err := f.client.Lookup(ctx, w.Place, Latest)
+	if attr.IsDir() {
+		w.Trail = append(w.Trail, Edge{w.Dir, w.Name, attr.Node})
+	}
+	return Ref{attr.Node, w.Trail}, attr, err
+}
+
+// Resolve returns what a path leads to, for the calls of Client.
+func (f *FS) Resolve(ctx context.Context, p string) (ref Ref, err error) {
+	err = f.on(ctx, "resolve", p, func(found Ref, _ Attr) error { ref = found; return nil })
+	return ref, err
+}
+
+// Stat returns the attributes of what a path leads to.
+func (f *FS) Stat(ctx context.Context, p string) (attr Attr, err error) {
+	err = f.on(ctx, "stat", p, func(_ Ref, found Attr) error { attr = found; return nil })
+	return attr, err
+}
+
+// Open opens a regular file, with the flags of OpenOptions.
+func (f *FS) Open(ctx context.Context, p string, flags int, perm uint32) (file *File, err error) {
+	err = f.at(ctx, "open", p, syscall.EISDIR, func(at Place) (err error) {
+		file, err = f.client.Open(ctx, at, OpenOptions{Flags: flags, Mode: perm})
+		return err
+	})
+	return file, err
+}
+
+// ReadFile returns the contents of a file as they were at one moment.
+func (f *FS) ReadFile(ctx context.Context, p string) (data []byte, err error) {
+	err = f.at(ctx, "read", p, syscall.EISDIR, func(at Place) error {
+		var size uint64
+		file, err := f.client.Open(ctx, at, OpenOptions{Check: func(attr Attr) error { size = attr.Size; return nil }})
+		if err != nil {
+			return err
+		}
+		data, err = file.readAll(ctx, size)
+		return file.closeAfter(ctx, err)
+	})
+	return data, err
+}
+
+func (f *File) readAll(ctx context.Context, size uint64) ([]byte, error) {
+	if size == 0 {
+		return []byte{}, nil
+	}
+	// One byte more shows whether the file has grown since it was opened.
+	for size++; size <= maxRead; size *= 2 {
+		data := make([]byte, size)
+		if n, err := f.ReadAt(ctx, data, 0); n < len(data) {
+			return data[:n], err
+		}
+	}
+	return nil, syscall.EFBIG
+}
+
+// WriteFile creates or truncates a file, writes it and closes it.
+func (f *FS) WriteFile(ctx context.Context, p string, data []byte) error {
+	return f.at(ctx, "write", p, syscall.EISDIR, func(at Place) error {
+		file, err := f.client.Open(ctx, at, OpenOptions{Flags: os.O_WRONLY | os.O_CREATE | os.O_TRUNC, Mode: 0o644})
+		if err != nil {
+			return err
+		}
+		_, err = file.WriteAt(ctx, data, 0)
+		return file.closeAfter(ctx, err)
+	})
+}
+
+// ReadDir returns all of a directory's entries, in byte order, without attributes.
+func (f *FS) ReadDir(ctx context.Context, p string) (entries []Entry, err error) {
+	err = f.on(ctx, "readdir", p, func(dir Ref, _ Attr) error {
+		entries = nil
+		for after := ""; ; after = entries[len(entries)-1].Name {
+			page, err := f.client.List(ctx, dir, after, 0, false)
+			if entries = append(entries, page.Entries...); err != nil || !page.More || len(page.Entries) == 0 {
+				return err
+			}
+		}
+	})
+	return entries, err
+}
+
+func (f *FS) make(ctx context.Context, op, p string, spec Spec) error {
+	return f.at(ctx, op, p, syscall.EEXIST, func(at Place) error {
+		_, err := f.client.Make(ctx, at, spec)
+		return err
+	})
+}
+
+// Mkdir makes a directory or, in a .snap, a snapshot.
+func (f *FS) Mkdir(ctx context.Context, p string, perm uint32) error {
+	return f.make(ctx, "mkdir", p, Spec{Mode: syscall.S_IFDIR | perm&^syscall.S_IFMT})
+}
+
+// MkdirAll makes a directory and its ancestors, unless they exist.
+func (f *FS) MkdirAll(ctx context.Context, p string, perm uint32) error {
+	p = path.Clean("/" + p)
+	err := f.Mkdir(ctx, p, perm)
+	if errors.Is(err, syscall.ENOENT) {
+		if err = f.MkdirAll(ctx, path.Dir(p), perm); err == nil {
+			err = f.Mkdir(ctx, p, perm)
+		}
+	}
+	if errors.Is(err, syscall.EEXIST) {
+		if attr, failure := f.Stat(ctx, p); failure != nil || attr.IsDir() {
+			return failure
+		}
+	}
+	return err
+}
+
+// Symlink makes a symbolic link.
+func (f *FS) Symlink(ctx context.Context, target, p string) error {
+	return f.make(ctx, "symlink", p, Spec{Mode: syscall.S_IFLNK | 0o777, Target: target})
+}
+
+// Readlink returns the target of a symbolic link.
+func (f *FS) Readlink(ctx context.Context, p string) (target string, err error) {
+	err = f.on(ctx, "readlink", p, func(ref Ref, _ Attr) (err error) {
+		target, err = f.client.Readlink(ctx, Ref{Node: ref.Node})
+		return err
+	})
+	return target, err
+}
+
+// Unlink removes a name that is no directory.
+func (f *FS) Unlink(ctx context.Context, p string) error {
+	return f.at(ctx, "unlink", p, syscall.EISDIR, func(at Place) error { return f.client.Remove(ctx, at, false) })
+}
+
+// Rmdir removes an empty directory or, in a .snap, a snapshot.
+func (f *FS) Rmdir(ctx context.Context, p string) error {
+	return f.at(ctx, "rmdir", p, syscall.EBUSY, func(at Place) error { return f.client.Remove(ctx, at, true) })
+}
+
+// RemoveAll removes a tree, if there is one. It deletes no snapshots.
+func (f *FS) RemoveAll(ctx context.Context, p string) error {
+	attr, err := f.Stat(ctx, p)
+	if err == nil && attr.Node.ReadOnly() {
+		return &fs.PathError{Op: "remove", Path: p, Err: syscall.EROFS}
+	}
+	if err == nil {
+		err = f.removeTree(ctx, p, attr.IsDir())
+	}
+	if errors.Is(err, syscall.ENOENT) {
+		return nil
+	}
+	return err
+}
+
+func (f *FS) removeTree(ctx context.Context, p string, isDir bool) error {
+	if !isDir {
+		return f.Unlink(ctx, p)
+	}
+	entries, err := f.ReadDir(ctx, p)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if err := f.removeTree(ctx, path.Join(p, entry.Name), entry.Node.IsDir()); err != nil && !errors.Is(err, syscall.ENOENT) {
+			return err
+		}
+	}
+	return f.Rmdir(ctx, p)
+}
+
+// Rename moves a name.
+func (f *FS) Rename(ctx context.Context, from, to string, flags RenameFlags) error {
+	return retry("rename", from, func(cached bool) error {
+		source, err := f.walk(ctx, from, cached)
+		if err != nil {
+			return err
+		}
+		target, err := f.walk(ctx, to, cached)
+		if err != nil {
+			return err
+		}
+		if source.isRoot() || target.isRoot() {
+			return syscall.EBUSY
+		}
+		return f.client.Rename(ctx, source.Place, target.Place, flags)
+	})
+}
+
+// Link gives a file another name.
+func (f *FS) Link(ctx context.Context, existing, p string) error {
+	return retry("link", p, func(cached bool) error {
+		ref, _, err := f.resolve(ctx, existing, cached)
+		if err != nil {
+			return err
+		}
+		w, err := f.walk(ctx, p, cached)
+		if err != nil {
+			return err
+		}
+		if w.isRoot() {
+			return syscall.EEXIST
+		}
+		_, err = f.client.Link(ctx, ref.Node, w.Place)
+		return err
+	})
+}
+
+// Truncate sets the size of a file.
+func (f *FS) Truncate(ctx context.Context, p string, size uint64) error {
+	return f.SetAttr(ctx, p, AttrChange{Size: &size})
+}
+
+// SetAttr changes attributes.
+func (f *FS) SetAttr(ctx context.Context, p string, change AttrChange) error {
+	return f.on(ctx, "setattr", p, func(ref Ref, _ Attr) error {
+		_, err := f.client.SetAttr(ctx, ref.Node, change)
+		return err
+	})
+}

@@ -1,0 +1,199 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/client/internal/objectmap"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// maxCached bounds the inodes that are not in use, and the names.
+const maxCached = 16 << 10
+
+// stamp says when a request was sent. Its answer is at least that new. Ticks
+// order requests against the client's own changes, and serve as pin numbers.
+type stamp struct {
+	tick uint64
+	at   time.Time
+}
+
+func (c *Client) stamp() stamp {
+	c.ticks++
+	return stamp{c.ticks, time.Now()}
+}
+
+// inode is what the client knows of a node, and what it is doing to it.
+type inode struct {
+	node Node
+	// record is the newest committed state known, and never changes in place. It
+	// may be nil unless the inode is open. While there are changes, it stays at
+	// the generation on which the first of them builds.
+	record  *pb.Inode
+	objects objectmap.Map // Of record's generation.
+	asOf    time.Time
+	// doubted is a tick. An answer to an earlier request may lack something that
+	// this client has done or learnt, so it is not cached.
+	doubted uint64
+
+	handles, writers int
+	lease            lease
+	context          *pb.Context // The newest heard of.
+	changes          []*change   // Uncommitted, oldest first. Only while the lease is ours.
+	locks            map[lockHolder]span
+	changed          signal // The lease or the changes have moved on.
+}
+
+// name is a directory entry, and named what it last led to.
+type name struct {
+	dir  Node
+	name string
+}
+
+type named struct {
+	node Node
+	asOf time.Time
+}
+
+func (n *inode) inUse() bool { return n.handles > 0 || n.lease.state != unleased }
+
+func (n *inode) size() uint64 {
+	if len(n.changes) > 0 {
+		return n.changes[len(n.changes)-1].Size
+	}
+	return n.record.Size
+}
+
+// inode returns the entry for a node. Unless it is in use, it is good only until
+// the next call, or until Client.mu is given up.
+func (c *Client) inode(node Node) *inode {
+	n := c.inodes[node]
+	if n == nil {
+		if len(c.inodes) >= max(c.sweepAt, maxCached) {
+			c.sweep()
+		}
+		n = &inode{node: node}
+		c.inodes[node] = n
+	}
+	return n
+}
+
+// sweep forgets inodes: those that have expired and then, if need be, any.
+func (c *Client) sweep() {
+	now := time.Now()
+	maps.DeleteFunc(c.snapshots, func(_ uint64, seen time.Time) bool { return now.Sub(seen) >= MaxAge })
+	maps.DeleteFunc(c.inodes, func(_ Node, n *inode) bool { return !n.inUse() && !now.Before(c.expiry(n.node, n.asOf)) })
+	maps.DeleteFunc(c.inodes, func(_ Node, n *inode) bool { return !n.inUse() && len(c.inodes) > maxCached*3/4 })
+	c.sweepAt = len(c.inodes) + maxCached/4
+}
+
+// expiry returns until when something learnt about a tree may be believed. What
+// is in a snapshot lasts as long as the snapshot.
+func (c *Client) expiry(in Node, asOf time.Time) time.Time {
+	if in.Snapshot != 0 {
+		asOf = c.snapshots[in.Snapshot]
+	}
+	return asOf.Add(MaxAge)
+}
+
+func (c *Client) isRecent(n *inode) bool {
+	return n != nil && n.record != nil && time.Now().Before(c.expiry(n.node, n.asOf))
+}
+
+// doubt makes the next use of an inode ask its shard.
+func (c *Client) doubt(n *inode) {
+	n.asOf, n.doubted = time.Time{}, c.stamp().tick
+}
+
+// absorb takes in a record from a shard. It declines one that is ahead of the
+// inode's uncommitted changes, since it cannot tell which of them that includes.
+func (c *Client) absorb(n *inode, record *pb.Inode, sent stamp) bool {
+	switch known := n.record; {
+	case known == nil || record.Generation > known.Generation:
+		if len(n.changes) > 0 {
+			return false
+		}
+		n.record, n.objects = record, objectmap.Map{Size: record.Size}
+	case record.Generation == known.Generation && record.Revision >= known.Revision:
+		n.record = record
+	}
+	if sent.tick > n.doubted && sent.at.After(n.asOf) {
+		n.asOf = sent.at
+	}
+	if snapshot := n.node.Snapshot; snapshot != 0 && sent.at.After(c.snapshots[snapshot]) {
+		c.snapshots[snapshot] = sent.at
+	}
+	return true
+}
+
+// learn is absorb, with Client.mu held, for a caller that must see the record.
+// If that is ahead, the answer to a commit is on its way, or the session is over.
+func (c *Client) learn(ctx context.Context, tree Node, record *pb.Inode, sent stamp) (*inode, error) {
+	if record == nil {
+		return nil, syscall.EIO
+	}
+	for {
+		n := c.inode(tree.beside(record.Ino))
+		if c.absorb(n, record, sent) {
+			return n, nil
+		}
+		if err := c.await(ctx, n.changed.next()); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// loadPage keeps a page of the object map that came with a record.
+func (n *inode) loadPage(record *pb.Inode, start uint64, objects []*pb.Object) {
+	if record.Generation == n.record.Generation {
+		n.objects.Load(start, objects)
+	}
+}
+
+func (n *inode) learnContext(context *pb.Context) (newer bool) {
+	if newer = context.GetSequence() > n.context.GetSequence(); newer {
+		n.context = context
+	}
+	return newer
+}
+
+func (c *Client) attr(n *inode) Attr {
+	r := n.record
+	attr := Attr{
+		Node: n.node, Mode: r.Mode, UID: r.Uid, GID: r.Gid, Links: r.Links, Rdev: r.Rdev,
+		Size: r.Size, Allocated: r.Allocated, Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
+		Generation: r.Generation, Expires: c.expiry(n.node, n.asOf),
+	}
+	for _, ch := range n.changes {
+		attr.Size, attr.Mtime, attr.Ctime, attr.Dirty = ch.Size, ch.mtime, max(attr.Ctime, ch.mtime), true
+		// An estimate, but never 0 for a file with data, which tools take for a hole.
+		attr.Allocated = min(attr.Allocated+ch.written, ch.Size)
+	}
+	return attr
+}
+
+// remember caches a name, unless its directory has been changed since asking.
+func (c *Client) remember(at name, node Node, sent stamp) {
+	if dir := c.inodes[Node{Snapshot: at.dir.Snapshot, Ino: at.dir.Ino}]; dir != nil && dir.doubted > sent.tick {
+		return
+	}
+	if len(c.names) >= maxCached {
+		// Directories stay longer: with a trail they are of use at any age.
+		maps.DeleteFunc(c.names, func(_ name, to named) bool { return !to.node.IsDir() && len(c.names) > maxCached/2 })
+		maps.DeleteFunc(c.names, func(name, named) bool { return len(c.names) > maxCached*3/4 })
+	}
+	c.names[at] = named{node, sent.at}
+}
+
+// forget drops what a change to a name outdates.
+func (c *Client) forget(at name) {
+	if to, ok := c.names[at]; ok {
+		delete(c.names, at)
+		c.doubt(c.inode(to.node))
+	}
+	c.doubt(c.inode(Node{Ino: at.dir.Ino}))
+}
+
+func (p Place) key() name { return name{p.Dir, p.Name} }

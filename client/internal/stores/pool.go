@@ -1,0 +1,186 @@
+// Package stores is a client's side of the stores: it chooses replica groups,
+// stages versions on them (R10) and reads versions back (R9). One slow, paused
+// or dead store delays neither. What it believes about the stores' health steers
+// only its choices, never an answer, and nothing here survives a crash.
+package stores
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// favourites is how many groups get a client's new objects. It keeps the
+	// connections in a cluster from growing as clients times stores.
+	favourites = 16
+	// suspectFor is how long a store is avoided after it failed us. The map takes
+	// over if it stays away.
+	suspectFor = 3 * time.Second
+)
+
+// Pool is safe for concurrent use.
+type Pool struct {
+	StagedObjects, StagedBytes, Moved, FetchedBytes, Hedged atomic.Uint64
+
+	ctx     context.Context
+	node    *wire.Node
+	refresh func()
+	calls   sync.WaitGroup
+	seed    uint64
+	current atomic.Pointer[view]
+
+	mu        sync.Mutex
+	suspects  map[uint32]time.Time // Until when.
+	behind    map[uint32]int       // Bytes of third copies still on their way, by store,
+	behindAll int                  // and in all.
+	turn      int
+	writeTime time.Duration // Moving averages.
+	readTime  time.Duration
+}
+
+// view is a cluster map with what the pool derives from it.
+type view struct {
+	*placement.Map
+	ranked []*pb.Group // In this client's own lasting order.
+	full   bool
+}
+
+// NewPool returns a pool whose calls end with the context. It calls refresh,
+// which must not wait, when it would like a newer map.
+func NewPool(ctx context.Context, node *wire.Node, refresh func()) *Pool {
+	p := &Pool{
+		ctx: ctx, node: node, refresh: refresh, seed: rand.Uint64(),
+		suspects: map[uint32]time.Time{}, behind: map[uint32]int{},
+	}
+	p.current.Store(&view{Map: &placement.Map{}})
+	return p
+}
+
+// Wait returns once the calls left in the background have ended. Nothing may be
+// staged or read meanwhile.
+func (p *Pool) Wait() { p.calls.Wait() }
+
+// Map returns the newest cluster map that the pool has.
+func (p *Pool) Map() *placement.Map { return p.current.Load().Map }
+
+// Full reports whether every group has a member that is full.
+func (p *Pool) Full() bool { return p.current.Load().full }
+
+// Update takes in a change to the map.
+func (p *Pool) Update(change *pb.MapChange) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	next := *p.current.Load()
+	next.Map = next.With(change)
+	if len(change.GetStores())+len(change.GetGroups()) > 0 {
+		next.ranked = slices.SortedFunc(slices.Values(next.Groups), func(a, b *pb.Group) int {
+			return cmp.Compare(p.scatter(uint64(a.Id)), p.scatter(uint64(b.Id)))
+		})
+		next.full = len(next.Groups) > 0 && !slices.ContainsFunc(next.Groups, next.hasRoom)
+	}
+	p.current.Store(&next)
+}
+
+// scatter maps a number to one that looks random, and differs between clients.
+func (p *Pool) scatter(n uint64) uint64 { return rand.NewPCG(p.seed, n).Uint64() }
+
+func (v *view) hasRoom(group *pb.Group) bool {
+	return !slices.ContainsFunc(group.GetMembers(), func(id uint32) bool { return v.Store(id).GetFull() })
+}
+
+// fitness ranks groups for a write.
+type fitness int
+
+const (
+	crammed  fitness = iota // A member is full.
+	broken                  // Too few members seem to work.
+	degraded                // A write should succeed, with a copy missing.
+	healthy
+)
+
+func (p *Pool) fitness(v *view, group *pb.Group, now time.Time) fitness {
+	working := 0
+	for _, id := range group.GetMembers() {
+		if p.working(v, id, now) && p.behind[id] < slowBytes {
+			working++
+		}
+	}
+	switch {
+	case !v.hasRoom(group):
+		return crammed
+	case working < placement.Quorum:
+		return broken
+	case working < placement.Replicas:
+		return degraded
+	}
+	return healthy
+}
+
+func (p *Pool) working(v *view, store uint32, now time.Time) bool {
+	return !v.Store(store).GetDown() && !now.Before(p.suspects[store])
+}
+
+// choose returns the group for a write, or nil if the map has none. The base's
+// group wins unless another is fitter; if the base would have to be read to
+// move, it wins whenever it can take the write.
+func (p *Pool) choose(v *view, base *pb.Group, needsBase bool) *pb.Group {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	own := p.fitness(v, base, now)
+	if base != nil && (own == healthy || needsBase && own == degraded) {
+		return base
+	}
+	best, candidates := crammed, make([]*pb.Group, 0, favourites)
+	for _, group := range v.ranked {
+		fit := p.fitness(v, group, now)
+		if fit > best {
+			best, candidates = fit, candidates[:0]
+		}
+		if fit == best && len(candidates) < favourites {
+			candidates = append(candidates, group)
+		}
+		if best == healthy && len(candidates) == favourites {
+			break
+		}
+	}
+	// When every group looks broken the beliefs say nothing, so all get a turn.
+	if len(candidates) == 0 || base != nil && own >= best && own != broken {
+		return base
+	}
+	p.turn++
+	return candidates[p.turn%len(candidates)]
+}
+
+// judge records how a store has just done.
+func (p *Pool) judge(store uint32, ok bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if ok {
+		delete(p.suspects, store)
+	} else {
+		p.suspects[store] = time.Now().Add(suspectFor)
+	}
+}
+
+// observe moves one of the pool's averages, and typical reads it.
+func (p *Pool) observe(average *time.Duration, took time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	*average += (min(took, time.Second) - *average) / 16
+}
+
+func (p *Pool) typical(average *time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return *average
+}

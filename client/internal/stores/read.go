@@ -1,0 +1,127 @@
+package stores
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// The next replica is asked after minHedge, plus a multiple of the usual time.
+	minHedge = 20 * time.Millisecond
+	// readLimit ends a round in which requests or replies were lost.
+	readLimit = 10 * time.Second
+	// lastHope is how long silent stores get once a quorum lacks the version. It
+	// has most likely been replaced, and the caller should look at the map again.
+	lastHope = time.Second
+	// goneAfter is how long repair gets to bring a version back.
+	goneAfter = 30 * time.Second
+)
+
+// ErrGone means that every store that might have the version says it has not.
+var ErrGone = errors.New("no store has a sound copy of the version")
+
+// Absence tells data that is lost from data that is out of reach for a while.
+// The zero value is ready.
+type Absence struct{ since time.Time }
+
+// Lasts takes the error of each try, and reports whether to give up.
+func (a *Absence) Lasts(err error) bool {
+	if !errors.Is(err, ErrGone) {
+		a.since = time.Time{}
+		return false
+	}
+	if a.since.IsZero() {
+		a.since = time.Now()
+	}
+	return time.Since(a.since) >= goneAfter
+}
+
+// Read returns up to length bytes of a version, and no fewer than least. It asks
+// each possible holder once, moving on when one fails or is slow.
+func (p *Pool) Read(ctx context.Context, version *pb.Version, offset, length, least int) ([]byte, error) {
+	v := p.current.Load()
+	sources := p.sources(v, version)
+	if len(sources) == 0 {
+		p.refresh()
+		return nil, fmt.Errorf("group %d is not in the map yet", version.GetGroup())
+	}
+	ctx, cancel := context.WithTimeout(ctx, readLimit)
+	defer cancel()
+	request := &pb.ReadRequest{Version: version, Offset: uint32(offset), Length: uint32(length)}
+	answers := make(chan answer, len(sources))
+	delay := minHedge + 4*p.typical(&p.readTime)
+	hedge := time.NewTimer(delay)
+	defer hedge.Stop()
+
+	failure := ErrGone
+	for asked, answered, lacking := 0, 0, 0; answered < len(sources); {
+		if asked < len(sources) {
+			store := sources[asked]
+			p.calls.Go(func() { answers <- p.readFrom(ctx, v, store, request, least) })
+			asked++
+			hedge.Reset(delay)
+		}
+		select {
+		case a := <-answers:
+			answered++
+			if a.err == nil {
+				return a.data, nil
+			} else if !wire.Is(a.err, pb.Failure_LACKS) {
+				failure = a.err
+			} else if lacking++; lacking == placement.Quorum {
+				defer time.AfterFunc(lastHope, cancel).Stop()
+			}
+		case <-hedge.C:
+			if asked < len(sources) {
+				p.Hedged.Add(1)
+				p.judge(sources[asked-1], false)
+			}
+		}
+	}
+	p.refresh()
+	return nil, failure
+}
+
+func (p *Pool) readFrom(ctx context.Context, v *view, store uint32, request *pb.ReadRequest, least int) answer {
+	started := time.Now()
+	reply, data, err := wire.Read.CallBulk(ctx, p.node, v.Store(store).GetAddress(), request, nil)
+	if err == nil {
+		want := min(int(request.Length), int(reply.Length)-int(request.Offset))
+		if len(data) != want || want < least || !slices.Equal(wire.Checksums(data), reply.Checksums) {
+			p.judge(store, false)
+			return answer{err: wire.Errorf(pb.Failure_LACKS, "store %d sent damaged bytes", store)}
+		}
+		p.observe(&p.readTime, time.Since(started))
+		p.FetchedBytes.Add(uint64(len(data)))
+	}
+	if ctx.Err() == nil && !wire.Is(err, pb.Failure_LACKS) {
+		p.judge(store, err == nil)
+	}
+	return answer{data: data, err: err}
+}
+
+// sources lists whom to ask for a version, in order. Clients start at different
+// members, so that a hot asset loads all three.
+func (p *Pool) sources(v *view, version *pb.Version) []uint32 {
+	group := v.Group(version.GetGroup())
+	members := group.GetMembers()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now, start := time.Now(), p.scatter(version.GetNumber())>>1
+	var working, doubtful []uint32
+	for i := range uint64(len(members)) {
+		if store := members[(start+i)%uint64(len(members))]; p.working(v, store, now) {
+			working = append(working, store)
+		} else {
+			doubtful = append(doubtful, store)
+		}
+	}
+	return slices.Concat(working, doubtful, group.GetFormer())
+}

@@ -1,0 +1,293 @@
+package stores
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/realmfs/realmfs/client/internal/oplog"
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// A write without a quorum moves after minPatience, plus a multiple of the
+	// usual time. Each move doubles that, so overload cannot keep it moving.
+	minPatience = 400 * time.Millisecond
+	maxPatience = 30 * time.Second
+
+	// A third copy may finish in the background within these bounds. Past them it
+	// is dropped, and the stores repair it once the version is committed.
+	thirdCopyLimit = 5 * time.Second
+	maxBehindStore = 32 << 20
+	maxBehindAll   = 48 << 20
+	minBehindCost  = 64 << 10
+	// slowBytes is how far behind a store may be before new objects avoid it.
+	slowBytes = 12 << 20
+)
+
+// Numbers gives out the version numbers of one session.
+type Numbers struct {
+	Session realm.Session
+	last    atomic.Uint64
+}
+
+// Last returns the highest number given out so far.
+func (n *Numbers) Last() uint64 { return n.last.Load() }
+
+// Write describes the new contents of an object: the first Keep bytes of Base,
+// overlaid with Extents.
+type Write struct {
+	Shard   realm.Shard
+	Index   uint64
+	Base    *pb.Version // Nil for a new object.
+	Keep    int
+	Extents oplog.Extents
+	Context *pb.Context
+
+	// If Earlier is set, the same contents are also that version, overlaid with
+	// Since. That is tried first.
+	Earlier *Staged
+	Since   oplog.Extents
+}
+
+// Staged is a version that a quorum of its group holds.
+type Staged struct {
+	Object *pb.Object
+	// Abandoned says that other versions were staged on the way to this one.
+	Abandoned bool
+
+	ended map[uint32]chan struct{} // By store: closed when its call is over.
+
+	mu      sync.Mutex
+	holders []*pb.Staged_Holder
+}
+
+// Record returns the version as a commit names it, with its holders so far.
+func (s *Staged) Record() *pb.Staged {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &pb.Staged{Object: s.Object, Holders: slices.Clone(s.holders)}
+}
+
+// Stage makes a new version durable on two stores. It keeps trying, each time
+// under a new number, and fails only if the context ends, the session is fenced,
+// a store cannot make sense of the write, or the base is gone.
+func (p *Pool) Stage(ctx context.Context, numbers *Numbers, w Write) (*Staged, error) {
+	patience := minPatience + 4*p.typical(&p.writeTime)
+	var backoff wire.Backoff
+	var absence Absence
+	for first := true; ; first = false {
+		staged, err := p.attempt(ctx, numbers, &w, patience)
+		switch {
+		case err == nil:
+			staged.Abandoned = !first || w.Earlier != nil
+			return staged, nil
+		case ctx.Err() != nil, final(err), absence.Lasts(err):
+			return nil, err
+		case errors.Is(err, errStuck):
+			patience = min(2*patience, maxPatience)
+		}
+		w.Earlier = nil
+		p.Moved.Add(1)
+		p.refresh()
+		if err := backoff.Wait(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+var errStuck = errors.New("too few stores answered in time")
+
+func final(err error) bool {
+	return wire.Is(err, pb.Failure_FENCED) || wire.Is(err, pb.Failure_MALFORMED)
+}
+
+// attempt chooses a group and sends the write there. If it has to read the base,
+// it leaves the result in w for later attempts.
+func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience time.Duration) (*Staged, error) {
+	v := p.current.Load()
+	plan := *w
+	if w.Earlier != nil {
+		plan.Base, plan.Keep, plan.Extents = w.Earlier.Object.Version, int(w.Earlier.Object.Length), w.Since
+	}
+	group := p.choose(v, v.Group(plan.Base.GetGroup()), plan.Keep > 0)
+	if group == nil {
+		return nil, errors.New("the cluster has no replica group yet")
+	}
+	if group.Id != plan.Base.GetGroup() {
+		if err := p.flatten(ctx, w); err != nil {
+			return nil, err
+		}
+		plan = *w
+		plan.Base, plan.Earlier = nil, nil
+	}
+	request, bulk := plan.encode()
+	request.MapPosition = uint64(v.Position)
+	request.Version = &pb.Version{
+		Group: group.Id, Shard: uint32(w.Shard), Session: uint64(numbers.Session), Number: numbers.last.Add(1),
+	}
+	staged := &Staged{
+		Object: &pb.Object{Index: w.Index, Version: request.Version, Length: request.Length, Sequence: w.Context.GetSequence()},
+		ended:  make(map[uint32]chan struct{}, placement.Replicas),
+	}
+	out := &sending{pool: p, staged: staged, earlier: plan.Earlier, request: request, bulk: bulk, bytes: plan.Extents.Bytes()}
+	return staged, out.run(ctx, v, group, patience)
+}
+
+// flatten makes a write independent of its base.
+func (p *Pool) flatten(ctx context.Context, w *Write) error {
+	if w.Keep == 0 {
+		return nil
+	}
+	base, err := p.Read(ctx, w.Base, 0, w.Keep, w.Keep)
+	if err != nil {
+		return fmt.Errorf("reading the base of a write: %w", err)
+	}
+	whole := oplog.Extents{{Data: base}}
+	for _, extent := range w.Extents {
+		whole = whole.Put(extent.Offset, extent.Data)
+	}
+	w.Keep, w.Extents = 0, whole
+	return nil
+}
+
+func (w *Write) encode() (*pb.WriteRequest, [][]byte) {
+	request := &pb.WriteRequest{
+		Base: w.Base, Keep: uint32(w.Keep), Length: uint32(max(w.Keep, w.Extents.End())), Context: w.Context,
+	}
+	bulk := make([][]byte, len(w.Extents))
+	for i, extent := range w.Extents {
+		if i == 0 || w.Extents[i-1].End() != extent.Offset {
+			request.Extents = append(request.Extents, &pb.WriteRequest_Extent{Offset: uint32(extent.Offset)})
+		}
+		request.Extents[len(request.Extents)-1].Length += uint32(len(extent.Data))
+		bulk[i] = extent.Data
+	}
+	request.Checksums = wire.Checksums(bulk...)
+	return request, bulk
+}
+
+// sending is one version on its way to the members of a group.
+type sending struct {
+	pool    *Pool
+	staged  *Staged
+	earlier *Staged
+	request *pb.WriteRequest
+	bulk    [][]byte
+	bytes   int
+}
+
+type answer struct {
+	store uint32
+	data  []byte
+	err   error
+}
+
+func (s *sending) run(ctx context.Context, v *view, group *pb.Group, patience time.Duration) error {
+	p, started := s.pool, time.Now()
+	calls, cancel := context.WithCancel(p.ctx)
+	answers := make(chan answer, len(group.Members))
+	for _, store := range group.Members {
+		ended := make(chan struct{})
+		s.staged.ended[store] = ended
+		p.calls.Go(func() {
+			defer close(ended)
+			answers <- answer{store: store, err: s.call(calls, store, v.Store(store).GetAddress())}
+		})
+	}
+	silent, err := s.quorum(ctx, slices.Clone(group.Members), answers, patience)
+	if err != nil || len(silent) == 0 {
+		cancel()
+	} else {
+		p.finishLater(silent[0], max(s.bytes, minBehindCost), answers, cancel)
+	}
+	if err == nil {
+		p.observe(&p.writeTime, time.Since(started))
+		p.StagedObjects.Add(1)
+		p.StagedBytes.Add(uint64(s.bytes))
+	}
+	return err
+}
+
+func (s *sending) call(ctx context.Context, store uint32, address string) error {
+	if s.earlier != nil && s.earlier.ended[store] != nil {
+		// Arriving before its base would make the store fetch that from its peers.
+		select {
+		case <-s.earlier.ended[store]:
+		case <-ctx.Done():
+		}
+	}
+	reply, _, err := wire.Write.CallBulk(ctx, s.pool.node, address, s.request, s.bulk)
+	if err == nil && reply.Store != store {
+		err = fmt.Errorf("%s is now store %d, not %d", address, reply.Store, store)
+	}
+	if ctx.Err() == nil && !wire.Is(err, pb.Failure_LACKS) && !final(err) {
+		s.pool.judge(store, err == nil)
+	}
+	if err == nil {
+		s.staged.mu.Lock()
+		defer s.staged.mu.Unlock()
+		s.staged.holders = append(s.staged.holders, &pb.Staged_Holder{Store: store, Incarnation: reply.Incarnation})
+	}
+	return err
+}
+
+// quorum waits for enough acknowledgements, and returns who has yet to answer.
+func (s *sending) quorum(ctx context.Context, silent []uint32, answers <-chan answer, patience time.Duration) ([]uint32, error) {
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	failure := errStuck
+	for acks := 0; acks < placement.Quorum; {
+		if acks+len(silent) < placement.Quorum {
+			return nil, failure
+		}
+		select {
+		case a := <-answers:
+			silent = slices.DeleteFunc(silent, func(store uint32) bool { return store == a.store })
+			if a.err == nil {
+				acks++
+			} else {
+				failure = a.err
+			}
+		case <-timer.C:
+			for _, store := range silent {
+				s.pool.judge(store, false)
+			}
+			return nil, errStuck
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return silent, nil
+}
+
+// finishLater lets the last store go on receiving, if the budget allows.
+func (p *Pool) finishLater(store uint32, cost int, answers <-chan answer, cancel context.CancelFunc) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.behind[store]+cost > maxBehindStore || p.behindAll+cost > maxBehindAll {
+		cancel()
+		return
+	}
+	p.behind[store] += cost
+	p.behindAll += cost
+	p.calls.Go(func() {
+		timer := time.AfterFunc(thirdCopyLimit, cancel)
+		<-answers
+		if !timer.Stop() {
+			p.judge(store, false)
+		}
+		cancel()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.behind[store] -= cost
+		p.behindAll -= cost
+	})
+}

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+
+	"github.com/realmfs/realmfs/client/internal/objectmap"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// leaseState goes round in this order. So a request for a lease and a release of
+// it are never in flight together.
+type leaseState int
+
+const (
+	unleased leaseState = iota
+	acquiring
+	held
+	releasing // The release is in the log.
+)
+
+// lease is this client's claim to write a file (R13).
+type lease struct {
+	state   leaseState
+	yield   bool   // It has been recalled, or its file closed.
+	used    bool   // An operation has entered the log since the grant.
+	waiters int    // Operations that wait for it.
+	failure *error // Where the latest request for it leaves its error.
+}
+
+// awaitLease waits, with Client.mu held, until the lease has moved on. The caller
+// holds nothing that another client could be waiting for, and tries again.
+func (c *Client) awaitLease(ctx context.Context, s *session, n *inode) error {
+	if n.lease.state == unleased {
+		failure := new(error)
+		n.lease.state, n.lease.failure = acquiring, failure
+		c.track(n)
+		// It outlives an interrupted caller, who could not tell if it was granted.
+		c.spawn(func() { c.acquire(s, n, failure) })
+	}
+	failure := n.lease.failure
+	n.lease.waiters++
+	err := c.await(ctx, n.changed.next())
+	n.lease.waiters--
+	if err == nil && failure != nil {
+		err = *failure
+	}
+	return err
+}
+
+func (c *Client) acquire(s *session, n *inode, failure *error) {
+	c.mu.Lock()
+	sent := c.stamp()
+	c.mu.Unlock()
+	shard := n.node.shard()
+	reply, err := ask(s.ctx, c, wire.Acquire, shard,
+		&pb.AcquireRequest{Header: c.header(shard, s.id, 0), Ino: n.node.Ino, Objects: objectmap.PageObjects})
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case s.ended:
+	case wire.Is(err, pb.Failure_FENCED):
+		c.lose(s, err)
+	case err != nil:
+		*failure, n.lease = err, lease{waiters: n.lease.waiters}
+		c.track(n)
+	default:
+		c.absorb(n, reply.Inode, sent)
+		n.loadPage(reply.Inode, 0, reply.Objects)
+		n.learnContext(reply.Context)
+		n.lease.state, n.lease.yield = held, n.lease.yield || reply.Wanted
+		c.review(n)
+	}
+	n.changed.raise()
+}
+
+// review gives up a lease if it is time. Whoever waits for it gets one operation
+// first, or two writers could pass it back and forth for ever.
+func (c *Client) review(n *inode) {
+	l := &n.lease
+	if l.state != held || !l.used && l.waiters > 0 || !l.yield && n.writers > 0 {
+		return
+	}
+	for f := range c.holds {
+		if f.inode == n {
+			return
+		}
+	}
+	c.release(n)
+}
+
+func (c *Client) release(n *inode) {
+	s := c.session
+	n.lease.state = releasing
+	c.track(n)
+	s.open.releases = append(s.open.releases, n)
+	c.cut(s)
+}
+
+func (c *Client) recall(n *inode) {
+	c.counters.Recalls++
+	if n.lease.state == unleased {
+		// The shard knows best: a grant may be on its way, or be due to a repeat.
+		c.release(n)
+		return
+	}
+	n.lease.yield = true
+	c.review(n)
+}

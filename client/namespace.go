@@ -1,0 +1,248 @@
+package client
+
+import (
+	"context"
+	"os"
+	"syscall"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// maxTarget is the longest target of a symbolic link.
+const maxTarget = 4095
+
+// operation returns the entry for a step. Under Client.mu, touched is called when
+// there is an outcome, to drop what is outdated, and then succeeded, if it did.
+func (c *Client) operation(step *pb.Step, touched func(), succeeded func(*pb.Outcome, stamp) error) *entry {
+	return &entry{op: step, apply: func(outcome *pb.Outcome, sent stamp) error {
+		touched()
+		if outcome.Errno != 0 {
+			return syscall.Errno(outcome.Errno)
+		}
+		// These records show the step, so they are exempt from the doubts just cast.
+		sent.tick = c.stamp().tick
+		for _, record := range outcome.Inodes {
+			c.absorb(c.inode(Node{Ino: record.Ino}), record, sent)
+		}
+		if succeeded == nil {
+			return nil
+		}
+		return succeeded(outcome, sent)
+	}}
+}
+
+// checkChange returns why the name at a place cannot be changed, or nil. For the
+// name .snap, that is the given errno.
+func (c *Client) checkChange(at Place, snapDir syscall.Errno) error {
+	switch errno := realm.CheckName([]byte(at.Name)); {
+	case !at.Dir.IsDir():
+		return syscall.ENOTDIR
+	case at.Dir.ReadOnly():
+		return syscall.EROFS
+	case at.Name == realm.SnapDir:
+		return snapDir
+	case errno != 0:
+		return errno
+	}
+	return c.checkNode(at.Dir)
+}
+
+func (c *Client) checkLive(node Node) error {
+	if node.ReadOnly() {
+		return syscall.EROFS
+	}
+	return c.checkNode(node)
+}
+
+// Spec describes a new node.
+type Spec struct {
+	Mode     uint32 // As in mknod(2). Without a type, it is a regular file.
+	UID, GID uint32
+	Rdev     uint32
+	Target   string // Of a symbolic link.
+}
+
+// Make creates a node of any type. A directory in a .snap is a snapshot.
+func (c *Client) Make(ctx context.Context, at Place, spec Spec) (Attr, error) {
+	switch spec.Mode & syscall.S_IFMT {
+	case 0:
+		spec.Mode |= syscall.S_IFREG
+	case syscall.S_IFDIR:
+		if at.Dir.SnapDir {
+			snapshot, err := c.CreateSnapshot(ctx, at.dir(), at.Name, SnapshotOptions{UID: spec.UID})
+			if err != nil {
+				return Attr{}, err
+			}
+			return c.Stat(ctx, Ref{Node: Node{Snapshot: snapshot.Sequence, Ino: at.Dir.Ino}}, Latest)
+		}
+	case syscall.S_IFLNK:
+		if spec.Target == "" {
+			return Attr{}, syscall.ENOENT
+		} else if len(spec.Target) > maxTarget {
+			return Attr{}, syscall.ENAMETOOLONG
+		}
+	case syscall.S_IFREG, syscall.S_IFCHR, syscall.S_IFBLK, syscall.S_IFIFO, syscall.S_IFSOCK:
+	default:
+		return Attr{}, syscall.EINVAL
+	}
+	request := &pb.Make{Mode: spec.Mode, Uid: spec.UID, Gid: spec.GID, Rdev: spec.Rdev}
+	if spec.Mode&syscall.S_IFMT == syscall.S_IFLNK {
+		request.Target = []byte(spec.Target)
+	}
+	var made Attr
+	if err := c.make(ctx, at, request, false, func(_ *entry, n *inode, _ *pb.Outcome) { made = c.attr(n) }); err != nil {
+		return Attr{}, err
+	}
+	return made, nil
+}
+
+func (c *Client) make(ctx context.Context, at Place, request *pb.Make, pin bool, made func(*entry, *inode, *pb.Outcome)) error {
+	if err := c.checkChange(at, syscall.EEXIST); err != nil {
+		return err
+	}
+	request.Place = at.encode()
+	var e *entry
+	e = c.operation(&pb.Step{Op: &pb.Step_Make{Make: request}}, func() { c.forget(at.key()) },
+		func(outcome *pb.Outcome, sent stamp) error {
+			if len(outcome.Inodes) == 0 {
+				return syscall.EIO
+			}
+			n := c.inode(Node{Ino: outcome.Inodes[0].Ino})
+			c.absorb(n, outcome.Inodes[0], sent)
+			c.remember(at.key(), n.node, sent)
+			made(e, n, outcome)
+			return nil
+		})
+	e.pins = pin
+	return c.submit(ctx, e)
+}
+
+// Link gives a node, which is no directory, another name.
+func (c *Client) Link(ctx context.Context, node Node, at Place) (Attr, error) {
+	switch err := c.checkChange(at, syscall.EEXIST); {
+	case err != nil:
+		return Attr{}, err
+	case node.IsDir():
+		return Attr{}, syscall.EPERM
+	case node.ReadOnly():
+		return Attr{}, syscall.EXDEV
+	case c.checkNode(node) != nil:
+		return Attr{}, syscall.ENOENT
+	}
+	step := &pb.Step{Op: &pb.Step_Link{Link: &pb.Link{Ino: node.Ino, Place: at.encode()}}}
+	err := c.submit(ctx, c.operation(step,
+		func() { c.forget(at.key()); c.doubt(c.inode(node)) },
+		func(_ *pb.Outcome, sent stamp) error { c.remember(at.key(), node, sent); return nil }))
+	if err != nil {
+		return Attr{}, err
+	}
+	return c.statChanged(ctx, node)
+}
+
+// statChanged returns the attributes of a node after a change that succeeded. If
+// the node is gone already, the last that were known must do.
+func (c *Client) statChanged(ctx context.Context, node Node) (Attr, error) {
+	attr, err := c.Stat(ctx, Ref{Node: node}, Recent)
+	if Errno(err) != syscall.ESTALE {
+		return attr, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n := c.inode(node); n.record != nil {
+		return c.attr(n), nil
+	}
+	return Attr{Node: node, Mode: syscall.S_IFREG}, nil
+}
+
+// Remove is rmdir(2) if dir is set, and else unlink(2). Removing a directory from
+// a .snap deletes that snapshot.
+func (c *Client) Remove(ctx context.Context, at Place, dir bool) error {
+	if at.Dir.SnapDir && dir {
+		return c.DeleteSnapshot(ctx, at.dir(), at.Name)
+	}
+	if err := c.checkChange(at, syscall.EPERM); err != nil {
+		return err
+	}
+	step := &pb.Step{Op: &pb.Step_Remove{Remove: &pb.Remove{Place: at.encode(), Dir: dir}}}
+	return c.submit(ctx, c.operation(step, func() { c.forget(at.key()) }, nil))
+}
+
+// RenameFlags are those of renameat2(2).
+type RenameFlags uint32
+
+// The flags that Rename supports.
+const (
+	NoReplace RenameFlags = 1
+	Exchange  RenameFlags = 2
+)
+
+// Rename moves a name, atomically, between any two live directories.
+func (c *Client) Rename(ctx context.Context, from, to Place, flags RenameFlags) error {
+	if flags != 0 && flags != NoReplace && flags != Exchange {
+		return syscall.EINVAL
+	}
+	for _, at := range []Place{from, to} {
+		if err := c.checkChange(at, syscall.EPERM); err != nil {
+			return err
+		}
+	}
+	step := &pb.Step{Op: &pb.Step_Rename{Rename: &pb.Rename{
+		From: from.encode(), To: to.encode(), NoReplace: flags == NoReplace, Exchange: flags == Exchange,
+	}}}
+	return c.submit(ctx, c.operation(step, func() { c.forget(from.key()); c.forget(to.key()) }, nil))
+}
+
+// AttrChange lists attributes to set. Those that are nil stay.
+type AttrChange struct {
+	Mode, UID, GID *uint32
+	Size           *uint64
+	Atime, Mtime   *int64
+}
+
+// SetAttr changes attributes, after all that was written before.
+func (c *Client) SetAttr(ctx context.Context, node Node, change AttrChange) (Attr, error) {
+	if err := c.checkLive(node); err != nil {
+		return Attr{}, err
+	}
+	if change.Size != nil {
+		if err := c.truncate(ctx, node, *change.Size); err != nil {
+			return Attr{}, err
+		}
+	}
+	if change != (AttrChange{Size: change.Size}) || change.Size == nil {
+		request := &pb.SetAttr{
+			Ino: node.Ino, Mode: own(change.Mode), Uid: own(change.UID), Gid: own(change.GID),
+			Atime: own(change.Atime), Mtime: own(change.Mtime),
+		}
+		step := &pb.Step{Op: &pb.Step_SetAttr{SetAttr: request}}
+		if err := c.submit(ctx, c.operation(step, func() { c.doubt(c.inode(node)) }, nil)); err != nil {
+			return Attr{}, err
+		}
+	}
+	return c.statChanged(ctx, node)
+}
+
+// own copies a value, since a step may outlive its caller.
+func own[T any](value *T) *T {
+	if value == nil {
+		return nil
+	}
+	return new(*value)
+}
+
+func (c *Client) truncate(ctx context.Context, node Node, size uint64) error {
+	f, err := c.OpenNode(ctx, Ref{Node: node}, OpenOptions{Flags: os.O_WRONLY})
+	if err != nil {
+		return err
+	}
+	return f.closeAfter(ctx, f.Truncate(ctx, size))
+}
+
+// closeAfter closes the file, and returns the first error.
+func (f *File) closeAfter(ctx context.Context, err error) error {
+	if closing := f.Close(ctx); err == nil {
+		return closing
+	}
+	return err
+}

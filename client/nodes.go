@@ -1,0 +1,114 @@
+package client
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Node names an inode in the live tree (Snapshot 0) or in a snapshot. Every call
+// on a node of a deleted snapshot gives ESTALE.
+type Node struct {
+	Snapshot uint64
+	Ino      uint64
+	// SnapDir marks the .snap of the live directory Ino. Snapshots have none.
+	SnapDir bool
+}
+
+// Root is the top directory.
+var Root = Node{Ino: uint64(realm.Root)}
+
+// IsDir reports whether the node is a directory.
+func (n Node) IsDir() bool { return realm.Ino(n.Ino).IsDir() }
+
+// ReadOnly reports whether the node is in a snapshot, or is a .snap.
+func (n Node) ReadOnly() bool { return n.Snapshot != 0 || n.SnapDir }
+
+func (n Node) shard() realm.Shard { return realm.Ino(n.Ino).Shard() }
+
+// beside returns another inode of the same tree.
+func (n Node) beside(ino uint64) Node { return Node{Snapshot: n.Snapshot, Ino: ino} }
+
+// Edge is a caller's belief that directory Dir is called Name in Parent.
+type Edge struct {
+	Parent Node
+	Name   string
+	Dir    Node
+}
+
+// Ref is a node with the trail of cached edges by which the caller got there, in
+// any order. If one of them no longer holds, a call gives ESTALE.
+type Ref struct {
+	Node  Node
+	Trail []Edge
+}
+
+// Place is a name in a directory, with a trail as in Ref.
+type Place struct {
+	Dir   Node
+	Name  string
+	Trail []Edge
+}
+
+// encodeTrail keeps the live edges. Those in a snapshot hold while it exists.
+func encodeTrail(trail []Edge) []*pb.Edge {
+	var edges []*pb.Edge
+	for _, edge := range trail {
+		if !edge.Dir.ReadOnly() && edge.Dir.IsDir() {
+			edges = append(edges, &pb.Edge{Dir: edge.Dir.Ino, Parent: edge.Parent.Ino, Name: []byte(edge.Name)})
+		}
+	}
+	return edges
+}
+
+func (p Place) encode() *pb.Place {
+	return &pb.Place{Dir: p.Dir.Ino, Name: []byte(p.Name), Trail: encodeTrail(p.Trail)}
+}
+
+func (p Place) dir() Ref { return Ref{p.Dir, p.Trail} }
+
+// Freshness says how old an answer may be.
+type Freshness bool
+
+const (
+	// Latest asks the shard.
+	Latest Freshness = false
+	// Recent may be answered from the cache, up to MaxAge behind, and the trail is
+	// then not checked. That a name is missing is never cached.
+	Recent Freshness = true
+
+	// MaxAge is how far cached attributes, and open files, may lag.
+	MaxAge = time.Second
+)
+
+// Attr describes a node, with this client's uncommitted writes.
+type Attr struct {
+	Node                        Node
+	Mode, UID, GID, Links, Rdev uint32 // Mode is as in stat(2).
+	Size, Allocated             uint64
+	Atime, Mtime, Ctime         int64 // In nanoseconds since 1970.
+	// Generation names the committed contents. Unless Dirty is set, the same
+	// inode and generation mean the same bytes.
+	Generation uint64
+	Dirty      bool
+	// Expires is until when the caller may cache it.
+	Expires time.Time
+}
+
+// IsDir reports whether the node is a directory.
+func (a Attr) IsDir() bool { return a.Node.IsDir() }
+
+// checkRegular returns why the node cannot be opened as a file, or nil.
+func (a Attr) checkRegular() error {
+	switch a.Mode & syscall.S_IFMT {
+	case syscall.S_IFREG:
+		return nil
+	case syscall.S_IFDIR:
+		return syscall.EISDIR
+	case syscall.S_IFLNK:
+		return syscall.ELOOP
+	}
+	return syscall.EINVAL
+}

@@ -1,0 +1,253 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/realmfs/realmfs/client/internal/stores"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// beatLimit ends a heartbeat whose request or reply was lost.
+	beatLimit = 2 * time.Second
+	// beatGap spaces out the heartbeats that are sent to get a newer map.
+	beatGap = 100 * time.Millisecond
+	// pausedAfter is a gap between heartbeats that only a pause of this process
+	// explains. The session may have been fenced, so changes wait to find out.
+	pausedAfter = 10 * time.Second
+)
+
+// session is one run of the log. Once it has ended, nothing more is committed.
+type session struct {
+	id       realm.Session
+	ctx      context.Context // Ends with the session.
+	cancel   context.CancelFunc
+	versions stores.Numbers
+
+	ended  bool
+	reason string // Why, until the timeline is known to have ended it too.
+
+	open   stretch  // The end of the log, where writes still coalesce.
+	queue  []*entry // The rest of it, oldest first.
+	queued signal   // The queue may have something to commit.
+	tender *time.Timer
+	// abandoned gives, by shard, a bound on the numbers of versions that will
+	// never be committed, until the shard has been told.
+	abandoned map[realm.Shard]uint64
+
+	attending  map[realm.Shard]bool
+	lastTicket uint64
+	tickets    map[uint64]bool // In flight.
+}
+
+func newNonce() uint64 { return rand.Uint64() | 1 }
+
+func (c *Client) openSession(ctx context.Context, nonce uint64) error {
+	started := time.Now()
+	reply, err := ask(ctx, c, wire.OpenSession, realm.Timeline, &pb.OpenSessionRequest{Client: c.config.Name, Nonce: nonce})
+	if err != nil {
+		return err
+	}
+	c.heard(reply.Session)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return errClosed
+	}
+	s := &session{
+		id: realm.Session(reply.Session), abandoned: map[realm.Shard]uint64{},
+		attending: map[realm.Shard]bool{}, tickets: map[uint64]bool{},
+	}
+	s.versions.Session = s.id
+	s.ctx, s.cancel = context.WithCancel(c.ctx)
+	c.session, c.beatAt = s, started
+	c.spawn(func() { c.commitLog(s) })
+	for shard, interest := range c.interests {
+		if len(interest.inodes) > 0 {
+			c.attend(shard)
+		}
+	}
+	c.changed.raise()
+	c.config.Log.Info("opened a session", "session", s.id)
+	return nil
+}
+
+func (c *Client) beatSoon() {
+	select {
+	case c.poke <- struct{}{}:
+	default:
+	}
+}
+
+// keepSession sends heartbeats, and replaces a session that has ended.
+func (c *Client) keepSession() {
+	timer := time.NewTimer(wire.HeartbeatEvery)
+	defer timer.Stop()
+	nonce := newNonce()
+	for last := time.Now().Add(-beatGap); ; {
+		select {
+		case <-timer.C:
+		case <-c.poke:
+			_ = wire.Sleep(c.ctx, beatGap-time.Since(last))
+		case <-c.ctx.Done():
+			return
+		}
+		last = time.Now()
+		timer.Reset(wire.HeartbeatEvery)
+		if c.beat() {
+			ctx, cancel := context.WithTimeout(c.ctx, 2*beatLimit)
+			if c.openSession(ctx, nonce) == nil {
+				nonce = newNonce()
+			}
+			cancel()
+		}
+	}
+}
+
+// beat sends one heartbeat, and reports whether it is time for a new session.
+func (c *Client) beat() (reopen bool) {
+	ctx, cancel := context.WithTimeout(c.ctx, beatLimit)
+	defer cancel()
+	started := time.Now()
+	c.mu.Lock()
+	s, reason := c.session, c.session.reason
+	request := &pb.HeartbeatRequest{Stuck: c.stuck()}
+	if !s.ended || request.Stuck {
+		request.Session = uint64(s.id)
+	}
+	c.mu.Unlock()
+
+	if reason != "" {
+		// Its leases must end, and a commit that is still on its way be refused.
+		_, err := ask(ctx, c, wire.EndSession, realm.Timeline, &pb.EndSessionRequest{Session: uint64(s.id), Reason: reason})
+		if err != nil && !wire.Is(err, pb.Failure_FENCED) {
+			return false
+		}
+	}
+	reply, err := c.heartbeat(ctx, request)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.beatAt) >= pausedAfter {
+		c.changed.raise()
+	}
+	c.beatAt = started
+	if reason != "" {
+		s.reason = ""
+	}
+	if wire.Is(err, pb.Failure_FENCED) {
+		c.lose(s, err)
+		s.reason = ""
+	}
+	if reply.GetReset_() && c.stuck() {
+		c.config.Log.Warn("an operator has reset this client", "unreported_handles", len(c.silent))
+		clear(c.silent)
+	}
+	return s.ended && s.reason == "" && !c.stuck() && !c.closed
+}
+
+// heartbeat also brings in the cluster map.
+func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatReply, error) {
+	request.MapPosition = uint64(c.stores.Map().Position)
+	reply, err := ask(ctx, c, wire.Heartbeat, realm.Timeline, request)
+	if err != nil {
+		return nil, err
+	}
+	if change := reply.Map; len(change.GetStores())+len(change.GetGroups()) > 0 {
+		// A shard must not judge our holders by an older map than chose them.
+		c.heard(change.Position)
+	}
+	c.stores.Update(reply.Map)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.space = Space{FreeBytes: reply.FreeBytes, CapacityBytes: reply.CapacityBytes}
+	return reply, nil
+}
+
+// stuck reports whether changes are refused because of a loss.
+func (c *Client) stuck() bool { return len(c.silent) > 0 }
+
+// admit waits, with Client.mu held, for a session that can take changes.
+func (c *Client) admit(ctx context.Context) (*session, error) {
+	for {
+		switch {
+		case c.closed:
+			return nil, errClosed
+		case c.stuck():
+			return nil, errLost
+		case !c.session.ended && time.Since(c.beatAt) < pausedAfter:
+			return c.session, nil
+		}
+		c.beatSoon()
+		if err := c.await(ctx, c.changed.next()); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// lose gives up a session that was fenced, or had writes refused.
+func (c *Client) lose(s *session, cause error) {
+	if s.ended {
+		return
+	}
+	c.abandon(s)
+	s.reason = "the client gave up: " + cause.Error()
+	c.counters.SessionsLost++
+	c.config.Log.Error("lost the session", "session", s.id, "cause", cause, "handles_that_lost_writes", len(c.silent))
+	c.beatSoon()
+}
+
+// abandon drops a session's log, leases and locks (R14). A commit in flight may
+// have been applied or not, so it counts as lost, and nothing cached is trusted.
+func (c *Client) abandon(s *session) {
+	if s.ended {
+		return
+	}
+	s.ended = true
+	s.cancel()
+	if s.tender != nil {
+		s.tender.Stop()
+	}
+	for f := range c.holds {
+		c.endHold(f)
+	}
+	failure := errAgain
+	for _, n := range c.inodes {
+		for holder := range n.locks {
+			holder.file.lost = errLocks
+		}
+		for _, ch := range n.changes {
+			failure = errLost
+			for _, f := range ch.authors {
+				if f.lost = errLost; !f.closed {
+					c.silent[f] = true
+				}
+			}
+		}
+		n.changes, n.locks, n.lease = nil, nil, lease{waiters: n.lease.waiters}
+		c.doubt(n)
+		c.track(n)
+		n.changed.raise()
+	}
+	for _, e := range append(s.queue, s.open.blocked...) {
+		if e.offered {
+			e.complete(errUnknown)
+		} else {
+			e.complete(failure)
+		}
+	}
+	s.queue, s.open, c.backlog.dirty = nil, stretch{}, 0
+	c.changed.raise()
+}
+
+// reported notes that a handle's loss is no longer silent.
+func (c *Client) reported(f *File) {
+	if c.silent[f] {
+		delete(c.silent, f)
+		c.beatSoon()
+	}
+}

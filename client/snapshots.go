@@ -1,0 +1,216 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Snapshot describes a snapshot as seen from a directory that it holds.
+type Snapshot struct {
+	Name     string // In that directory's .snap: NAME, or _NAME_INODE for an ancestor's.
+	Sequence uint64
+	Dir      uint64 // On which it was taken.
+	Created  time.Time
+	UID      uint32
+}
+
+func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
+	name := string(snapshot.GetName())
+	if snapshot.GetDir() != from {
+		name = fmt.Sprintf("_%s_%d", name, snapshot.GetDir())
+	}
+	return Snapshot{name, snapshot.GetSequence(), snapshot.GetDir(), time.Unix(0, snapshot.GetCreated()), snapshot.GetUid()}
+}
+
+// SnapshotOptions say how to take a snapshot.
+type SnapshotOptions struct {
+	UID uint32
+	// Flush is how long other clients get to commit what they have not confirmed.
+	Flush time.Duration
+}
+
+// CreateSnapshot takes a snapshot of a directory, or of the one whose .snap is
+// given. It holds all that this client wrote before.
+func (c *Client) CreateSnapshot(ctx context.Context, dir Ref, name string, options SnapshotOptions) (Snapshot, error) {
+	if errno := realm.CheckSnapshotName([]byte(name)); errno != 0 {
+		return Snapshot{}, errno
+	}
+	snapshot := &pb.Snapshot{Dir: dir.Node.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID}
+	reply, err := c.changeSnapshots(ctx, dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+		// A repeat must not start the wait for writers afresh.
+		for until := time.Now().Add(options.Flush); ; {
+			attempt, cancel := context.WithTimeout(ctx, 2*wire.LongPoll)
+			reply, err := ask(attempt, c, wire.CreateSnapshot, realm.Timeline,
+				&pb.CreateSnapshotRequest{Ticket: ticket, Snapshot: snapshot, FlushNanoseconds: int64(max(0, time.Until(until)))})
+			cancel()
+			if !errors.Is(err, syscall.EINTR) || ctx.Err() != nil {
+				return reply, err
+			}
+		}
+	})
+	if err != nil {
+		return Snapshot{}, err
+	}
+	return describe(reply.Snapshot, dir.Node.Ino), nil
+}
+
+// DeleteSnapshot deletes one of a directory's own snapshots.
+func (c *Client) DeleteSnapshot(ctx context.Context, dir Ref, name string) error {
+	if errno := realm.CheckSnapshotName([]byte(name)); errno != 0 {
+		if _, err := c.findSnapshot(ctx, dir, name); err != nil {
+			return err
+		}
+		return syscall.EPERM // It is an ancestor's.
+	}
+	reply, err := c.changeSnapshots(ctx, dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+		return ask(ctx, c, wire.DeleteSnapshot, realm.Timeline,
+			&pb.DeleteSnapshotRequest{Ticket: ticket, Dir: dir.Node.Ino, Name: []byte(name)})
+	})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.snapshots, reply.GetSnapshot().GetSequence())
+	return err
+}
+
+// changeSnapshots sends a request to the timeline once the log before it is
+// committed. Its caller waits, so what is logged meanwhile may fall on either side.
+func (c *Client) changeSnapshots(
+	ctx context.Context, dir Ref, snapshot string, send func(context.Context, *pb.Ticket) (*pb.SnapshotReply, error),
+) (*pb.SnapshotReply, error) {
+	live := Node{Snapshot: dir.Node.Snapshot, Ino: dir.Node.Ino}
+	if err := c.checkLive(live); err != nil {
+		return nil, err
+	}
+	if !live.IsDir() {
+		return nil, syscall.ENOTDIR
+	}
+	if len(encodeTrail(dir.Trail)) > 0 {
+		if _, err := c.Stat(ctx, dir, Latest); err != nil {
+			return nil, err
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s, err := c.admitAfterLog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.lastTicket++
+	ticket := &pb.Ticket{Session: uint64(s.id), Number: s.lastTicket, Oldest: s.lastTicket}
+	for number := range s.tickets {
+		ticket.Oldest = min(ticket.Oldest, number)
+	}
+	s.tickets[ticket.Number] = true
+	defer delete(s.tickets, ticket.Number)
+
+	c.mu.Unlock()
+	reply, err := send(ctx, ticket)
+	c.mu.Lock()
+	c.forget(name{Node{Ino: live.Ino, SnapDir: true}, snapshot})
+	if wire.Is(err, pb.Failure_FENCED) {
+		c.lose(s, err)
+		return nil, errUnknown
+	}
+	return reply, err
+}
+
+// admitAfterLog returns a session whose log so far has been committed.
+func (c *Client) admitAfterLog(ctx context.Context) (*session, error) {
+	for {
+		s, err := c.admit(ctx)
+		if err == nil {
+			err = c.barrier(ctx)
+		}
+		if err != nil || !s.ended {
+			return s, err
+		}
+	}
+}
+
+// Snapshots returns the snapshots that hold a live directory, oldest first: its
+// own, and those of its present and past ancestors.
+func (c *Client) Snapshots(ctx context.Context, dir Ref) ([]Snapshot, error) {
+	return c.snapshotsNamed(ctx, dir, "")
+}
+
+func (c *Client) snapshotsNamed(ctx context.Context, dir Ref, name string) ([]Snapshot, error) {
+	if !dir.Node.IsDir() {
+		return nil, syscall.ENOTDIR
+	}
+	if dir.Node.Snapshot != 0 {
+		return nil, nil
+	}
+	reply, _, err := inquire(ctx, c, wire.Snapshots, dir.Node, false, func(h *pb.Header) *pb.SnapshotsRequest {
+		return &pb.SnapshotsRequest{Header: h, Dir: dir.Node.Ino, Name: []byte(name), Trail: encodeTrail(dir.Trail)}
+	})
+	var snapshots []Snapshot
+	for _, snapshot := range reply.GetSnapshots() {
+		snapshots = append(snapshots, describe(snapshot, dir.Node.Ino))
+	}
+	return snapshots, err
+}
+
+// findSnapshot returns what a name in a directory's .snap stands for.
+func (c *Client) findSnapshot(ctx context.Context, dir Ref, name string) (Snapshot, error) {
+	own := name
+	if last := strings.LastIndexByte(name, '_'); last > 0 && name[0] == '_' {
+		own = name[1:last]
+	}
+	if realm.CheckSnapshotName([]byte(own)) != 0 {
+		return Snapshot{}, syscall.ENOENT
+	}
+	snapshots, err := c.snapshotsNamed(ctx, dir, own)
+	if err != nil {
+		return Snapshot{}, err
+	}
+	if i := slices.IndexFunc(snapshots, func(s Snapshot) bool { return s.Name == name }); i >= 0 {
+		return snapshots[i], nil
+	}
+	return Snapshot{}, syscall.ENOENT
+}
+
+func (c *Client) lookupSnapshot(ctx context.Context, at Place) (attr Attr, err error) {
+	c.mu.Lock()
+	sent := c.stamp()
+	c.mu.Unlock()
+	snapshot, err := c.findSnapshot(ctx, at.dir(), at.Name)
+	if err != nil {
+		return Attr{}, err
+	}
+	err = c.inspect(ctx, Ref{Node: Node{Snapshot: snapshot.Sequence, Ino: at.Dir.Ino}}, Recent, func(n *inode) {
+		attr = c.attr(n)
+		c.remember(at.key(), n.node, sent)
+	})
+	if errors.Is(err, syscall.ESTALE) {
+		err = syscall.ENOENT // It has just been deleted.
+	}
+	return attr, err
+}
+
+func (c *Client) listSnapshots(ctx context.Context, dir Ref, after string, limit int) (Page, error) {
+	snapshots, err := c.Snapshots(ctx, dir)
+	if err != nil {
+		return Page{}, err
+	}
+	page := Page{Parent: Node{Ino: dir.Node.Ino}}
+	for _, s := range snapshots {
+		if s.Name > after {
+			page.Entries = append(page.Entries, Entry{Name: s.Name, Node: Node{Snapshot: s.Sequence, Ino: dir.Node.Ino}, Type: syscall.S_IFDIR})
+		}
+	}
+	slices.SortFunc(page.Entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
+	if page.More = len(page.Entries) > limit; page.More {
+		page.Entries = page.Entries[:limit]
+	}
+	page.Dir, err = c.Stat(ctx, dir, Recent)
+	return page, err
+}

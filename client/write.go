@@ -1,0 +1,270 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+const (
+	// MaxWholeWrite is the longest write, or run of continued writes, that is sure
+	// to be committed, and so to be in a snapshot, whole or not at all.
+	MaxWholeWrite = 32 << 20
+	// holdFor is the silence after which a continuation clearly won't come.
+	holdFor = 100 * time.Millisecond
+	// smallWrite is the size below which writes share buffers.
+	smallWrite = 32 << 10
+)
+
+// Write is one request to write.
+type Write struct {
+	Data   []byte
+	Offset int64
+	// Append puts the data at the file's true end, whoever else writes it.
+	Append bool
+	// More says that the same write() may continue in the handle's next request.
+	// Until it has, or clearly won't, nothing is committed and the lease stays.
+	More bool
+	// Caller names the calling thread, for Returned.
+	Caller uint64
+}
+
+// hold keeps the log from being cut inside a write().
+type hold struct {
+	caller uint64
+	next   uint64 // Where the continuation would start.
+	bytes  int
+	due    time.Time
+	busy   bool // The continuation is here, and waits for room.
+	timer  *time.Timer
+}
+
+// WriteAt writes at an offset. The data is copied, and committed later.
+func (f *File) WriteAt(ctx context.Context, p []byte, offset int64) (int, error) {
+	if _, err := f.Write(ctx, Write{Data: p, Offset: offset}); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// Append writes at the end of the file, and returns where that was.
+func (f *File) Append(ctx context.Context, p []byte) (offset int64, err error) {
+	return f.Write(ctx, Write{Data: p, Append: true})
+}
+
+// Write is the general form of WriteAt and Append. It returns where the data went.
+func (f *File) Write(ctx context.Context, w Write) (offset int64, err error) {
+	if w.Offset < 0 && !w.Append {
+		return 0, syscall.EINVAL
+	}
+	for done := 0; done == 0 || done < len(w.Data); done += MaxWholeWrite {
+		part := w
+		part.Data, part.Offset = w.Data[done:min(done+MaxWholeWrite, len(w.Data))], w.Offset+int64(done)
+		at, err := f.write(ctx, part)
+		if err != nil {
+			return 0, err
+		}
+		if done == 0 {
+			offset = int64(at)
+		}
+	}
+	if f.synchronous && !w.More {
+		err = f.Sync(ctx)
+	}
+	return offset, err
+}
+
+func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
+	var pieces [][]byte
+	if len(w.Data) >= smallWrite {
+		// Outside the lock, and in pieces, so that a late third copy pins little.
+		for piece := range slices.Chunk(w.Data, realm.ObjectSize) {
+			pieces = append(pieces, bytes.Clone(piece))
+		}
+	}
+	c, n := f.client, f.inode
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer c.review(n)
+	if h := c.holds[f]; h != nil && (h.caller != w.Caller || !w.Append && h.next != uint64(w.Offset)) {
+		c.endHold(f)
+	}
+	s, err := f.prepare(ctx, w.More)
+	if offset = uint64(w.Offset); w.Append {
+		offset = n.size()
+	}
+	switch {
+	case err != nil || len(w.Data) == 0:
+	case offset+uint64(len(w.Data)) > realm.MaxFileSize:
+		err = syscall.EFBIG
+	case c.stores.Full():
+		err = syscall.ENOSPC
+	default:
+		c.record(s, f, offset, w.Data, pieces)
+		if w.More {
+			c.extendHold(f, w.Caller, offset, len(w.Data))
+		}
+		if s.open.cost >= min(maxStretchCost, c.config.DirtyBytes/2) {
+			c.cut(s)
+		}
+		if h := c.holds[f]; w.More && h.bytes < MaxWholeWrite {
+			return offset, nil
+		}
+	}
+	c.endHold(f)
+	return offset, err
+}
+
+// record puts a write in the log, and stages the objects that it fills.
+func (c *Client) record(s *session, f *File, offset uint64, data []byte, pieces [][]byte) {
+	ch := c.change(s, f)
+	if pieces == nil {
+		pieces = [][]byte{ch.Copy(data)}
+	}
+	cost, end := ch.Cost, offset
+	for _, piece := range pieces {
+		ch.Write(end, piece)
+		end += uint64(len(piece))
+	}
+	ch.written += uint64(len(data))
+	c.charge(s, ch.Cost-cost)
+	for index := offset / realm.ObjectSize; index*realm.ObjectSize < end; index++ {
+		if ch.Patches[index].Ripe() {
+			c.startJob(s, ch, index)
+		}
+	}
+}
+
+// prepare waits, with Client.mu held, until the handle may log a change: there is
+// a session, room in the backlog, and the lease, in that order.
+func (f *File) prepare(ctx context.Context, mayHold bool) (*session, error) {
+	c, n := f.client, f.inode
+	if !f.writable {
+		return nil, syscall.EBADF
+	}
+	for admitted := false; ; {
+		if err := f.check(); err != nil {
+			return nil, err
+		}
+		s, err := c.admit(ctx)
+		switch {
+		case f.closed || f.lost != nil:
+			continue
+		case err != nil:
+		case !admitted && !c.hasRoom(s, f, mayHold):
+			err = c.await(ctx, c.changed.next())
+		case n.lease.state == held:
+			return s, nil
+		default:
+			admitted = true
+			err = c.awaitLease(ctx, s, n)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (c *Client) hasRoom(s *session, f *File, mayHold bool) bool {
+	if h := c.holds[f]; h != nil {
+		// A continuation must not wait for a commit, which waits for it.
+		h.busy = true
+	} else if c.backlog.dirty >= c.config.DirtyBytes || mayHold && s.open.cutWanted {
+		// Holds that overlap could put off a cut for ever, so new ones wait for it.
+		return false
+	}
+	return c.backlog.unstaged < c.backlog.window
+}
+
+// Truncate sets the file's size. Like a write, it is committed later.
+func (f *File) Truncate(ctx context.Context, size uint64) error {
+	if size > realm.MaxFileSize {
+		return syscall.EFBIG
+	}
+	c := f.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.endHold(f)
+	s, err := f.prepare(ctx, false)
+	if err == nil {
+		ch := c.change(s, f)
+		ch.Truncate(size)
+		for index := range ch.jobs {
+			if patch := ch.Patches[index]; patch == nil || !patch.Sent {
+				c.dropJob(s, ch, index)
+			}
+		}
+		if s.open.cost >= min(maxStretchCost, c.config.DirtyBytes/2) {
+			c.cut(s)
+		}
+	}
+	c.review(f.inode)
+	if err == nil && f.synchronous {
+		err = f.confirm(ctx)
+	}
+	return err
+}
+
+func (c *Client) extendHold(f *File, caller, offset uint64, length int) {
+	h := c.holds[f]
+	if h == nil {
+		h = &hold{caller: caller}
+		h.timer = time.AfterFunc(holdFor, func() { c.expireHold(f, h) })
+		c.holds[f] = h
+		c.holding.Add(1)
+	}
+	h.next, h.bytes = offset+uint64(length), h.bytes+length
+	h.due, h.busy = time.Now().Add(holdFor), false
+}
+
+// expireHold takes Client.mu.
+func (c *Client) expireHold(f *File, h *hold) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch late := time.Since(h.due); {
+	case c.holds[f] != h:
+	case late < 0:
+		h.timer.Reset(-late)
+	case h.busy || late > holdFor/4:
+		// If this process was held up, the continuation may be waiting to be read.
+		h.due = time.Now().Add(holdFor)
+		h.timer.Reset(holdFor)
+	default:
+		c.endHold(f)
+	}
+}
+
+// endHold lets a handle's last write be committed.
+func (c *Client) endHold(f *File) {
+	h := c.holds[f]
+	if h == nil {
+		return
+	}
+	h.timer.Stop()
+	delete(c.holds, f)
+	c.holding.Add(-1)
+	if s := c.session; !s.ended {
+		if c.review(f.inode); s.open.cutWanted {
+			c.cut(s)
+		}
+	}
+}
+
+// Returned tells the client that a thread's write() is over, since the thread has
+// asked for something else. It costs nearly nothing while no write may continue.
+func (c *Client) Returned(caller uint64) {
+	if c.holding.Load() == 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for f, h := range c.holds {
+		if h.caller == caller {
+			c.endHold(f)
+		}
+	}
+}

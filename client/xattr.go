@@ -1,0 +1,91 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"syscall"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// The limits and flags of setxattr(2).
+const (
+	maxXattrName  = 255
+	maxXattrValue = 64 << 10
+
+	xattrCreate  = 1
+	xattrReplace = 2
+)
+
+func (c *Client) xattrs(ctx context.Context, ref Ref, fresh Freshness) (xattrs []*pb.Xattr, err error) {
+	c.mu.Lock()
+	// The kernel asks about security.capability before every write. That must not
+	// make writing wait for a shard, so a writer believes what it last heard.
+	n := c.inodes[ref.Node]
+	writing := fresh == Recent && n != nil && n.lease.state == held && !n.asOf.IsZero()
+	if writing {
+		xattrs = n.record.Xattrs
+	}
+	c.mu.Unlock()
+	if writing || ref.Node.SnapDir {
+		return xattrs, nil
+	}
+	err = c.inspect(ctx, ref, fresh, func(n *inode) { xattrs = n.record.Xattrs })
+	return xattrs, err
+}
+
+// GetXattr returns the value of an extended attribute, or ENODATA. While this
+// client holds the file's lease, Recent may lag by more than MaxAge.
+func (c *Client) GetXattr(ctx context.Context, ref Ref, name string, fresh Freshness) ([]byte, error) {
+	xattrs, err := c.xattrs(ctx, ref, fresh)
+	if err != nil {
+		return nil, err
+	}
+	for _, xattr := range xattrs {
+		if string(xattr.Name) == name {
+			return bytes.Clone(xattr.Value), nil
+		}
+	}
+	return nil, syscall.ENODATA
+}
+
+// ListXattrs returns the names of a node's extended attributes.
+func (c *Client) ListXattrs(ctx context.Context, ref Ref, fresh Freshness) ([]string, error) {
+	xattrs, err := c.xattrs(ctx, ref, fresh)
+	var names []string
+	for _, xattr := range xattrs {
+		names = append(names, string(xattr.Name))
+	}
+	return names, err
+}
+
+// SetXattr sets an extended attribute, with the flags of setxattr(2).
+func (c *Client) SetXattr(ctx context.Context, node Node, name string, value []byte, flags int) error {
+	if flags&^(xattrCreate|xattrReplace) != 0 {
+		return syscall.EINVAL
+	}
+	if len(value) > maxXattrValue {
+		return syscall.E2BIG
+	}
+	return c.changeXattr(ctx, node, &pb.SetXattr{
+		Xattr:     &pb.Xattr{Name: []byte(name), Value: bytes.Clone(value)},
+		MustBeNew: flags&xattrCreate != 0, MustExist: flags&xattrReplace != 0,
+	})
+}
+
+// RemoveXattr removes an extended attribute, or gives ENODATA.
+func (c *Client) RemoveXattr(ctx context.Context, node Node, name string) error {
+	return c.changeXattr(ctx, node, &pb.SetXattr{Xattr: &pb.Xattr{Name: []byte(name)}, Remove: true, MustExist: true})
+}
+
+func (c *Client) changeXattr(ctx context.Context, node Node, request *pb.SetXattr) error {
+	if err := c.checkLive(node); err != nil {
+		return err
+	}
+	if length := len(request.Xattr.Name); length == 0 || length > maxXattrName {
+		return syscall.ERANGE
+	}
+	request.Ino = node.Ino
+	step := &pb.Step{Op: &pb.Step_SetXattr{SetXattr: request}}
+	return c.submit(ctx, c.operation(step, func() { c.doubt(c.inode(node)) }, nil))
+}
