@@ -1,0 +1,252 @@
+// Package sim runs a whole cluster of the real code in one process, on the clock
+// of a testing/synctest bubble, a simnet network and simdisk disks. Any test can
+// use it:
+//
+//	synctest.Test(t, func(t *testing.T) {
+//		cluster := sim.Start(t, sim.Options{})
+//		fs := cluster.Connect("render").FS()
+//		cluster.Stores[0].CutPower(1)
+//		...
+//	})
+//
+// Its own tests are the model test and the seeded simulation. Command seeds runs
+// them so that a seed repeats exactly.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/meta"
+	"github.com/realmfs/realmfs/internal/store"
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+// DiskCapacity is the size of a new disk.
+const DiskCapacity = 64 << 30
+
+// Options shape a cluster. The zero value gives 3 metas, 3 shards and 4 stores.
+type Options struct {
+	Seed                  uint64
+	Metas, Shards, Stores int
+	// CacheBytes and DirtyBytes are passed to each client.
+	CacheBytes, DirtyBytes int64
+	// Log receives the logs of all nodes. Nil discards them.
+	Log io.Writer
+	// Syncing runs in the middle of each sync of a server's disk. It must not
+	// sleep except under command seeds: pebble may hold a mutex, and while anyone
+	// waits for a mutex an ordinary bubble's clock stands still.
+	Syncing func(*Server)
+}
+
+// Cluster is a running cluster. Nodes are called meta0, store0 and so on, and a
+// server's name is also its address.
+type Cluster struct {
+	Net           *simnet.Net
+	Metas, Stores []*Server
+	// Router belongs to the node "operator", for calls that no client makes.
+	Router *wire.Router
+
+	t       testing.TB
+	options Options
+	running sync.WaitGroup
+
+	mu      sync.Mutex
+	random  *rand.Rand
+	clients []*client.Client
+}
+
+// Start starts a cluster, waits until it is healthy, and stops it when the test
+// ends. The network is perfect, and a message takes 100 µs.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	c := &Cluster{Net: simnet.New(options.Seed), t: t, options: options, random: rand.New(rand.NewPCG(options.Seed, 1))}
+	c.Net.SetConditions(simnet.Conditions{Delay: 100 * time.Microsecond})
+	for i := range cmp.Or(options.Metas, 3) {
+		c.Metas = append(c.Metas, &Server{Name: fmt.Sprint("meta", i), cluster: c, run: c.runMeta, disk: simdisk.New(DiskCapacity)})
+	}
+	for i := range cmp.Or(options.Stores, 4) {
+		c.Stores = append(c.Stores, &Server{Name: fmt.Sprint("store", i), cluster: c, run: c.runStore, disk: simdisk.New(DiskCapacity)})
+	}
+	t.Cleanup(c.stop)
+	for _, server := range c.Servers() {
+		server.Start()
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var err error
+	if c.Router, err = wire.Discover(ctx, wire.NewNode(c.Net.Node("operator")), Names(c.Metas)); err == nil {
+		err = Await(ctx, c.Healthy)
+	}
+	if err != nil {
+		t.Fatal("the cluster did not start:", err)
+	}
+	return c
+}
+
+func (c *Cluster) runMeta(ctx context.Context, name string, network wire.Network, disk *simdisk.Disk) error {
+	return meta.Run(ctx, meta.Config{
+		Network: network, FS: disk, Dir: "/data", Listen: name, Advertise: name,
+		Metas: Names(c.Metas), Shards: cmp.Or(c.options.Shards, 3), Log: c.logger(name),
+	})
+}
+
+func (c *Cluster) runStore(ctx context.Context, name string, network wire.Network, disk *simdisk.Disk) error {
+	return store.Run(ctx, store.Config{
+		Network: network, FS: disk, Dir: "/data", Listen: name, Advertise: name,
+		Domain: name, Metas: Names(c.Metas), Log: c.logger(name),
+	})
+}
+
+func (c *Cluster) logger(node string) *slog.Logger {
+	if c.options.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(c.options.Log, nil)).With("node", node)
+}
+
+// Servers returns the metas and the stores.
+func (c *Cluster) Servers() []*Server { return append(append([]*Server{}, c.Metas...), c.Stores...) }
+
+// Names returns the servers' names.
+func Names(servers []*Server) (names []string) {
+	for _, server := range servers {
+		names = append(names, server.Name)
+	}
+	return names
+}
+
+// Connect is Dial that fails the test after a minute.
+func (c *Cluster) Connect(node string) *client.Client {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
+	defer cancel()
+	connected, err := c.Dial(ctx, node)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return connected
+}
+
+// Dial starts a client on the named node. Net can pause it or cut it off.
+func (c *Cluster) Dial(ctx context.Context, node string) (*client.Client, error) {
+	connected, err := client.Connect(ctx, client.Config{
+		Metas: Names(c.Metas), Network: c.Net.Node(node), Name: node, Log: c.logger(node),
+		CacheBytes: c.options.CacheBytes, DirtyBytes: c.options.DirtyBytes,
+	})
+	if err == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.clients = append(c.clients, connected)
+	}
+	return connected, err
+}
+
+// Crash kills a node's client, which gets to say nothing more.
+func (c *Cluster) Crash(node string, victim *client.Client) {
+	c.Net.Kill(node, simnet.Refusing)
+	abandon(victim)
+}
+
+func abandon(victim *client.Client) {
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = victim.Close(ended) // It can only say that it did not flush.
+}
+
+func (c *Cluster) stop() {
+	for _, connected := range c.clients {
+		abandon(connected)
+	}
+	for _, server := range c.Servers() {
+		server.Kill()
+	}
+	c.running.Wait()
+	c.Net.Close()
+}
+
+// Server is a meta node or a store, with its disk.
+type Server struct {
+	Name string
+
+	cluster *Cluster
+	run     func(context.Context, string, wire.Network, *simdisk.Disk) error
+
+	// Guarded by Cluster.mu.
+	disk *simdisk.Disk
+	stop context.CancelFunc // Nil unless it is running.
+}
+
+// Start starts the server unless it is running. The test fails if it then stops by itself.
+func (s *Server) Start() {
+	c := s.cluster
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.stop != nil {
+		return
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	network, disk := c.Net.Node(s.Name), s.disk
+	s.stop, disk.Syncing = stop, func() {
+		if c.options.Syncing != nil && ctx.Err() == nil {
+			c.options.Syncing(s)
+		}
+	}
+	c.running.Go(func() {
+		if err := s.run(ctx, s.Name, network, disk); ctx.Err() == nil {
+			c.t.Errorf("%s stopped by itself: %v", s.Name, err)
+		}
+	})
+}
+
+// Kill kills the process. Its unsynced writes survive, and are still unsynced.
+func (s *Server) Kill() {
+	s.cluster.mu.Lock()
+	defer s.cluster.mu.Unlock()
+	s.halt(simnet.Refusing)
+}
+
+// CutPower stops the machine, which loses each unsynced write with the given chance.
+func (s *Server) CutPower(loss float64) {
+	s.cluster.mu.Lock()
+	defer s.cluster.mu.Unlock()
+	s.halt(simnet.Silent)
+	s.disk.LosePower(s.cluster.random, loss)
+}
+
+// halt leaves the old process to wind down, cut off, on a disk that nobody will
+// read again. The network goes first, so that the copy has all that was promised.
+func (s *Server) halt(death simnet.Death) {
+	s.cluster.Net.Kill(s.Name, death)
+	if s.stop != nil {
+		s.disk = s.disk.Copy()
+		s.stop()
+		s.stop = nil
+	}
+}
+
+// Disk returns the disk that the server runs on, or will start on. Its Copy is a backup.
+func (s *Server) Disk() *simdisk.Disk {
+	s.cluster.mu.Lock()
+	defer s.cluster.mu.Unlock()
+	return s.disk
+}
+
+// SwapDisk kills the server and gives it another disk: a new one, or a backup.
+func (s *Server) SwapDisk(disk *simdisk.Disk) {
+	s.cluster.mu.Lock()
+	defer s.cluster.mu.Unlock()
+	s.halt(simnet.Refusing)
+	s.disk = disk
+}

@@ -1,0 +1,370 @@
+package sim
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// nemesis starts faults that overlap freely, with one exception: it destroys
+// the data of one meta and one store at a time, which is what P4 covers.
+type nemesis struct {
+	*farm
+	backups map[*Server]*simdisk.Disk
+	// A damaged flag is set from a destruction until the cluster says it is repaired.
+	metaDamaged, storeDamaged atomic.Bool
+}
+
+// fault is one fault under way.
+type fault struct {
+	*nemesis
+	random *rand.Rand
+	kind   string
+}
+
+// A fault returns when it is over.
+type faultKind struct {
+	name   string
+	inject func(*fault, context.Context)
+}
+
+var clientFaults = []faultKind{
+	{"pause a client", (*fault).pauseClient},
+	{"cut off a client", (*fault).cutClient},
+	{"crash a client", (*fault).crashClient},
+	{"fence a client", (*fault).fenceClient},
+}
+
+var serverFaults = []faultKind{
+	{"kill a server", (*fault).kill},
+	{"cut a server's power", (*fault).cutPower},
+	{"stop a server in a sync", (*fault).stopInSync},
+	{"pause a server", (*fault).pauseServer},
+	{"partition", (*fault).partition},
+	{"cut all power", (*fault).blackout},
+	{"bad network", (*fault).badNetwork},
+	{"slow disk", (*fault).slowDown},
+	{"full disks", (*fault).fill},
+	{"empty disk", (*fault).emptyDisk},
+	{"old disk", (*fault).oldDisk},
+	{"corrupt a store's bytes", (*fault).corrupt},
+}
+
+func newNemesis(f *farm) *nemesis { return &nemesis{farm: f, backups: map[*Server]*simdisk.Disk{}} }
+
+// run draws from a few kinds for each seed, since a bug often needs the same two
+// again and again, and none of some third.
+func (n *nemesis) run(ctx context.Context) {
+	all := slices.Clone(clientFaults)
+	if !n.gentle {
+		all = slices.Concat(all, serverFaults, serverFaults)
+	}
+	var kinds []faultKind
+	for range 2 + n.random.IntN(6) {
+		kinds = append(kinds, pick(n.random, all...))
+	}
+	for range 2 {
+		n.stir()
+		_ = wire.Sleep(ctx, 150*time.Millisecond)
+	}
+	for _, server := range n.Servers() {
+		n.backups[server] = server.Disk().Copy()
+	}
+
+	var faults sync.WaitGroup
+	for range 3 + n.random.IntN(7) {
+		kind := pick(n.random, kinds...)
+		f := &fault{nemesis: n, random: n.stream(), kind: kind.name}
+		faults.Go(func() {
+			f.midBurst(ctx)
+			kind.inject(f, ctx)
+		})
+		_ = wire.Sleep(ctx, upTo(n.random, pick(n.random, 20*time.Millisecond, time.Second, 4*time.Second)))
+	}
+	faults.Wait()
+	for _, server := range n.Servers() {
+		server.Start()
+	}
+	n.stir()
+	_ = wire.Sleep(ctx, time.Second)
+}
+
+func upTo(random *rand.Rand, d time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(d)))
+}
+
+func (f *fault) midBurst(ctx context.Context) {
+	f.stir()
+	_ = wire.Sleep(ctx, upTo(f.random, pick(f.random, 5*time.Millisecond, 40*time.Millisecond)))
+}
+
+// span is mostly short, and sometimes longer than it takes to fence a client.
+func (f *fault) span() time.Duration {
+	if f.random.IntN(20) == 0 {
+		return wire.FenceAfter + upTo(f.random, 15*time.Second)
+	}
+	return upTo(f.random, pick(f.random, 50*time.Millisecond, time.Second, 3*time.Second, 8*time.Second))
+}
+
+// clientSpan is often just under or over the limit.
+func (f *fault) clientSpan() time.Duration {
+	return pick(f.random, f.span(), f.span(), 26*time.Second, 29*time.Second+upTo(f.random, 6*time.Second))
+}
+
+// last records a fault that is in place, and waits it out. The mounts in
+// hindered may be kept by it from being heard, or from flushing.
+func (f *fault) last(ctx context.Context, span time.Duration, target any, hindered ...*mount) {
+	// A client may need a lost call's timeout to notice that the fault is over.
+	const aftermath = 3 * time.Second
+	f.note("FAULT %s: %v, for %v", f.kind, target, span)
+	f.count("faults: "+f.kind, 1)
+	for _, m := range hindered {
+		m.hinder(span + aftermath)
+	}
+	_ = wire.Sleep(ctx, span)
+	f.midBurst(ctx)
+	f.note("FAULT OVER %s: %v", f.kind, target)
+}
+
+// lastOn is last for a fault of one server. An outage of the metas excuses no fence.
+func (f *fault) lastOn(ctx context.Context, span time.Duration, server *Server) {
+	if slices.Contains(f.Metas, server) {
+		f.last(ctx, span, server.Name)
+	} else {
+		f.last(ctx, span, server.Name, f.mounts...)
+	}
+}
+
+func (f *fault) someServer() *Server { return pick(f.random, pick(f.random, f.Metas, f.Stores)...) }
+func (f *fault) someLoss() float64   { return pick(f.random, 1, 1, 0.5, 0.05) }
+
+func (f *fault) kill(ctx context.Context) {
+	server := f.someServer()
+	server.Kill()
+	f.lastOn(ctx, f.span(), server)
+	server.Start()
+}
+
+func (f *fault) cutPower(ctx context.Context) {
+	server := f.someServer()
+	server.CutPower(f.someLoss())
+	f.lastOn(ctx, f.span(), server)
+	server.Start()
+}
+
+// stopInSync strikes when there is sure to be something unsynced. It strikes twice,
+// so that the second time is often during the recovery from the first.
+func (f *fault) stopInSync(ctx context.Context) {
+	server := f.someServer()
+	for range 2 {
+		loss, power := f.someLoss(), f.random.IntN(3) > 0
+		f.traps.Store(server, func() {
+			if f.note("FAULT strikes %s, power %v", server.Name, power); power {
+				server.CutPower(loss)
+			} else {
+				server.Kill()
+			}
+		})
+		server.Start()
+		f.lastOn(ctx, f.span()/2, server)
+		f.traps.Delete(server)
+	}
+	server.Start()
+}
+
+func (f *fault) blackout(ctx context.Context) {
+	servers := f.Servers()
+	for _, server := range servers {
+		server.CutPower(f.someLoss())
+	}
+	f.last(ctx, f.span(), "all")
+	for _, i := range f.random.Perm(len(servers)) {
+		servers[i].Start()
+		_ = wire.Sleep(ctx, upTo(f.random, 300*time.Millisecond))
+	}
+}
+
+func (f *fault) pauseServer(ctx context.Context) {
+	server := f.someServer()
+	f.Net.Pause(server.Name)
+	f.lastOn(ctx, f.span(), server)
+	f.Net.Resume(server.Name)
+}
+
+// partition sets a few servers, and perhaps a mount, apart from the other servers
+// and perhaps from the mounts.
+func (f *fault) partition(ctx context.Context) {
+	side := []string{f.someServer().Name}
+	for f.random.IntN(2) == 0 {
+		side = append(side, pick(f.random, f.someServer().Name, pick(f.random, f.mounts...).name))
+	}
+	others := Names(f.Servers())
+	if f.random.IntN(2) == 0 {
+		for _, m := range f.mounts {
+			others = append(others, m.name)
+		}
+	}
+	others = slices.DeleteFunc(others, func(name string) bool { return slices.Contains(side, name) || f.random.IntN(8) == 0 })
+	f.sever(ctx, f.span(), side, others, f.mounts...)
+}
+
+func (f *fault) sever(ctx context.Context, span time.Duration, side, others []string, hindered ...*mount) {
+	way := pick(f.random, "<>", "<>", ">", "<")
+	each := func(do func(from, to string)) {
+		for _, a := range side {
+			for _, b := range others {
+				if strings.Contains(way, ">") {
+					do(a, b)
+				}
+				if strings.Contains(way, "<") {
+					do(b, a)
+				}
+			}
+		}
+	}
+	each(f.Net.Cut)
+	f.last(ctx, span, []any{side, way, others}, hindered...)
+	each(f.Net.Mend)
+}
+
+func (f *fault) badNetwork(ctx context.Context) {
+	bad := f.calm
+	bad.Loss, bad.Duplicate = pick(f.random, 0, 0.02, 0.2), pick(f.random, 0, 0.3)
+	bad.Late, bad.LateBy = pick(f.random, 0.02, 0.2), pick(f.random, 100*time.Millisecond, 3*time.Second, 40*time.Second)
+	f.Net.SetConditions(bad)
+	f.last(ctx, min(f.span(), 8*time.Second), bad, f.mounts...)
+	f.Net.SetConditions(f.calm)
+}
+
+func (f *fault) slowDown(ctx context.Context) {
+	server := f.someServer()
+	f.slowDisk.Store(server)
+	f.lastOn(ctx, f.span(), server)
+	f.slowDisk.Store(nil)
+}
+
+func (f *fault) fill(ctx context.Context) {
+	stores := f.Stores[:1+f.random.IntN(len(f.Stores))]
+	f.filled.Store(true)
+	for _, store := range stores {
+		store.Disk().SetCapacity(1)
+	}
+	f.last(ctx, f.span(), Names(stores), f.mounts...)
+	for _, store := range f.Stores {
+		store.Disk().SetCapacity(DiskCapacity)
+	}
+}
+
+// destroy damages a server's data, unless an earlier loss is still unrepaired.
+func (f *fault) destroy(ctx context.Context, server *Server, damage func()) {
+	damaged, repaired := &f.storeDamaged, f.storesSound
+	if slices.Contains(f.Metas, server) {
+		damaged, repaired = &f.metaDamaged, f.MetasHealthy
+	}
+	if !damaged.CompareAndSwap(false, true) {
+		return
+	}
+	damage()
+	f.lastOn(ctx, f.span(), server)
+	server.Start()
+	limited, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	if Await(limited, repaired) == nil {
+		damaged.Store(false)
+	}
+}
+
+// storesSound reads every version, since rot is not repaired before it is found.
+func (f *fault) storesSound(ctx context.Context) error {
+	timeline, err := wire.TimelineStatus.Ask(ctx, f.Router, realm.Timeline, &pb.Empty{})
+	for _, store := range timeline.GetMap().GetStores() {
+		if err == nil {
+			_, err = f.inventory(ctx, store, timeline.Map.Groups)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return f.StoresHealthy(ctx)
+}
+
+func (f *fault) emptyDisk(ctx context.Context) {
+	server := f.someServer()
+	f.destroy(ctx, server, func() { server.SwapDisk(simdisk.New(DiskCapacity)) })
+}
+
+func (f *fault) oldDisk(ctx context.Context) {
+	server := f.someServer()
+	backup := f.backups[server].Copy()
+	if f.random.IntN(2) == 0 {
+		backup = server.Disk().Copy()
+		backup.SetCapacity(DiskCapacity)
+		f.midBurst(ctx)
+		_ = wire.Sleep(ctx, upTo(f.random, 2*time.Second))
+	}
+	f.destroy(ctx, server, func() { server.SwapDisk(backup) })
+}
+
+func (f *fault) corrupt(ctx context.Context) {
+	store := pick(f.random, f.Stores...)
+	f.destroy(ctx, store, func() {
+		for range 1 + f.random.IntN(8) {
+			f.note("flipped a bit in %q", store.Disk().Corrupt(f.random, func(path string) bool { return strings.Contains(path, "seg") }))
+		}
+	})
+}
+
+func (f *fault) pauseClient(ctx context.Context) {
+	m := pick(f.random, f.mounts...)
+	f.Net.Pause(m.name)
+	f.last(ctx, f.clientSpan(), m.name, m)
+	f.Net.Resume(m.name)
+}
+
+func (f *fault) cutClient(ctx context.Context) {
+	m := pick(f.random, f.mounts...)
+	f.sever(ctx, f.clientSpan(), []string{m.name}, Names(pick(f.random, f.Metas, f.Stores, f.Servers())), m)
+}
+
+// crashClient mostly has an operator end the session, which saves simulating 30 seconds.
+func (f *fault) crashClient(ctx context.Context) {
+	m := pick(f.random, f.mounts...)
+	m.mu.Lock()
+	victim := m.client
+	m.client = nil
+	m.mu.Unlock()
+	if victim == nil {
+		return
+	}
+	f.Crash(m.name, victim)
+	f.last(ctx, f.span()/4, m.name)
+	if f.random.IntN(3) > 0 {
+		f.fence(ctx, victim.Session())
+	}
+	if restarted, err := f.Dial(ctx, m.name); err == nil { // Otherwise the trial has failed already.
+		m.set(restarted)
+	}
+}
+
+func (f *fault) fenceClient(ctx context.Context) {
+	m := pick(f.random, f.mounts...)
+	if victim, _ := m.state(); victim != nil {
+		m.hinder(wire.FenceAfter)
+		f.last(ctx, 0, m.name)
+		f.fence(ctx, victim.Session())
+	}
+}
+
+func (f *fault) fence(ctx context.Context, session uint64) {
+	// It may have ended already.
+	_, _ = wire.EndSession.Ask(ctx, f.Router, realm.Timeline, &pb.EndSessionRequest{Session: session, Reason: "by the operator"})
+}

@@ -1,0 +1,237 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// mount is a machine with a client, which faults may crash and replace.
+type mount struct {
+	name string
+
+	mu     sync.Mutex
+	client *client.Client // Nil from a crash until the restart.
+	// hindered adds up the time for which faults may have kept it silent, or kept
+	// it from flushing. Below wire.FenceAfter, it must lose nothing.
+	hindered time.Duration
+}
+
+func (m *mount) hinder(d time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.hindered += d
+}
+
+func (m *mount) state() (current *client.Client, mayBeFenced bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.client, m.hindered >= wire.FenceAfter
+}
+
+func (m *mount) set(c *client.Client) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.client = c
+}
+
+// renderer is a worker on one mount that survives the loss of its session.
+type renderer struct {
+	*worker
+	mount   *mount
+	journal *handle
+	// session was the client's when the last confirmed call began, or 0.
+	session uint64
+}
+
+func (r *renderer) act(ctx context.Context) error {
+	plan := (*worker).planAny
+	if r.oneIn(12) {
+		plan = r.planJournal
+	}
+	session, confirmed := r.client.Session(), r.confirmed
+	if err := r.step(ctx, plan); err != nil {
+		return r.carryOn(ctx, err)
+	}
+	if r.confirmed > confirmed {
+		r.session = session
+	}
+	return nil
+}
+
+func (r *renderer) finish(ctx context.Context) error {
+	err := r.closeAll(ctx)
+	if err == nil && r.journal != nil {
+		err = r.step(ctx, r.planCloseJournal)
+	}
+	if err != nil {
+		return r.carryOn(ctx, err)
+	}
+	return nil
+}
+
+func (r *renderer) record(n int) string { return fmt.Sprintf("%s %d\n", r.name, n) }
+
+// planJournal appends to the file that all renderers write. It may stay open and
+// dirty, so that its lease has to be recalled.
+func (r *renderer) planJournal(*worker) call {
+	if r.journal != nil && r.oneIn(3) {
+		return r.planCloseJournal(nil)
+	}
+	r.model.appended++
+	return call{text: fmt.Sprint("append record ", r.model.appended), do: func(ctx context.Context) error {
+		if r.journal == nil {
+			file, err := r.client.FS().Open(ctx, journalPath, os.O_WRONLY, 0)
+			if err != nil {
+				return err
+			}
+			r.journal = &handle{File: file}
+		}
+		_, err := r.journal.Append(ctx, []byte(r.record(r.model.appended)))
+		r.journal.gaveError = errors.Is(err, syscall.EIO)
+		return r.changed(r.journal, err)
+	}}
+}
+
+func (r *renderer) planCloseJournal(*worker) call {
+	h := r.journal
+	r.journal = nil
+	return call{text: "close the journal", confirms: h.wrote > r.confirmed, do: h.Close}
+}
+
+// compareJournal checks that each of the renderer's records is there once, in order.
+func (r *renderer) compareJournal(journal []byte, state model) error {
+	found := 0
+	for line := range strings.Lines(string(journal)) {
+		if strings.HasPrefix(line, r.name) {
+			if found++; line != r.record(found) {
+				return fmt.Errorf("the journal has %q where %q belongs", line, r.record(found))
+			}
+		}
+	}
+	if found != state.appended {
+		return fmt.Errorf("the journal has %d records, not %d", found, state.appended)
+	}
+	return nil
+}
+
+// carryOn deals with a wrong answer. It is a failure unless the client has crashed
+// or was fenced for cause. Then R14 says what must be left, and work goes on from there.
+func (r *renderer) carryOn(ctx context.Context, cause error) error {
+	if ctx.Err() != nil {
+		return cause
+	}
+	if current, mayBeFenced := r.mount.state(); current == r.client {
+		// An unlinked file may be gone once its client has not attended to it for as long.
+		excused := errors.Is(cause, syscall.ESTALE) && slices.ContainsFunc(r.handles, func(h *handle) bool { return r.model.nodes[h.id].links == 0 })
+		if !mayBeFenced || !excused && r.sessionOpen(ctx, r.session) == nil {
+			return cause
+		}
+	}
+	r.note("%s has lost its session: %v", r.name, cause)
+	if r.journal != nil {
+		r.handles = append(r.handles, r.journal)
+	}
+	var silent []*handle
+	for _, h := range r.handles {
+		if err := h.Close(ctx); err == nil && !h.gaveError {
+			silent = append(silent, h)
+		}
+	}
+	r.handles, r.journal = nil, nil
+	crashed, err := r.awaitNewSession(ctx)
+	if err != nil {
+		return fmt.Errorf("no recovery from %w: %w", cause, err)
+	}
+	if crashed {
+		silent = nil
+	}
+	return r.afresh(ctx, func(c *client.Client) error { return r.takeStock(ctx, c, silent) })
+}
+
+// sessionOpen fails if the timeline does not list the session as open.
+func (t *trial) sessionOpen(ctx context.Context, session uint64) error {
+	reply, err := wire.Sessions.Ask(ctx, t.Router, realm.Timeline, &pb.Empty{})
+	for _, state := range reply.GetSessions() {
+		if state.Session.Id == session && !state.Stuck {
+			return nil
+		}
+	}
+	return errors.Join(err, errors.New("the session has ended"))
+}
+
+// awaitNewSession returns once nothing that the renderer sent can still take effect.
+func (r *renderer) awaitNewSession(ctx context.Context) (crashed bool, err error) {
+	err = Await(ctx, func(ctx context.Context) error {
+		if current, _ := r.mount.state(); current != r.client {
+			if current == nil || r.sessionOpen(ctx, r.client.Session()) == nil {
+				return errors.New("the session of a crashed client is still open")
+			}
+			crashed, r.client = true, current
+		}
+		if r.session = r.client.Session(); r.client.Counters().Stuck {
+			return errors.New("the client is stuck")
+		}
+		return errors.Join(r.client.Sync(ctx), r.sessionOpen(ctx, r.session))
+	})
+	return crashed, err
+}
+
+// takeStock finds how much of the history has survived, and forgets the rest.
+// The silent handles reported no loss.
+func (r *renderer) takeStock(ctx context.Context, c *client.Client, silent []*handle) error {
+	images, err := r.readHomes(ctx, c)
+	if err != nil {
+		return err
+	}
+	journal, err := c.FS().ReadFile(ctx, journalPath)
+	if err != nil {
+		return err
+	}
+	r.progress.Lock()
+	defer r.progress.Unlock()
+	last := len(r.history) - 1
+	kept, err := r.match(r.confirmed, last, func(state model) error {
+		return errors.Join(r.compareHomes(images, state), r.compareJournal(journal, state))
+	})
+	if err != nil {
+		return fmt.Errorf("P4: after a lost session, %w", err)
+	}
+	for _, h := range silent {
+		if h.wrote > kept {
+			return fmt.Errorf("P5: write #%d was lost, and its handle gave no error", h.wrote)
+		}
+	}
+	r.note("%s carries on from #%d", r.name, kept)
+	r.count("recoveries from a lost session", 1)
+	r.count("calls lost with a session", last-kept)
+	for i := kept; i <= last; i++ {
+		r.history[i] = r.history[kept]
+	}
+	r.model, r.confirmed = r.history[last], last
+	return nil
+}
+
+// match returns the latest state from first to last that fits.
+func (r *renderer) match(first, last int, fits func(model) error) (int, error) {
+	var misfits []error
+	for i := last; i >= first; i-- {
+		err := fits(r.history[i])
+		if err == nil {
+			return i, nil
+		}
+		misfits = append(misfits, fmt.Errorf("#%d: %w", i, err))
+	}
+	return 0, fmt.Errorf("what %s did is none of its states #%d to #%d:\n%w", r.name, first, last, errors.Join(misfits...))
+}

@@ -1,0 +1,160 @@
+// Seeds runs the simulation's tests over a range of seeds, one process each, on
+// a Go runtime whose scheduler follows the seed. The same commit, toolchain and
+// seed give the same run, message for message.
+//
+//	go run ./internal/lab/sim/seeds -count 10000     # look for failures
+//	go run ./internal/lab/sim/seeds -from 4711 -v    # replay one, with its log
+//	go run ./internal/lab/sim/seeds -count 20 -twice # show that runs repeat
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const simPackage = "github.com/realmfs/realmfs/internal/lab/sim"
+
+type options struct {
+	from, count    uint64
+	jobs           int
+	test           string
+	twice, verbose bool
+}
+
+func main() {
+	var o options
+	flag.Uint64Var(&o.from, "from", 1, "the first seed")
+	flag.Uint64Var(&o.count, "count", 1, "how many seeds")
+	flag.IntVar(&o.jobs, "jobs", runtime.GOMAXPROCS(0), "how many to run at once")
+	flag.StringVar(&o.test, "test", "TestFaults", "TestFaults or TestModel")
+	flag.BoolVar(&o.twice, "twice", false, "run each seed twice, and fail unless the traces are the same")
+	flag.BoolVar(&o.verbose, "v", false, "print each run's operations, faults and server logs")
+	flag.Parse()
+	if err := run(o); err != nil {
+		fmt.Fprintln(os.Stderr, "seeds:", err)
+		os.Exit(1)
+	}
+}
+
+func run(o options) error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	dir, err := os.MkdirTemp("", "realmfs-seeds")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	binary, err := build(ctx, dir)
+	if err != nil {
+		return err
+	}
+
+	start, all := time.Now(), tally{counts: map[string]int{}}
+	var jobs errgroup.Group
+	jobs.SetLimit(max(o.jobs, 1))
+	for seed := o.from; seed < o.from+o.count && ctx.Err() == nil; seed++ {
+		jobs.Go(func() error {
+			output, err := o.check(ctx, binary, seed)
+			if ctx.Err() == nil {
+				all.add(o, seed, output, err)
+			}
+			return ctx.Err()
+		})
+	}
+	interrupted := jobs.Wait()
+	for _, name := range slices.Sorted(maps.Keys(all.counts)) {
+		fmt.Printf("%10d %s\n", all.counts[name], name)
+	}
+	fmt.Printf("%s: %d seeds passed and %d failed in %v\n", o.test, all.passed, len(all.failed), time.Since(start).Round(time.Second))
+	if len(all.failed) > 0 {
+		slices.Sort(all.failed)
+		return fmt.Errorf("failed: %v\nreplay one with: go run ./internal/lab/sim/seeds -test %s -from %d -v", all.failed, o.test, all.failed[0])
+	}
+	return interrupted
+}
+
+func build(ctx context.Context, dir string) (binary string, err error) {
+	overlay, err := writeOverlay(dir)
+	if err != nil {
+		return "", err
+	}
+	binary = filepath.Join(dir, "sim.test")
+	command := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, simPackage)
+	command.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building the simulation: %w\n%s", err, output)
+	}
+	return binary, nil
+}
+
+var (
+	traceLine = regexp.MustCompile(`(?m)^trace [0-9a-f]+$`)
+	countLine = regexp.MustCompile(`(?m)^count (\d+) (.+)$`)
+)
+
+// check runs one seed. The second of two runs collects garbage much more often,
+// so that equal traces don't come from equal luck.
+func (o options) check(ctx context.Context, binary string, seed uint64) (string, error) {
+	output, err := o.once(ctx, binary, seed, "GOGC=200")
+	if err != nil || !o.twice {
+		return output, err
+	}
+	again, err := o.once(ctx, binary, seed, "GOGC=40")
+	if first, second := traceLine.FindString(output), traceLine.FindString(again); err == nil && first != second {
+		err = fmt.Errorf("the runs differ: %s, then %s", first, second)
+	}
+	return again, err
+}
+
+func (o options) once(ctx context.Context, binary string, seed uint64, collector string) (string, error) {
+	command := exec.CommandContext(ctx, binary, "-test.run=^"+o.test+"$", "-test.timeout=2m", "-seeded", "-log="+strconv.FormatBool(o.verbose))
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", collector, fmt.Sprint("REALMFS_SEED=", seed))
+	output, err := command.CombinedOutput()
+	if err == nil && !traceLine.Match(output) {
+		err = fmt.Errorf("%s is not a seeded test", o.test)
+	}
+	return string(output), err
+}
+
+// tally adds up what the runs report.
+type tally struct {
+	mu     sync.Mutex
+	passed int
+	failed []uint64
+	counts map[string]int
+}
+
+func (t *tally) add(o options, seed uint64, output string, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, match := range countLine.FindAllStringSubmatch(output, -1) {
+		n, _ := strconv.Atoi(match[1]) // The pattern admits only digits.
+		t.counts[match[2]] += n
+	}
+	output = countLine.ReplaceAllString(output, "")
+	if o.verbose {
+		fmt.Println(strings.TrimSpace(output))
+	}
+	if err == nil {
+		t.passed++
+		return
+	}
+	t.failed = append(t.failed, seed)
+	lines := strings.FieldsFunc(output, func(r rune) bool { return r == '\n' })
+	fmt.Printf("seed %d: %v\n\t%s\n", seed, err, strings.Join(lines[:min(len(lines), 8)], "\n\t"))
+}
