@@ -1,0 +1,206 @@
+package cli
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"os/user"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+// snapshotReport is a snapshot in --json.
+type snapshotReport struct {
+	Name      string    `json:"name"`
+	Path      string    `json:"path"`
+	Sequence  uint64    `json:"sequence"`
+	Created   time.Time `json:"created"`
+	UID       uint32    `json:"uid"`
+	Inherited bool      `json:"inherited"` // Taken of an ancestor.
+}
+
+func reportSnapshot(dir string, s client.Snapshot) snapshotReport {
+	path := filepath.Join(dir, realm.SnapDir, s.Name)
+	return snapshotReport{s.Name, path, s.Sequence, s.Created, s.UID, strings.HasPrefix(s.Name, "_")}
+}
+
+func newSnapshot() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "snapshot",
+		Short: "Create, list and delete the snapshots of a directory",
+		Long: `Create, list and delete the snapshots of a directory in a mount.
+
+Whoever may write to a directory may do so. mkdir, ls and rmdir in its hidden
+.snap directory do the same.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	asJSON := cmd.PersistentFlags().Bool("json", false, "print JSON")
+	cmd.AddCommand(newSnapshotCreate(asJSON), newSnapshotList(asJSON), newSnapshotDelete(asJSON))
+	return cmd
+}
+
+func newSnapshotCreate(asJSON *bool) *cobra.Command {
+	var flush time.Duration
+	cmd := &cobra.Command{
+		Use:   "create PATH [NAME]",
+		Short: "Take a snapshot of a directory and all beneath it",
+		Long: `Take a snapshot of a directory and all beneath it. NAME is the time, if left out.
+
+It holds every write that close or fsync had confirmed, and waits for no client.
+With --flush it also holds what reachable clients had written and not confirmed.`,
+		Example: `  realmfs snapshot create shots/010 before-review
+  realmfs snapshot create shots/010 --flush 2s`,
+		Args: cobra.RangeArgs(1, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if flush < 0 {
+				return errors.New("--flush cannot be negative")
+			}
+			dir, name := args[0], time.Now().UTC().Format("2006-01-02-150405.000000")
+			if len(args) > 1 {
+				name = args[1]
+			}
+			snapshot, err := control.CreateSnapshot(dir, name, flush)
+			if err != nil {
+				return fmt.Errorf("cannot create snapshot %q of %s: %w", name, dir, explainSnapshotError(err))
+			}
+			report := reportSnapshot(dir, snapshot)
+			if *asJSON {
+				return printJSON(cmd, report)
+			}
+			cmd.Println("Created", report.Path)
+			return nil
+		},
+	}
+	cmd.Flags().DurationVar(&flush, "flush", 0, "first let reachable writers flush, for at most this `DURATION`")
+	return cmd
+}
+
+func newSnapshotList(asJSON *bool) *cobra.Command {
+	return &cobra.Command{
+		Use:   "list PATH",
+		Short: "List the snapshots that hold a directory, oldest first",
+		Long: `List the snapshots that hold a directory, oldest first.
+
+Those that were taken of an ancestor are called _NAME_INODE.`,
+		Example: "  realmfs snapshot list shots/010",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			snapshots, err := control.Snapshots(args[0])
+			if err != nil {
+				return fmt.Errorf("cannot list the snapshots of %s: %w", args[0], explainSnapshotError(err))
+			}
+			reports := []snapshotReport{}
+			for _, s := range snapshots {
+				reports = append(reports, reportSnapshot(args[0], s))
+			}
+			if *asJSON {
+				return printJSON(cmd, reports)
+			}
+			return printSnapshots(cmd, args[0], reports)
+		},
+	}
+}
+
+func printSnapshots(cmd *cobra.Command, dir string, reports []snapshotReport) error {
+	if len(reports) == 0 {
+		cmd.Printf("%s has no snapshots.\n", dir)
+		return nil
+	}
+	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tCREATED\tBY\tSEQUENCE")
+	for _, s := range reports {
+		by := fmt.Sprint(s.UID)
+		if known, err := user.LookupId(by); err == nil {
+			by = known.Username
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\n", s.Name, s.Created.Local().Format(time.DateTime), by, s.Sequence)
+	}
+	return table.Flush()
+}
+
+func newSnapshotDelete(asJSON *bool) *cobra.Command {
+	var yes bool
+	cmd := &cobra.Command{
+		Use:   "delete PATH NAME",
+		Short: "Delete a snapshot",
+		Long: `Delete a snapshot, after asking. It is gone at once; the space that nothing else
+holds is freed in the background.`,
+		Example: "  realmfs snapshot delete shots/010 before-review --yes",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			report, err := deleteSnapshot(cmd, args[0], args[1], yes)
+			if err != nil {
+				return fmt.Errorf("cannot delete snapshot %q of %s: %w", args[1], args[0], explainSnapshotError(err))
+			}
+			if *asJSON {
+				return printJSON(cmd, report)
+			}
+			cmd.Println("Deleted", report.Path)
+			return nil
+		},
+	}
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "don't ask")
+	return cmd
+}
+
+func deleteSnapshot(cmd *cobra.Command, dir, name string, yes bool) (report snapshotReport, err error) {
+	snapshots, err := control.Snapshots(dir)
+	if err != nil {
+		return report, err
+	}
+	index := slices.IndexFunc(snapshots, func(s client.Snapshot) bool { return s.Name == name })
+	if index < 0 {
+		return report, errors.New("there is none of that name; see 'realmfs snapshot list'")
+	}
+	if report = reportSnapshot(dir, snapshots[index]); report.Inherited {
+		return report, errors.New("it was taken of an ancestor, and can be deleted only there")
+	}
+	question := fmt.Sprintf("Delete %s, taken %s? What only it holds is lost for good.",
+		report.Path, report.Created.Local().Format(time.DateTime))
+	if !yes && !confirm(cmd, question) {
+		return report, errors.New("not confirmed; answer y, or pass --yes")
+	}
+	// Not report.Path, in which Join has resolved any ".." without the kernel.
+	return report, syscall.Rmdir(dir + "/" + realm.SnapDir + "/" + name)
+}
+
+func confirm(cmd *cobra.Command, question string) bool {
+	cmd.PrintErr(question, " [y/N] ")
+	answer := make(chan string, 1)
+	go func() { // A read of the terminal cannot be cancelled, and the process is about to end.
+		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
+		answer <- strings.ToLower(strings.TrimSpace(line))
+	}()
+	select {
+	case line := <-answer:
+		return line == "y" || line == "yes"
+	case <-cmd.Context().Done():
+		return false
+	}
+}
+
+func explainSnapshotError(err error) error {
+	switch {
+	case errors.Is(err, os.ErrExist):
+		return errors.New("it has one of that name already")
+	case errors.Is(err, syscall.EINVAL):
+		return errors.New(`a name must not be empty, ".", ".." or ".snap", start with "_", or contain "/"`)
+	case errors.Is(err, syscall.ENAMETOOLONG):
+		return fmt.Errorf("%w: a snapshot's may have %d bytes", err, realm.MaxSnapshotName)
+	case errors.Is(err, syscall.EROFS):
+		return errors.New("that path is in .snap; give the live directory")
+	}
+	return err
+}

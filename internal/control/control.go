@@ -1,0 +1,194 @@
+// Package control lets a command that has only a path talk to the mount that
+// serves it. A message is an ioctl on an open directory, so the kernel finds the
+// mount and vouches for the caller. Nothing is stored.
+//
+// The ioctl's one buffer carries the request there and the reply back:
+//
+//	| JSON | zeros, up to bufferSize |
+//
+// The ioctl's number holds the version of these messages.
+package control
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+const (
+	version    = 1
+	bufferSize = 16000 // An ioctl's number has 14 bits for it.
+	pageSize   = 32    // So many snapshots fit, with the longest names.
+
+	// Ioctl is _IOWR(0xe7, version, [bufferSize]byte).
+	Ioctl = 3<<30 | bufferSize<<16 | 0xe7<<8 | version
+)
+
+// ErrNotMounted means that no realmfs mount of this version serves a path.
+var ErrNotMounted = errors.New("not a directory in a realmfs mount")
+
+type operation string
+
+const (
+	opCreate   operation = "create"
+	opList     operation = "list"
+	opCounters operation = "counters"
+)
+
+// Names travel as bytes, since JSON would mend those that are not UTF-8.
+type request struct {
+	Operation operation
+	Name      []byte
+	Flush     time.Duration
+	After     uint64 // List the snapshots with a higher sequence.
+}
+
+type reply struct {
+	Snapshots []snapshot
+	More      bool
+	Counters  *client.Counters
+}
+
+type snapshot struct {
+	client.Snapshot
+	Name []byte
+}
+
+func (s snapshot) unpack() client.Snapshot {
+	s.Snapshot.Name = string(s.Name)
+	return s.Snapshot
+}
+
+// Directory is the mount's side: an open directory, as its caller may use it.
+type Directory interface {
+	CreateSnapshot(name string, options client.SnapshotOptions) (client.Snapshot, error)
+	Snapshots() ([]client.Snapshot, error)
+	Counters() client.Counters
+}
+
+// Serve answers one message.
+func Serve(message, answer []byte, dir Directory) error {
+	var in request
+	if decode(message, &in) != nil || in.Flush < 0 {
+		return syscall.EINVAL
+	}
+	var out reply
+	var snapshots []client.Snapshot
+	var err error
+	switch in.Operation {
+	case opCreate:
+		snapshots = make([]client.Snapshot, 1)
+		snapshots[0], err = dir.CreateSnapshot(string(in.Name), client.SnapshotOptions{Flush: in.Flush})
+	case opList:
+		snapshots, err = dir.Snapshots()
+		snapshots = slices.DeleteFunc(snapshots, func(s client.Snapshot) bool { return s.Sequence <= in.After })
+	case opCounters:
+		out.Counters = new(dir.Counters())
+	default:
+		err = syscall.EINVAL
+	}
+	if err != nil {
+		return err
+	}
+	out.More = len(snapshots) > pageSize
+	for _, s := range snapshots[:min(len(snapshots), pageSize)] {
+		out.Snapshots = append(out.Snapshots, snapshot{s, []byte(s.Name)})
+	}
+	return encode(answer, out)
+}
+
+// CreateSnapshot takes a snapshot of a directory. If flush is not 0, reachable
+// writers first get that long to commit what they have not confirmed.
+func CreateSnapshot(dir, name string, flush time.Duration) (client.Snapshot, error) {
+	out, err := call(dir, request{Operation: opCreate, Name: []byte(name), Flush: flush})
+	if err != nil {
+		return client.Snapshot{}, err
+	}
+	if len(out.Snapshots) != 1 {
+		return client.Snapshot{}, ErrNotMounted
+	}
+	return out.Snapshots[0].unpack(), nil
+}
+
+// Snapshots returns those that hold a directory, oldest first.
+func Snapshots(dir string) ([]client.Snapshot, error) {
+	var all []client.Snapshot
+	for in := (request{Operation: opList}); ; {
+		out, err := call(dir, in)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range out.Snapshots {
+			all, in.After = append(all, s.unpack()), s.Sequence
+		}
+		if !out.More {
+			return all, nil
+		}
+	}
+}
+
+// Counters returns the counters of the mount that serves a directory.
+func Counters(dir string) (client.Counters, error) {
+	out, err := call(dir, request{Operation: opCounters})
+	if err != nil {
+		return client.Counters{}, err
+	}
+	if out.Counters == nil {
+		return client.Counters{}, ErrNotMounted
+	}
+	return *out.Counters, nil
+}
+
+func call(dir string, in request) (out reply, err error) {
+	file, err := os.OpenFile(dir, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return out, errors.Unwrap(err) // The caller knows the path.
+	}
+	defer file.Close()
+	// Another file system might give the ioctl's number a meaning of its own.
+	var fs unix.Statfs_t
+	if err := unix.Fstatfs(int(file.Fd()), &fs); err != nil {
+		return out, err
+	} else if fs.Type != unix.FUSE_SUPER_MAGIC {
+		return out, ErrNotMounted
+	}
+	buffer := make([]byte, bufferSize)
+	if err := encode(buffer, in); err != nil {
+		return out, err
+	}
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), Ioctl, uintptr(unsafe.Pointer(&buffer[0])))
+	if errno == syscall.ENOTTY || errno == syscall.ENOSYS {
+		return out, ErrNotMounted
+	} else if errno != 0 {
+		return out, errno
+	}
+	if err := decode(buffer, &out); err != nil {
+		return out, fmt.Errorf("%w: %w", ErrNotMounted, err)
+	}
+	return out, nil
+}
+
+func encode(buffer []byte, value any) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	} else if len(text) > len(buffer) {
+		return syscall.ENAMETOOLONG
+	}
+	clear(buffer[copy(buffer, text):])
+	return nil
+}
+
+func decode(buffer []byte, value any) error {
+	return json.Unmarshal(bytes.TrimRight(buffer, "\x00"), value)
+}

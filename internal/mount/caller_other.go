@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package mount
+
+func oldPathArguments(int) []int { return nil }

@@ -1,0 +1,214 @@
+package mount
+
+import (
+	"os"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+const (
+	// openFlags are those that the client heeds.
+	openFlags = syscall.O_ACCMODE | syscall.O_TRUNC | syscall.O_SYNC | syscall.O_DSYNC
+	// The kernel cuts a direct write() after so many pages of the caller's memory
+	// that the piece is longer than this, and does not say whether it did.
+	wholeWrite = maxRequest - 4096
+)
+
+func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	var file *client.File
+	err := r.checked(func() (err error) {
+		file, err = r.open(int(in.Flags) & openFlags)
+		return err
+	}, r.node)
+	if err == nil {
+		err = r.opened(file, in.Flags, in.Mode, out)
+	}
+	return r.finish(err)
+}
+
+// open opens by name if the kernel may have used a cached one, which checks the
+// name, the path and the contents in one round trip.
+func (r *request) open(flags int) (*client.File, error) {
+	options := client.OpenOptions{Flags: flags}
+	names := r.names(r.node)
+	if len(names) > 1 {
+		if err := r.verify(r.node); err != nil {
+			return nil, err
+		}
+	}
+	if len(names) == 0 {
+		return r.client.OpenNode(r.ctx, client.Ref{Node: r.node.id}, options)
+	}
+	reads := flags&syscall.O_ACCMODE != syscall.O_WRONLY && flags&syscall.O_TRUNC == 0
+	options.Check = func(attr client.Attr) error {
+		if attr.Node != r.node.id {
+			return syscall.ESTALE
+		} else if reads && r.table.hasWrongSize(r.thread, r.node, attr.Size) {
+			return &wrongWay{}
+		}
+		return nil
+	}
+	file, err := r.client.Open(r.ctx, r.place(names[0].parent, names[0].name), options)
+	if isGone(err) {
+		err = syscall.ESTALE
+	}
+	return file, err
+}
+
+// opened hands a file to the kernel.
+func (r *request) opened(file *client.File, flags, fuseFlags uint32, out *fuse.OpenOut) error {
+	attr, err := file.Stat(r.ctx, client.Recent)
+	if err == nil {
+		r.refresh(r.node, attr)
+		if fuseFlags&fuse.OPEN_KILL_SUIDGID != 0 && !file.Created() {
+			err = r.dropPrivileges()
+		}
+	}
+	if err != nil {
+		_ = file.Close(r.fileSystem.ctx) // The first error is the one to tell.
+		return err
+	}
+	r.table.countOpens(r.node, 1)
+	out.Fh, out.OpenFlags = r.files.add(file), fuse.FOPEN_KEEP_CACHE
+	if flags&syscall.O_ACCMODE != syscall.O_RDONLY {
+		// The page cache would cut writes up at its own boundaries.
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
+	if r.node.id.ReadOnly() {
+		out.OpenFlags |= fuse.FOPEN_NOFLUSH
+	}
+	return nil
+}
+
+func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	options := client.OpenOptions{
+		Flags: int(in.Flags)&(openFlags|os.O_EXCL) | os.O_CREATE,
+		Mode:  in.Mode & 0o7777, UID: in.Uid, GID: in.Gid,
+		Check: func(attr client.Attr) error { return mayOpenInstead(in, attr) },
+	}
+	dir := r.node
+	var file *client.File
+	err := r.checked(func() (err error) {
+		file, err = f.client.Open(r.ctx, r.place(dir, name), options)
+		return err
+	}, dir)
+	if err != nil {
+		return r.finish(err)
+	}
+	attr, err := file.Stat(r.ctx, client.Recent)
+	if err != nil {
+		_ = file.Close(f.ctx) // The first error is the one to tell.
+		return r.finish(err)
+	}
+	r.node = f.table.enter(r.thread, dir, name, attr, &out.EntryOut)
+	if err = r.opened(file, in.Flags, in.OpenFlags, &out.OpenOut); err != nil {
+		f.table.forget(r.node.number, 1)
+	}
+	return r.finish(err)
+}
+
+// mayOpenInstead judges a file that another client has made since the kernel
+// found its name free. The kernel believes it new, and checks no permission.
+func mayOpenInstead(in *fuse.CreateIn, attr client.Attr) error {
+	if attr.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return &wrongWay{}
+	}
+	var want uint32
+	if in.Flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+		want |= fuse.R_OK
+	}
+	if in.Flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY {
+		want |= fuse.W_OK
+	}
+	if !mayAccess(in.Caller, attr, want) {
+		return syscall.EACCES
+	}
+	return nil
+}
+
+func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	n, err := f.files.get(in.Fh).ReadAt(r.ctx, buffer[:in.Size], int64(in.Offset))
+	if err != nil {
+		return nil, r.status(err)
+	}
+	return fuse.ReadResultData(buffer[:n]), fuse.OK
+}
+
+func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	r := f.start(interrupt, &in.InHeader)
+	defer r.end()
+	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		if err := r.dropPrivileges(); err != nil {
+			return 0, r.status(err)
+		}
+	}
+	mapped := in.WriteFlags&fuse.WRITE_CACHE != 0
+	_, err := f.files.get(in.Fh).Write(r.ctx, client.Write{
+		Data:   data,
+		Offset: int64(in.Offset),
+		Append: !mapped && in.Flags&syscall.O_APPEND != 0, // The kernel's idea of the end may be old.
+		More:   !mapped && len(data) > wholeWrite,
+		Caller: uint64(r.thread),
+	})
+	if err != nil {
+		return 0, r.status(err)
+	}
+	f.table.wrote(r.node, in.Offset+uint64(len(data)))
+	return uint32(len(data)), fuse.OK
+}
+
+// Flush is close(2), which does not wait for Release.
+func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	file := f.files.get(in.Fh)
+	err := file.Flush(r.ctx)
+	if unlockErr := r.unlockAll(file, in.LockOwner); err == nil {
+		err = unlockErr
+	}
+	return r.status(err)
+}
+
+func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	return r.status(f.files.get(in.Fh).Sync(r.ctx))
+}
+
+func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	n := f.table.node(in.NodeId)
+	f.table.countOpens(n, -1)
+	if err := f.files.take(in.Fh).Close(f.ctx); err != nil && f.ctx.Err() == nil {
+		f.log.Warn("releasing a file", "inode", n.id.Ino, "error", err)
+	}
+}
+
+// Fallocate reserves nothing, because every write takes new space anyway.
+func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	if in.Mode == unix.FALLOC_FL_KEEP_SIZE {
+		return fuse.OK
+	} else if in.Mode != 0 {
+		return fuse.ENOTSUP
+	}
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	file, end := f.files.get(in.Fh), in.Offset+in.Length
+	attr, err := file.Stat(r.ctx, client.Latest)
+	if err == nil && attr.Size < end {
+		err = file.Truncate(r.ctx, end)
+	}
+	if err == nil {
+		f.table.wrote(r.node, end)
+	}
+	return r.status(err)
+}

@@ -1,0 +1,105 @@
+package mount
+
+import (
+	"context"
+	"math"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// releaseLag is how long flock(LOCK_NB) keeps trying. The kernel ends a flock
+// only after close has returned, so its holder may look gone and not yet be.
+const releaseLag = 100 * time.Millisecond
+
+func lockOf(in *fuse.LkIn) client.Lock {
+	lock := client.Lock{
+		Start: in.Lk.Start, End: in.Lk.End, PID: in.Lk.Pid,
+		Flock: in.LkFlags&fuse.LK_FLOCK != 0, Owner: in.Owner,
+	}
+	switch in.Lk.Typ {
+	case syscall.F_RDLCK:
+		lock.Kind = client.Shared
+	case syscall.F_WRLCK:
+		lock.Kind = client.Exclusive
+	}
+	return lock
+}
+
+func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	out.Lk.Typ = syscall.F_UNLCK
+	if r.node.id.ReadOnly() {
+		return fuse.OK
+	}
+	conflict, err := f.files.get(in.Fh).TestLock(r.ctx, lockOf(in))
+	if err == nil && conflict.Kind != client.Unlocked {
+		out.Lk = fuse.FileLock{Start: conflict.Start, End: conflict.End, Pid: conflict.PID, Typ: syscall.F_RDLCK}
+		if conflict.Kind == client.Exclusive {
+			out.Lk.Typ = syscall.F_WRLCK
+		}
+	}
+	return r.status(err)
+}
+
+func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	err := r.lock(r.ctx, in, false)
+	if in.LkFlags&fuse.LK_FLOCK != 0 {
+		for pause := releaseLag / 16; pause < releaseLag && client.Errno(err) == syscall.EAGAIN; pause *= 2 {
+			time.Sleep(pause)
+			err = r.lock(r.ctx, in, false)
+		}
+	}
+	return r.status(err)
+}
+
+// SetLkw is the one request that any signal ends. The kernel restarts it if the
+// signal's handler asks for that.
+func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	// A lock that is free is taken whatever signals come.
+	if err := r.lock(r.ctx, in, false); client.Errno(err) != syscall.EAGAIN {
+		return r.status(err)
+	}
+	waiting, stop := context.WithCancel(r.ctx)
+	defer stop()
+	go func() {
+		select {
+		case <-interrupt:
+			stop()
+		case <-waiting.Done():
+		}
+	}()
+	return r.status(r.lock(waiting, in, true))
+}
+
+func (r *request) lock(waiting context.Context, in *fuse.LkIn, wait bool) error {
+	if r.node.id.ReadOnly() {
+		return nil // There is no writer to keep out.
+	}
+	file, lock := r.files.get(in.Fh), lockOf(in)
+	if err := file.SetLock(waiting, lock, wait); err != nil || lock.Kind == client.Unlocked {
+		return err
+	}
+	// Whoever takes a lock must see what the last holder wrote.
+	attr, err := file.Stat(r.ctx, client.Latest)
+	if err == nil {
+		r.refresh(r.node, attr)
+	}
+	return err
+}
+
+// unlockAll ends a process's fcntl locks on a file, as closing any descriptor does.
+func (r *request) unlockAll(file *client.File, owner uint64) error {
+	if r.node.id.ReadOnly() {
+		return nil
+	}
+	return file.SetLock(r.ctx, client.Lock{Kind: client.Unlocked, End: math.MaxInt64, Owner: owner}, false)
+}

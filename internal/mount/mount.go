@@ -1,0 +1,168 @@
+// Package mount serves a client's view of the file system to the Linux kernel,
+// through FUSE. It owns the table of what the kernel has been told (table.go),
+// and turns requests into calls of the client and errors into errnos. Nothing
+// here survives a crash, and the kernel checks the permissions.
+//
+// The kernel may keep names and attributes for under a second, counted from
+// when the shard gave them, and never that a name is missing. Whatever opens or
+// changes something by path has the names on that path checked (check.go).
+package mount
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/debug"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// maxRequest is the most that the kernel reads or writes in one request.
+const maxRequest = 1 << 20
+
+// Config says what to mount, and where.
+type Config struct {
+	Client *client.Client
+	Dir    string
+	// Options are further mount options, such as "suid". Without any, the mount
+	// is nosuid and nodev. Root's mounts are always open to other users.
+	Options []string
+	Trace   bool // Log every request of the kernel.
+	Log     *slog.Logger
+}
+
+// fileSystem answers the kernel. What it leaves out gets ENOSYS, and the kernel
+// then does without: statx, copy_file_range and O_TMPFILE.
+type fileSystem struct {
+	fuse.RawFileSystem
+
+	ctx    context.Context // Ends with the mount.
+	client *client.Client
+	server *fuse.Server
+	log    *slog.Logger
+	table  *table
+	files  handles[client.File]
+	dirs   handles[listing]
+}
+
+// Run mounts the file system and serves it, until ctx ends or somebody unmounts
+// it. If it is in use when ctx ends, it is detached, and its users get errors.
+func Run(ctx context.Context, config Config) error {
+	dir, err := filepath.Abs(config.Dir)
+	if err != nil {
+		return err
+	}
+	var owned sync.WaitGroup
+	defer owned.Wait()
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+
+	f := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		ctx:           serving,
+		client:        config.Client,
+		log:           config.Log,
+		table:         newTable(canInspectCallers()),
+	}
+	if f.server, err = fuse.NewServer(f, dir, options(config)); err != nil {
+		return fmt.Errorf("cannot mount %s (that takes /dev/fuse, and root or fusermount3): %w", dir, err)
+	}
+	owned.Go(f.evictDentries)
+	unmounted := make(chan struct{})
+	// Serve ends only when the kernel lets go, which a user of a detached mount
+	// can put off until this process exits. So nothing waits for it then.
+	go func() {
+		defer close(unmounted)
+		f.server.Serve()
+	}()
+	config.Log.Info("mounted", "dir", dir, "session", config.Client.Session())
+
+	select {
+	case <-unmounted:
+		return nil
+	case <-ctx.Done():
+		return detach(dir)
+	}
+}
+
+func options(config Config) *fuse.MountOptions {
+	root := os.Geteuid() == 0
+	return &fuse.MountOptions{
+		FsName:            "realmfs",
+		Name:              "realmfs",
+		Options:           append([]string{"default_permissions"}, config.Options...),
+		AllowOther:        root,
+		DirectMountStrict: root,
+		MaxWrite:          maxRequest,
+		MaxBackground:     128,
+		EnableLocks:       true,
+		DisableSplice:     true,
+		// A link's target never changes, and its inode is never used again.
+		EnableSymlinkCaching: true,
+		// With KILLPRIV_V2, the kernel does not ask for security.capability
+		// before each write.
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
+			fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_IOCTL_DIR,
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+		Debug:                config.Trace,
+		Logger:               slog.NewLogLogger(config.Log.Handler(), slog.LevelInfo),
+		// go-fuse would answer EIO and carry on, with an invariant broken.
+		PanicHandler: func(reason any) fuse.Status {
+			fmt.Fprintf(os.Stderr, "panic: %v\n\n%s", reason, debug.Stack())
+			os.Exit(2)
+			return fuse.EIO
+		},
+	}
+}
+
+func detach(dir string) error {
+	if os.Geteuid() == 0 {
+		if err := unix.Unmount(dir, unix.MNT_DETACH); err != nil && err != unix.EINVAL {
+			return fmt.Errorf("unmount %s: %w", dir, err)
+		}
+		return nil
+	}
+	if output, err := exec.Command("fusermount3", "-uz", dir).CombinedOutput(); err != nil {
+		return fmt.Errorf("unmount %s: %w: %s", dir, err, output)
+	}
+	return nil
+}
+
+// handles numbers what the kernel has open.
+type handles[T any] struct {
+	mu   sync.RWMutex
+	last uint64
+	open map[uint64]*T
+}
+
+func (h *handles[T]) add(value *T) uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.open == nil {
+		h.open = map[uint64]*T{}
+	}
+	h.last++
+	h.open[h.last] = value
+	return h.last
+}
+
+func (h *handles[T]) get(number uint64) *T {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.open[number]
+}
+
+func (h *handles[T]) take(number uint64) *T {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	value := h.open[number]
+	delete(h.open, number)
+	return value
+}

@@ -1,0 +1,132 @@
+package mount
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// Lookup always asks the shard. The kernel is the cache, and asks only when its
+// time is up or it needs the truth.
+func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	r := f.begin(interrupt, in)
+	defer r.end()
+	held := f.table.dentry(r.node, name)
+	var attr client.Attr
+	err := r.checked(func() (err error) {
+		attr, err = f.client.Lookup(r.ctx, r.place(r.node, name), client.Latest)
+		return err
+	}, r.node)
+
+	if _, wrong := errors.AsType[*wrongWay](err); wrong {
+		if r.thread.isMaking(name) {
+			// These calls pass on ESTALE from their last lookup. They do retry
+			// after ESTALE for the change itself, so let them get that far.
+			err = syscall.ENOENT
+		} else if f.table.swallows(r.thread, held) {
+			return fuse.Status(syscall.ESTALE)
+		}
+	}
+	if err == nil {
+		f.table.enter(r.thread, r.node, name, attr, out)
+	} else if isGone(err) {
+		f.table.missing(r.node, name)
+	}
+	return r.status(err)
+}
+
+func (f *fileSystem) Forget(number, lookups uint64) { f.table.forget(number, lookups) }
+
+func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	return f.make(interrupt, &in.InHeader, name, client.Spec{Mode: in.Mode | syscall.S_IFDIR}, out)
+}
+
+func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	return f.make(interrupt, &in.InHeader, name, client.Spec{Mode: in.Mode, Rdev: in.Rdev}, out)
+}
+
+func (f *fileSystem) Symlink(interrupt <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+	return f.make(interrupt, in, name, client.Spec{Mode: syscall.S_IFLNK | 0o777, Target: target}, out)
+}
+
+func (f *fileSystem) make(interrupt <-chan struct{}, in *fuse.InHeader, name string, spec client.Spec, out *fuse.EntryOut) fuse.Status {
+	r := f.begin(interrupt, in)
+	defer r.end()
+	spec.UID, spec.GID = in.Uid, in.Gid
+	return r.finish(r.checked(func() error {
+		attr, err := f.client.Make(r.ctx, r.place(r.node, name), spec)
+		if err == nil {
+			f.table.enter(r.thread, r.node, name, attr, out)
+		}
+		return err
+	}, r.node))
+}
+
+func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	source := f.table.node(in.Oldnodeid)
+	if err := r.verify(source); err != nil {
+		return r.finish(err)
+	}
+	return r.finish(r.checked(func() error {
+		attr, err := f.client.Link(r.ctx, source.id, r.place(r.node, name))
+		if err == nil {
+			f.table.enter(r.thread, r.node, name, attr, out)
+		}
+		return err
+	}, r.node))
+}
+
+func (f *fileSystem) Unlink(interrupt <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return f.remove(interrupt, in, name, false)
+}
+
+func (f *fileSystem) Rmdir(interrupt <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return f.remove(interrupt, in, name, true)
+}
+
+func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name string, dir bool) fuse.Status {
+	r := f.begin(interrupt, in)
+	defer r.end()
+	change := f.table.change(place{r.node, name})
+	err := r.checked(func() error { return f.client.Remove(r.ctx, r.place(r.node, name), dir) }, r.node)
+	change.finish(err == nil, 0)
+	return r.finish(err)
+}
+
+func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	flags, moved := client.RenameFlags(in.Flags), 1
+	if flags&^(client.NoReplace|client.Exchange) != 0 {
+		return r.finish(syscall.EINVAL)
+	} else if flags&client.Exchange != 0 {
+		moved = 2
+	}
+	toDir := f.table.node(in.Newdir)
+	change := f.table.change(place{r.node, from}, place{toDir, to})
+	err := r.checked(func() error {
+		return f.client.Rename(r.ctx, r.place(r.node, from), r.place(toDir, to), flags)
+	}, r.node, toDir)
+	change.finish(err == nil, moved)
+	return r.finish(err)
+}
+
+func (f *fileSystem) Readlink(interrupt <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	r := f.begin(interrupt, in)
+	defer r.end()
+	target, err := f.client.Readlink(r.ctx, client.Ref{Node: r.node.id})
+	return []byte(target), r.status(orMissing(err))
+}
+
+// orMissing is for requests that the kernel might not retry after ESTALE.
+func orMissing(err error) error {
+	if isGone(err) {
+		return syscall.ENOENT
+	}
+	return err
+}

@@ -1,0 +1,78 @@
+package mount
+
+import (
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// pages is what the kernel's page cache may hold of a file.
+type pages struct {
+	used bool // The file has been opened, so there may be some.
+	// If pure, none is older than this generation, or holds uncommitted bytes.
+	pure       bool
+	generation uint64
+}
+
+// refresh makes the kernel give up whatever it has of a node that is older than
+// attr. It does so before the answer to an open or a lock: the flag that asks
+// the kernel to do it afterwards would let a second open slip in between.
+func (f *fileSystem) refresh(n *node, attr client.Attr) {
+	oldAttr, oldPages := f.table.outdated(n, attr)
+	if oldPages {
+		f.server.InodeNotify(n.number, 0, 0)
+		f.table.purged(n, attr)
+	} else if oldAttr {
+		f.forgetAttr(n)
+	}
+}
+
+func (f *fileSystem) forgetAttr(n *node) { f.server.InodeNotify(n.number, -1, 0) }
+
+func (t *table) outdated(n *node, attr client.Attr) (oldAttr, oldPages bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now, latest := time.Now(), kernelAttr(attr)
+	if n.attr != latest {
+		n.attr, n.unsureUntil = latest, now.Add(client.MaxAge)
+	}
+	want := pagesOf(attr)
+	if !n.pages.used || attr.IsDir() {
+		n.pages = want
+		return now.Before(n.unsureUntil), false
+	}
+	return now.Before(n.unsureUntil), n.pages != want || !want.pure
+}
+
+func pagesOf(attr client.Attr) pages {
+	return pages{used: true, pure: !attr.Dirty, generation: attr.Generation}
+}
+
+func (t *table) purged(n *node, attr client.Attr) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n.pages = pagesOf(attr)
+}
+
+// wrote notes a write, after which the kernel takes the file to reach `end` at least.
+func (t *table) wrote(n *node, end uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n.pages.pure, n.unsureUntil = false, time.Now().Add(client.MaxAge)
+	n.attr.Size = max(n.attr.Size, end)
+}
+
+// hasWrongSize reports whether it would help to turn the thread back. The kernel
+// can be made to doubt a size, but sendfile and copy_file_range use it even so.
+// Only a lookup sets it right.
+func (t *table) hasWrongSize(caller thread, n *node, size uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return n.attr.Size != size && !t.retrying.has(caller, time.Now())
+}
+
+func (t *table) countOpens(n *node, more int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n.opens += more
+}

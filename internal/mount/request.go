@@ -1,0 +1,79 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// killPoll is how often a request that waits looks whether its caller is dying.
+const killPoll = 500 * time.Millisecond
+
+// thread is the kernel's id of a calling thread.
+type thread uint32
+
+// request is one request of the kernel, while it is being answered.
+type request struct {
+	*fileSystem
+	ctx    context.Context
+	cancel context.CancelFunc
+	watch  *time.Timer
+	thread thread
+	caller fuse.Caller
+	node   *node
+}
+
+// begin starts any request but a write, which tells that the caller's last
+// write() is over.
+func (f *fileSystem) begin(interrupt <-chan struct{}, header *fuse.InHeader) request {
+	f.client.Returned(uint64(header.Pid))
+	return f.start(interrupt, header)
+}
+
+// start gives the request a context that ends only if the caller is killed. The
+// kernel reports every signal, but programs expect no EINTR from a file system,
+// and Go's get signals all the time.
+func (f *fileSystem) start(interrupt <-chan struct{}, header *fuse.InHeader) request {
+	ctx, cancel := context.WithCancel(f.ctx)
+	caller := thread(header.Pid)
+	watch := time.AfterFunc(killPoll, func() {
+		select {
+		case <-ctx.Done():
+		case <-interrupt:
+			for ctx.Err() == nil && !caller.isDying() {
+				time.Sleep(killPoll)
+			}
+			cancel()
+		}
+	})
+	return request{f, ctx, cancel, watch, caller, header.Caller, f.table.node(header.NodeId)}
+}
+
+func (r *request) end() {
+	r.watch.Stop()
+	r.cancel()
+}
+
+// status turns an error into the kernel's answer.
+func (r *request) status(err error) fuse.Status {
+	if wrong, ok := errors.AsType[*wrongWay](err); ok {
+		r.table.turnBack(r.thread, wrong.stale)
+		return fuse.Status(syscall.ESTALE)
+	}
+	errno := client.Errno(err)
+	if errno == syscall.EIO {
+		r.log.Warn("answering EIO", "inode", r.node.id.Ino, "pid", r.thread, "error", err)
+	}
+	return fuse.Status(errno)
+}
+
+// finish is status for the request with which a call by path ends.
+func (r *request) finish(err error) fuse.Status {
+	r.table.arrive(r.thread)
+	return r.status(err)
+}

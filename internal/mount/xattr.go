@@ -1,0 +1,83 @@
+package mount
+
+import (
+	"strings"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// capabilityXattr is never stored, so no write has to remove it.
+const capabilityXattr = "security.capability"
+
+// isACL is true of attributes that would be stored and not obeyed. Refusing them
+// makes cp and rsync fall back to the mode bits.
+func isACL(name string) bool { return strings.HasPrefix(name, "system.") }
+
+func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
+	if isACL(name) {
+		return 0, fuse.ENOTSUP
+	} else if name == capabilityXattr {
+		return 0, fuse.ENODATA
+	}
+	r := f.begin(interrupt, in)
+	defer r.end()
+	value, err := f.client.GetXattr(r.ctx, client.Ref{Node: r.node.id}, name, client.Recent)
+	if err != nil {
+		return 0, r.status(orMissing(err))
+	}
+	return fill(dest, value)
+}
+
+func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
+	r := f.begin(interrupt, in)
+	defer r.end()
+	names, err := f.client.ListXattrs(r.ctx, client.Ref{Node: r.node.id}, client.Recent)
+	if err != nil {
+		return 0, r.status(orMissing(err))
+	}
+	var list []byte
+	for _, name := range names {
+		if in.Uid == 0 || !strings.HasPrefix(name, "trusted.") {
+			list = append(append(list, name...), 0)
+		}
+	}
+	return fill(dest, list)
+}
+
+func fill(dest, value []byte) (uint32, fuse.Status) {
+	if copy(dest, value) < len(value) {
+		return uint32(len(value)), fuse.ERANGE
+	}
+	return uint32(len(value)), fuse.OK
+}
+
+func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	err := r.mayChangeXattr(name)
+	if err == nil {
+		// The request's buffer is used again once this returns.
+		err = f.client.SetXattr(r.ctx, r.node.id, name, append([]byte{}, value...), int(in.Flags))
+	}
+	return r.finish(orMissing(err))
+}
+
+func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	r := f.begin(interrupt, in)
+	defer r.end()
+	err := r.mayChangeXattr(name)
+	if err == nil {
+		err = f.client.RemoveXattr(r.ctx, r.node.id, name)
+	}
+	return r.finish(orMissing(err))
+}
+
+func (r *request) mayChangeXattr(name string) error {
+	if !r.node.id.ReadOnly() && (isACL(name) || name == capabilityXattr) {
+		return syscall.ENOTSUP
+	}
+	return r.verifyIfByPath()
+}
