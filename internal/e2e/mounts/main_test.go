@@ -1,0 +1,222 @@
+// Package mounts tests the file system as programs see it, through two real
+// mounts of one cluster. Scenarios that need no more than a shell are scripts
+// in testdata. To run one scenario: go test -run Mounts/NAME
+package mounts
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	_ "embed"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/lab/local"
+)
+
+func TestMain(m *testing.M) {
+	if os.Getenv(writerVariable) != "" {
+		runWriter()
+		return
+	}
+	labtest.Main(m)
+}
+
+// dirs is one new directory, as two clients see it.
+type dirs struct{ a, b string }
+
+type scenario struct {
+	name string
+	run  func(*testing.T, dirs)
+}
+
+func TestMounts(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Mounts: 2})
+	all := scripts(t)
+	all = append(all, pathScenarios...)
+	all = append(all, fileScenarios...)
+	all = append(all, lockScenarios...)
+	all = append(all, snapshotScenarios...)
+	for _, s := range all {
+		t.Run(s.name, func(t *testing.T) {
+			d := dirs{filepath.Join(cluster.MountPath(0), s.name), filepath.Join(cluster.MountPath(1), s.name)}
+			check(t, os.Mkdir(d.a, 0o755))
+			s.run(t, d)
+		})
+	}
+	t.Run("all space comes back", func(t *testing.T) {
+		removeEverything(t, cluster.MountPath(1))
+		labtest.Eventually(t, time.Minute, func() error {
+			report, err := cluster.Status(t.Context())
+			if err == nil && (report.StoredBytes != 0 || report.TrimBacklog != 0 || report.Snapshots != 0) {
+				err = fmt.Errorf("%d bytes, a backlog of %d, %d snapshots", report.StoredBytes, report.TrimBacklog, report.Snapshots)
+			}
+			return err
+		})
+	})
+}
+
+func removeEverything(t *testing.T, dir string) {
+	snapshots, err := os.ReadDir(dir + "/.snap")
+	check(t, err)
+	for _, s := range snapshots {
+		if !strings.HasPrefix(s.Name(), "_") {
+			check(t, syscall.Rmdir(dir+"/.snap/"+s.Name()))
+		}
+	}
+	entries, err := os.ReadDir(dir)
+	check(t, err)
+	for _, e := range entries {
+		path := filepath.Join(dir, e.Name())
+		if e.IsDir() {
+			removeEverything(t, path)
+		}
+		check(t, os.Remove(path))
+	}
+}
+
+//go:embed testdata/prelude.bash
+var prelude string
+
+var needs = regexp.MustCompile(`(?m)^# Needs: (.*)$`)
+
+func scripts(t *testing.T) (all []scenario) {
+	paths, err := filepath.Glob("testdata/*.sh")
+	check(t, err)
+	for _, path := range paths {
+		all = append(all, scenario{strings.TrimSuffix(filepath.Base(path), ".sh"), func(t *testing.T, d dirs) {
+			script := read(t, path)
+			if line := needs.FindStringSubmatch(script); line != nil {
+				for need := range strings.FieldsSeq(line[1]) {
+					if need != "root" {
+						labtest.NeedTool(t, need)
+					} else if os.Geteuid() != 0 {
+						labtest.Skip(t, "only root can act as several users")
+					}
+				}
+			}
+			shell(t, d, script)
+		}})
+	}
+	return all
+}
+
+func shell(t *testing.T, d dirs, script string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	scratch := labtest.Dir(t)
+	cmd := exec.CommandContext(ctx, "bash", "-c", "eval \"$PRELUDE\"; "+script)
+	cmd.Env = []string{
+		"A=" + d.a, "B=" + d.b, "T=" + scratch, "HOME=" + scratch, "PRELUDE=" + prelude, "LC_ALL=C",
+		"PATH=" + filepath.Dir(labtest.Binary(t)) + ":" + os.Getenv("PATH"),
+	}
+	cmd.Dir, cmd.WaitDelay = scratch, time.Second
+	if output, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func wantErrno(t *testing.T, err error, want syscall.Errno) {
+	t.Helper()
+	if !errors.Is(err, want) {
+		t.Fatalf("got %v, want %v", err, want)
+	}
+}
+
+func write(t *testing.T, path, text string) {
+	t.Helper()
+	check(t, os.WriteFile(path, []byte(text), 0o644))
+}
+
+func read(t *testing.T, path string) string {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	check(t, err)
+	return string(data)
+}
+
+func wantFile(t *testing.T, path, want string) {
+	t.Helper()
+	if got := read(t, path); got != want {
+		t.Fatalf("%s has %d bytes %.40q, want %d bytes %.40q", path, len(got), got, len(want), want)
+	}
+}
+
+func wantMissing(t *testing.T, path string) {
+	t.Helper()
+	if data, err := os.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("%s should be missing, but gave %.40q, %v", path, data, err)
+	}
+}
+
+func open(t *testing.T, path string, flags int) *os.File {
+	t.Helper()
+	file, err := os.OpenFile(path, flags, 0o644)
+	check(t, err)
+	t.Cleanup(func() { file.Close() })
+	return file
+}
+
+func writeAt(t *testing.T, file *os.File, offset int64, text string) {
+	t.Helper()
+	_, err := file.WriteAt([]byte(text), offset)
+	check(t, err)
+}
+
+func wantAt(t *testing.T, file *os.File, offset int64, want string) {
+	t.Helper()
+	got := make([]byte, len(want))
+	if n, err := file.ReadAt(got, offset); err != nil || !bytes.Equal(got, []byte(want)) {
+		t.Fatalf("at %d of %s: %d bytes %.40q, %v; want %.40q", offset, file.Name(), n, got, err, want)
+	}
+}
+
+func random(size int) string {
+	data := make([]byte, size)
+	rand.Read(data)
+	return string(data)
+}
+
+// together runs the tasks at once, and reports their errors.
+func together(t *testing.T, tasks ...func() error) {
+	t.Helper()
+	errs := make([]error, len(tasks))
+	var running sync.WaitGroup
+	for i, task := range tasks {
+		running.Go(func() { errs[i] = task() })
+	}
+	running.Wait()
+	check(t, errors.Join(errs...))
+}
+
+// repeat returns a task that takes steps, numbered from 1, for a while.
+func repeat(lasting time.Duration, step func(int) error) func() error {
+	return func() error {
+		for i, end := 1, time.Now().Add(lasting); time.Now().Before(end); i++ {
+			if err := step(i); err != nil {
+				return fmt.Errorf("step %d: %w", i, err)
+			}
+		}
+		return nil
+	}
+}

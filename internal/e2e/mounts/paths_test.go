@@ -1,0 +1,355 @@
+package mounts
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/control"
+)
+
+// These change names through mount A while mount B's kernel has them cached.
+var pathScenarios = []scenario{
+	{"first call after an ancestor is swapped", testFirstCallAfterSwap},
+	{"descriptors follow a renamed directory", testDescriptorsFollow},
+	{"a file that is replaced all the time", testReplacedAllTheTime},
+	{"a directory that is swapped all the time", testSwappedAllTheTime},
+	{"a directory that moves under its users", testMovesUnderUsers},
+	{"links are never followed to their old target", testSymlinkReplaced},
+	{"a stale hard link", testStaleHardLink},
+	{"a new name is never missing", testNeverMissing},
+	{"two clients create one name", testCreateRace},
+	{"stat storms stay at the client", testStatStorm},
+	{"a listing keeps its place", testListing},
+}
+
+const hammerTime = 1500 * time.Millisecond
+
+// swapped makes shot/sub with "both" and "old", has B cache it, and then puts a
+// tree with "both" and "new" in its place. It returns B's path to sub.
+func swapped(t *testing.T, d dirs, remove bool) string {
+	for _, tree := range []string{"old", "new"} {
+		check(t, os.MkdirAll(d.a+"/"+tree+"/sub", 0o755))
+		write(t, d.a+"/"+tree+"/sub/both", tree)
+		write(t, d.a+"/"+tree+"/sub/"+tree, tree)
+	}
+	check(t, os.Rename(d.a+"/old", d.a+"/shot"))
+	wantFile(t, d.b+"/shot/sub/both", "old")
+	wantFile(t, d.b+"/shot/sub/old", "old")
+	if remove {
+		check(t, os.RemoveAll(d.a+"/shot"))
+	} else {
+		check(t, os.Rename(d.a+"/shot", d.a+"/retired"))
+	}
+	check(t, os.Rename(d.a+"/new", d.a+"/shot"))
+	return d.b + "/shot/sub"
+}
+
+func testFirstCallAfterSwap(t *testing.T, d dirs) {
+	exclusive := func(path string) error {
+		file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o644)
+		file.Close()
+		return err
+	}
+	contents := func(path string) error {
+		data, err := os.ReadFile(path)
+		if err == nil && string(data) != "new" {
+			return fmt.Errorf("read %q", data)
+		}
+		return err
+	}
+	calls := []struct {
+		name  string
+		call  func(sub string) error
+		errno syscall.Errno
+		after string // What the new directory then lists.
+	}{
+		{"open both", func(s string) error { return contents(s + "/both") }, 0, "[both new]"},
+		{"open new", func(s string) error { return contents(s + "/new") }, 0, "[both new]"},
+		{"open old", func(s string) error { return contents(s + "/old") }, syscall.ENOENT, "[both new]"},
+		{"stat new", func(s string) error { return syscall.Stat(s+"/new", &syscall.Stat_t{}) }, 0, "[both new]"},
+		{"list", func(s string) error { return lists(s, "[both new]") }, 0, "[both new]"},
+		{"create", func(s string) error { return os.WriteFile(s+"/old", nil, 0o644) }, 0, "[both new old]"},
+		{"O_EXCL old", func(s string) error { return exclusive(s + "/old") }, 0, "[both new old]"},
+		{"O_EXCL new", func(s string) error { return exclusive(s + "/new") }, syscall.EEXIST, "[both new]"},
+		{"mkdir", func(s string) error { return os.Mkdir(s+"/x", 0o755) }, 0, "[both new x]"},
+		{"mkdir old", func(s string) error { return os.Mkdir(s+"/old", 0o755) }, 0, "[both new old]"},
+		{"mkdir new", func(s string) error { return os.Mkdir(s+"/new", 0o755) }, syscall.EEXIST, "[both new]"},
+		{"symlink", func(s string) error { return os.Symlink("new", s+"/x") }, 0, "[both new x]"},
+		{"link", func(s string) error { return errors.Join(os.Link(s+"/both", s+"/x"), contents(s+"/x")) }, 0, "[both new x]"},
+		{"unlink both", func(s string) error { return syscall.Unlink(s + "/both") }, 0, "[new]"},
+		{"unlink old", func(s string) error { return syscall.Unlink(s + "/old") }, syscall.ENOENT, "[both new]"},
+		{"rename", func(s string) error { return syscall.Rename(s+"/both", s+"/x") }, 0, "[new x]"},
+		{"truncate old", func(s string) error { return os.Truncate(s+"/old", 0) }, syscall.ENOENT, "[both new]"},
+		{"chmod old", func(s string) error { return os.Chmod(s+"/old", 0o600) }, syscall.ENOENT, "[both new]"},
+		{"snapshot", func(s string) error {
+			return errors.Join(os.Mkdir(s+"/.snap/s", 0o755), contents(s+"/.snap/s/both"))
+		}, 0, "[both new]"},
+	}
+	for i, c := range calls {
+		for _, remove := range []bool{false, true} {
+			t.Run(fmt.Sprint(c.name, " ", remove), func(t *testing.T) {
+				name := fmt.Sprint("/", i, remove)
+				if err := c.call(swapped(t, dirs{d.a + name, d.b + name}, remove)); c.errno != 0 {
+					wantErrno(t, err, c.errno)
+				} else {
+					check(t, err)
+				}
+				check(t, lists(d.a+name+"/shot/sub", c.after))
+			})
+		}
+	}
+}
+
+func lists(dir, want string) error {
+	entries, err := os.ReadDir(dir)
+	var names []string
+	for _, e := range entries {
+		names = append(names, e.Name())
+	}
+	if err == nil && fmt.Sprint(names) != want {
+		return fmt.Errorf("%s lists %v, want %s", dir, names, want)
+	}
+	return err
+}
+
+func readAt(dir *os.File, name string) (string, error) {
+	fd, err := unix.Openat(int(dir.Fd()), name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return "", fmt.Errorf("openat %s: %w", name, err)
+	}
+	file := os.NewFile(uintptr(fd), name)
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	return string(data), err
+}
+
+func testDescriptorsFollow(t *testing.T, d dirs) {
+	runtime.LockOSThread() // What a mount remembers, it remembers by thread.
+	defer runtime.UnlockOSThread()
+	for name, call := range map[string]func(dir, file *os.File) error{
+		"openat":  func(dir, _ *os.File) error { _, err := readAt(dir, "old"); return err },
+		"mkdirat": func(dir, _ *os.File) error { return unix.Mkdirat(int(dir.Fd()), "new", 0o755) },
+		"unlink":  func(dir, _ *os.File) error { return unix.Unlinkat(int(dir.Fd()), "old", 0) },
+		"fstatat": func(dir, _ *os.File) error { return unix.Fstatat(int(dir.Fd()), "unseen", &unix.Stat_t{}, 0) },
+		"fchmod":  func(dir, file *os.File) error { return errors.Join(dir.Chmod(0o700), file.Chmod(0o600)) },
+		"reopen": func(_, file *os.File) error {
+			_, err := os.ReadFile(fmt.Sprint("/proc/self/fd/", file.Fd()))
+			return err
+		},
+	} {
+		a, b := d.a+"/"+name, d.b+"/"+name
+		check(t, errors.Join(os.MkdirAll(a+"/shot/sub", 0o755), os.MkdirAll(a+"/next/sub", 0o755)))
+		write(t, a+"/shot/sub/old", "old")
+		write(t, a+"/shot/sub/unseen", "old")
+		write(t, a+"/next/sub/unseen", "new")
+		fd, err := unix.Open(b+"/shot/sub", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		check(t, err)
+		dir, file := os.NewFile(uintptr(fd), name), open(t, b+"/shot/sub/old", os.O_RDONLY)
+		check(t, unix.Renameat2(unix.AT_FDCWD, a+"/shot", unix.AT_FDCWD, a+"/next", unix.RENAME_EXCHANGE))
+		if err := call(dir, file); err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		// Being let through by descriptor must not excuse the same thread by path.
+		wantFile(t, b+"/shot/sub/unseen", "new")
+		dir.Close()
+	}
+}
+
+// readsLatest returns tasks that read a number by path, which must be no less
+// than the one that was confirmed before.
+func readsLatest(path string, confirmed *atomic.Int64) []func() error {
+	return slices.Repeat([]func() error{repeat(hammerTime, func(int) error {
+		least := confirmed.Load()
+		if _, err := os.Stat(path); err != nil {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		if got, err := strconv.ParseInt(string(data), 10, 64); err != nil || got < least {
+			return fmt.Errorf("read %q after %d was confirmed", data, least)
+		}
+		return nil
+	})}, 3)
+}
+
+func testReplacedAllTheTime(t *testing.T, d dirs) {
+	write(t, d.a+"/frame", "0")
+	var confirmed atomic.Int64
+	tasks := append(readsLatest(d.b+"/frame", &confirmed), readsLatest(d.a+"/frame", &confirmed)...)
+	together(t, append(tasks,
+		repeat(hammerTime, func(int) error { _, err := os.ReadDir(d.b); return err }),
+		repeat(hammerTime, func(i int) error {
+			defer confirmed.Store(int64(i))
+			return errors.Join(os.WriteFile(d.a+"/tmp", fmt.Append(nil, i), 0o644), os.Rename(d.a+"/tmp", d.a+"/frame"))
+		}))...)
+}
+
+func testSwappedAllTheTime(t *testing.T, d dirs) {
+	check(t, os.MkdirAll(d.a+"/shot/sub", 0o755))
+	write(t, d.a+"/shot/sub/frame", "0")
+	var confirmed atomic.Int64
+	together(t, append(readsLatest(d.b+"/shot/sub/frame", &confirmed),
+		repeat(hammerTime, func(int) error { _, err := os.ReadDir(d.b); return err }),
+		repeat(hammerTime, func(i int) error { return os.Mkdir(fmt.Sprint(d.b, "/shot/sub/", i), 0o755) }),
+		repeat(hammerTime, func(i int) error {
+			defer confirmed.Store(int64(i))
+			next := fmt.Sprint(d.a, "/", i)
+			return errors.Join(os.MkdirAll(next+"/sub", 0o755), os.WriteFile(next+"/sub/frame", fmt.Append(nil, i), 0o644),
+				unix.Renameat2(unix.AT_FDCWD, next, unix.AT_FDCWD, d.a+"/shot", unix.RENAME_EXCHANGE))
+		}))...)
+}
+
+func testMovesUnderUsers(t *testing.T, d dirs) {
+	check(t, os.MkdirAll(d.a+"/1/sub", 0o755))
+	write(t, d.a+"/1/sub/frame", "pixels")
+	tasks := []func() error{
+		repeat(hammerTime, func(i int) error { return syscall.Rename(fmt.Sprint(d.a, "/", i), fmt.Sprint(d.a, "/", i+1)) }),
+		repeat(hammerTime, func(int) error { _, err := os.ReadDir(d.b); return err }),
+	}
+	for user, mount := range []string{d.a, d.b, d.b, d.b} {
+		dir, mine := open(t, mount+"/1/sub", os.O_RDONLY), fmt.Sprint("mine", user)
+		tasks = append(tasks, repeat(hammerTime, func(int) error {
+			_, err := readAt(dir, "frame")
+			return errors.Join(err, unix.Mkdirat(int(dir.Fd()), mine, 0o755), unix.Unlinkat(int(dir.Fd()), mine, unix.AT_REMOVEDIR))
+		}))
+	}
+	together(t, tasks...)
+}
+
+func testSymlinkReplaced(t *testing.T, d dirs) {
+	for _, version := range []string{"v1", "v2", "v3"} {
+		check(t, os.Mkdir(d.a+"/"+version, 0o755))
+		write(t, d.a+"/"+version+"/asset", version)
+		check(t, os.Symlink(version, d.a+"/tmp"))
+		check(t, os.Rename(d.a+"/tmp", d.a+"/latest"))
+		wantFile(t, d.b+"/latest/asset", version)
+	}
+}
+
+func testStaleHardLink(t *testing.T, d dirs) {
+	write(t, d.a+"/one", "old")
+	check(t, os.Link(d.a+"/one", d.a+"/two"))
+	wantFile(t, d.b+"/one", "old")
+	wantFile(t, d.b+"/two", "old")
+	write(t, d.a+"/tmp", "new")
+	check(t, os.Rename(d.a+"/tmp", d.a+"/two"))
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	wantFile(t, d.b+"/one", "old")
+	wantFile(t, d.b+"/two", "new")
+}
+
+func testNeverMissing(t *testing.T, d dirs) {
+	for range 10 {
+		wantMissing(t, d.b+"/done")
+		write(t, d.a+"/done", "")
+		_, err := os.Stat(d.b + "/done")
+		check(t, err)
+		check(t, lists(d.b, "[done]"))
+		check(t, os.Remove(d.a+"/done"))
+		check(t, lists(d.b, "[]"))
+	}
+}
+
+func testCreateRace(t *testing.T, d dirs) {
+	for i := range 30 {
+		var winners atomic.Int32
+		racer := func(mount string) func() error {
+			return func() error {
+				shared, err := os.OpenFile(fmt.Sprint(mount, "/shared", i), os.O_CREATE|os.O_WRONLY, 0o644)
+				if err != nil {
+					return err
+				}
+				shared.Close()
+				claim, err := os.OpenFile(fmt.Sprint(mount, "/claim", i), os.O_CREATE|os.O_EXCL, 0o644)
+				if errors.Is(err, fs.ErrExist) {
+					return nil
+				}
+				winners.Add(1)
+				return errors.Join(err, claim.Close())
+			}
+		}
+		if together(t, racer(d.a), racer(d.b)); winners.Load() != 1 {
+			t.Fatalf("O_EXCL succeeded %d times", winners.Load())
+		}
+	}
+}
+
+func testStatStorm(t *testing.T, d dirs) {
+	check(t, os.MkdirAll(d.a+"/x/y", 0o755))
+	write(t, d.a+"/x/y/asset", "1")
+	before, err := control.Counters(d.b)
+	check(t, err)
+	began := time.Now()
+	var changed atomic.Pointer[time.Time]
+	together(t, func() error {
+		time.Sleep(100 * time.Millisecond) // Just after B has cached it is the worst time.
+		defer func() { changed.Store(new(time.Now())) }()
+		return os.WriteFile(d.a+"/x/y/asset", []byte("22"), 0o644)
+	}, repeat(hammerTime, func(int) error {
+		asked, since := time.Now(), changed.Load()
+		info, err := os.Stat(d.b + "/x/y/asset")
+		if err == nil && since != nil && info.Size() != 2 && asked.Sub(*since) > time.Second {
+			return fmt.Errorf("stat is %v behind", asked.Sub(*since))
+		}
+		return err
+	}))
+	after, err := control.Counters(d.b)
+	check(t, err)
+	if reads, seconds := after.MetaReads-before.MetaReads, time.Since(began).Seconds(); float64(reads) > 20*(seconds+1) {
+		t.Errorf("a storm of %.1f s asked the shards %d times", seconds, reads)
+	}
+}
+
+func testListing(t *testing.T, d dirs) {
+	const count = 1500 // More than a page.
+	write(t, d.a+"/seed", "")
+	var makers []func() error
+	for maker := range 15 {
+		own := fmt.Sprint(d.a, "/", maker)
+		makers = append(makers, func() (err error) {
+			for i := 0; i < count/15 && err == nil; i++ {
+				err = syscall.Mknod(fmt.Sprint(own, "-", i), syscall.S_IFREG|0o644, 0)
+			}
+			return err
+		})
+	}
+	together(t, makers...)
+	dir, seen := open(t, d.b, os.O_RDONLY), map[string]bool{}
+	for {
+		names, err := dir.Readdirnames(100)
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		check(t, err)
+		for _, name := range names {
+			if seen[name] {
+				t.Fatalf("%s is listed twice", name)
+			}
+			seen[name] = true
+		}
+		check(t, os.Remove(d.a+"/"+names[0])) // Which must not shift the rest.
+	}
+	if len(seen) != count+1 {
+		t.Fatalf("listed %d of %d", len(seen), count+1)
+	}
+	write(t, d.a+"/late", "")
+	dir.Seek(0, io.SeekStart)
+	if names, err := dir.Readdirnames(0); !slices.Contains(names, "late") {
+		t.Fatalf("rewinding did not show a new name: %v", err)
+	}
+}

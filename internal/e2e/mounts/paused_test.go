@@ -1,0 +1,136 @@
+package mounts
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/lab/local"
+)
+
+// writerVariable turns the test program into a writer of the file that it names.
+// The test cannot hold a file on a paused mount itself: each program that it
+// starts would wait to close its copy.
+const writerVariable = "REALMFS_TEST_WRITER"
+
+// runWriter takes "sync", "close" or text to write, and answers with the error.
+func runWriter() {
+	file, err := os.Create(os.Getenv(writerVariable))
+	for orders := bufio.NewScanner(os.Stdin); orders.Scan(); fmt.Println(err) {
+		switch orders.Text() {
+		case "sync":
+			err = file.Sync()
+		case "close":
+			err = file.Close()
+		default:
+			_, err = file.WriteAt(orders.Bytes(), 0)
+		}
+	}
+}
+
+type writer struct {
+	t       *testing.T
+	orders  io.Writer
+	answers *bufio.Scanner
+}
+
+func startWriter(t *testing.T, path string) writer {
+	cmd := exec.Command(os.Args[0])
+	cmd.Env = append(os.Environ(), writerVariable+"="+path)
+	orders, _ := cmd.StdinPipe()
+	answers, _ := cmd.StdoutPipe()
+	check(t, cmd.Start())
+	t.Cleanup(func() {
+		orders.Close()
+		go cmd.Wait() // If its mount is still paused, it ends with the cluster.
+	})
+	return writer{t, orders, bufio.NewScanner(answers)}
+}
+
+func (w writer) do(order, answer string) {
+	w.t.Helper()
+	fmt.Fprintln(w.orders, order)
+	if w.answers.Scan(); !strings.HasSuffix(w.answers.Text(), answer) {
+		w.t.Fatalf("%s: got %q, want %q", order, w.answers.Text(), answer)
+	}
+}
+
+const (
+	fine = "<nil>"
+	eio  = "input/output error"
+)
+
+// pauseDirty pauses a mount whose writer has confirmed "early" and written "later".
+func pauseDirty(t *testing.T, cluster *local.Cluster, mount int, name string) writer {
+	w := startWriter(t, cluster.MountPath(mount)+"/shot/"+name)
+	node := local.Node{Kind: local.Mount, Index: mount}
+	// On a busy machine the mount may commit by itself before the signal comes.
+	for range 20 {
+		w.do("early", fine)
+		w.do("sync", fine)
+		w.do("later", fine)
+		check(t, cluster.Pause(node))
+		if read(t, cluster.MountPath(0)+"/shot/"+name) == "early" {
+			return w
+		}
+		check(t, cluster.Resume(node))
+	}
+	t.Fatal("the mount never held a write back")
+	return w
+}
+
+// TestPausedWriters shows P5, with one pause under 30 seconds and one over.
+func TestPausedWriters(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Mounts: 3})
+	shot := cluster.MountPath(0) + "/shot"
+	check(t, os.Mkdir(shot, 0o755))
+	long := pauseDirty(t, cluster, 2, "long")
+	short := pauseDirty(t, cluster, 1, "short")
+	paused := time.Now()
+
+	check(t, os.Mkdir(shot+"/.snap/during", 0o755))
+	wantFile(t, shot+"/.snap/during/short", "early")
+	wantFile(t, shot+"/.snap/during/long", "early")
+	write(t, shot+"/tmp", "other")
+	check(t, os.Rename(shot+"/tmp", shot+"/other"))
+	check(t, os.Rename(shot+"/short", shot+"/moved"))
+	_, err := control.CreateSnapshot(shot, "flushed", 200*time.Millisecond)
+	check(t, err)
+	if took := time.Since(paused); took > 5*time.Second {
+		t.Fatalf("the paused writers held up the others for %v", took)
+	}
+
+	time.Sleep(time.Until(paused.Add(27 * time.Second)))
+	check(t, cluster.Resume(local.Node{Kind: local.Mount, Index: 1}))
+	short.do("close", fine)
+	wantFile(t, shot+"/moved", "later")
+
+	// This waits for the lease, which only the fence can end.
+	taker := open(t, shot+"/long", os.O_WRONLY)
+	writeAt(t, taker, 5, " taken")
+	check(t, taker.Close())
+	if took := time.Since(paused); took < 29*time.Second || took > 45*time.Second {
+		t.Errorf("the writer was fenced after %v", took)
+	}
+	check(t, cluster.Resume(local.Node{Kind: local.Mount, Index: 2}))
+	long.do("sync", eio)
+	long.do("again", eio)
+	long.do("close", eio)
+	labtest.Eventually(t, 20*time.Second, func() error {
+		return os.WriteFile(cluster.MountPath(2)+"/shot/recovered", []byte("yes"), 0o644)
+	})
+	wantFile(t, shot+"/recovered", "yes")
+	for _, mount := range cluster.MountPaths() {
+		wantFile(t, mount+"/shot/long", "early taken")
+		wantFile(t, mount+"/shot/.snap/during/short", "early")
+		wantFile(t, mount+"/shot/.snap/during/long", "early")
+	}
+}
