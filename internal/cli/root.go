@@ -65,9 +65,9 @@ func newRoot() *cobra.Command {
 
 	add(groupLocal, "A cluster on this machine:", newUp(), newDown())
 
-	add(groupSnapshot, "Snapshots:")
+	add(groupSnapshot, "Snapshots:", newSnapshot())
 
-	add(groupNode, "The processes of a cluster:", newStore())
+	add(groupNode, "The processes of a cluster:", newStore(), newMount())
 
 	add(groupAdmin, "Looking after a cluster:", newStatus(), newFsck(), newClients(), newForceRecovery())
 

@@ -60,7 +60,8 @@ func (l *listing) fetch(r *request, dir client.Ref, attrs bool) error {
 		after = l.entry(len(l.entries) - 1).Name
 	}
 	changes := r.table.changes(r.node)
-	page, err := r.client.List(r.ctx, dir, after, 0, attrs && len(l.entries) < maxOffered)
+	attrs = attrs && len(l.entries) < maxOffered && !dir.Node.SnapDir // There, each costs a call.
+	page, err := r.client.List(r.ctx, dir, after, 0, attrs)
 	if err != nil {
 		return err
 	}
@@ -134,7 +135,7 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 	return fuse.OK
 }
 
-// offer spares the kernel a lookup. 
+// offer spares the kernel a lookup.
 func (r *request) offer(entry client.Entry, out *fuse.EntryOut) {
 	if entry.Attr != nil && time.Now().Before(entry.Attr.Expires) && r.table.agrees(r.node, entry.Name, *entry.Attr) {
 		r.table.enter(0, r.node, entry.Name, *entry.Attr, out)

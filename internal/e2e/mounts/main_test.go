@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/rand"
 	_ "embed"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -60,10 +61,14 @@ func TestMounts(t *testing.T) {
 		removeEverything(t, cluster.MountPath(1))
 		labtest.Eventually(t, time.Minute, func() error {
 			report, err := cluster.Status(t.Context())
-			if err == nil && (report.StoredBytes != 0 || report.TrimBacklog != 0 || report.Snapshots != 0) {
-				err = fmt.Errorf("%d bytes, a backlog of %d, %d snapshots", report.StoredBytes, report.TrimBacklog, report.Snapshots)
+			if err != nil {
+				return err
 			}
-			return err
+			left, _ := json.Marshal([]any{report.StoredBytes, report.TrimBacklog, report.Snapshots})
+			if string(left) != "[0,0,0]" {
+				return fmt.Errorf("stored bytes, backlog and snapshots are %s", left)
+			}
+			return nil
 		})
 	})
 }
