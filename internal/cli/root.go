@@ -67,7 +67,7 @@ func newRoot() *cobra.Command {
 
 	add(groupSnapshot, "Snapshots:", newSnapshot())
 
-	add(groupNode, "The processes of a cluster:", newStore(), newMount())
+	add(groupNode, "The processes of a cluster:", newMeta(), newStore(), newMount())
 
 	add(groupAdmin, "Looking after a cluster:", newStatus(), newFsck(), newClients(), newForceRecovery())
 
