@@ -1,0 +1,38 @@
+#!/usr/bin/env bash
+# Shows that `realmfs torture` can fail. Applies each patch of this directory, or
+# those given, to a copy of the last commit, and tortures the result. A patch
+# starts with the promise that it breaks, and the flags of the run that should
+# notice. Needs root. JOBS says how many run side by side.
+set -uo pipefail
+here=$(cd "$(dirname "$0")" && pwd)
+top=$(git -C "$here" rev-parse --show-toplevel)
+work=$(mktemp -d -t realmfs-plant.XXXXXX)
+export top work
+
+plant() {
+  local name promise flags found
+  name=$(basename "$1" .patch)
+  promise=$(sed -n 's/^Breaks: //p' "$1")
+  read -ra flags < <(sed -n 's/^Torture: //p' "$1")
+  mkdir "$work/$name"
+  git -C "$top" archive HEAD | tar -xC "$work/$name"
+  if ! (cd "$work/$name" && git apply - && go build -trimpath -o realmfs ./cmd/realmfs) <"$1"; then
+    echo "STALE   $name: it no longer applies or builds"
+    return 1
+  fi
+  "$work/$name/realmfs" torture --dir "$work/$name/run" "${flags[@]}" >"$work/$name.log" 2>&1
+  rm -rf "${work:?}/$name"
+  found=$(sed -n 's/^VIOLATION of \(.*\) at [0-9:.]*: .*/\1/p' "$work/$name.log" | sort -u)
+  if ! grep -qx "$promise" <<<"$found"; then
+    echo "MISSED  $name: no violation of $promise; see $work/$name.log"
+    return 1
+  fi
+  echo "caught  $name: $(paste -sd, <<<"$found")"
+}
+export -f plant
+
+(($#)) || set -- "$here"/*.patch
+printf '%s\0' "$@" | xargs -0 -n 1 -P "${JOBS:-2}" bash -c 'plant "$0"'
+status=$?
+echo "The reports are in $work."
+exit $status
