@@ -64,6 +64,9 @@ func (r *rig) record(name string) string { return filepath.Join(r.Dir, "record",
 func (r *rig) prepare(node local.Node, cmd *exec.Cmd) {
 	cmd.SysProcAttr.Credential = &syscall.Credential{Gid: groupOf(node)}
 	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	if node.Kind == local.Mount {
+		cmd.Args = append(cmd.Args, "--cache", "16MiB") // So that reading again reaches the stores.
+	}
 }
 
 func (r *rig) start(ctx context.Context) error {
