@@ -137,12 +137,12 @@ func (c *change) put(r *record, at place, header int) bool {
 	}
 	used := uses(r.layout.extents)
 	fresh := &blob{contents: r.contents, at: at, header: uint32(header), origin: r.id}
-	for id, set := range used {
+	for _, x := range r.layout.extents {
 		b := fresh
-		if id != own {
-			b = c.blob(id)
+		if x.blob != own {
+			b = c.blob(x.blob)
 		}
-		if b == nil || !b.present.covers(set) {
+		if b == nil || b.length != x.of || !b.present.covers(used[x.blob]) {
 			return false
 		}
 	}

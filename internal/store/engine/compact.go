@@ -22,7 +22,7 @@ const (
 	checkpointEvery = 20 * time.Second
 	// moveBytes is copied at a time, and may delay a client's write by that much.
 	moveBytes = 1 << 20
-	maxSpares = 4
+	maxSpares = 8
 )
 
 // keeper is the state of Run.
@@ -98,7 +98,7 @@ func (e *Engine) tend(ctx context.Context) (compacted bool, err error) {
 		}
 		k.checkpointed, k.changes, k.written = time.Now(), plan.changes, written
 	}
-	if err := e.remove(plan.dead, full); err != nil {
+	if err := e.remove(plan.dead); err != nil {
 		return false, err
 	}
 	if plan.drops-k.drops > max(plan.versions, 1000) && !e.wroteWithin(settleFor) {
@@ -157,7 +157,7 @@ func (e *Engine) survey(full bool) chores {
 }
 
 // remove gives up segments that the durable index does not need.
-func (e *Engine) remove(dead []segmentID, full bool) error {
+func (e *Engine) remove(dead []segmentID) error {
 	e.mu.Lock()
 	for _, id := range dead {
 		e.keeper.addSpare(spare{id, e.segments[id].size})
@@ -165,8 +165,9 @@ func (e *Engine) remove(dead []segmentID, full bool) error {
 	}
 	e.mu.Unlock()
 	keep := 0
-	if !full && e.wroteWithin(settleFor) {
-		keep = maxSpares
+	if e.wroteWithin(settleFor) {
+		// Spares must never be what makes the disk look full.
+		keep = int(min(maxSpares, e.space.stats().FreeBytes/e.space.segmentSize()/4))
 	}
 	for {
 		s, ok := e.keeper.takeSpareBeyond(keep)

@@ -17,7 +17,8 @@ import (
 //	batch    | record | record | ... | zeros to the end of the page |
 //	record   | checksum (4) | header length (4) | moved | contents | id (24) | layout | blocks |
 //	contents | blob length | present blocks | CRC-32C (4) of each present block |
-//	layout   | length | realm | sequence | marks | count | count x (offset, length, blob, from) |
+//	layout   | length | realm | sequence | marks | count | count x extent |
+//	extent   | offset | length | blob, or 0 for the record's own | offset in the blob | blob length |
 //	id       | group (4) | shard (4) | session (8) | number (8) |
 //
 // Fields with no size are varints, and the others big-endian. The checksum covers
@@ -37,7 +38,7 @@ const Format = 1
 const (
 	pageSize     = 4096
 	recordPrefix = 8
-	maxHeader    = 256 + maxExtents*(3+3+10+3)
+	maxHeader    = 256 + maxExtents*(3+3+10+3+3)
 	idLength     = 24
 )
 
@@ -117,7 +118,7 @@ func (c *contents) appendTo(b []byte) []byte {
 func (l *layout) appendTo(b []byte) []byte {
 	b = appendVarints(b, uint64(l.length), l.context.Realm, l.context.Sequence, uint64(l.marks), uint64(len(l.extents)))
 	for _, x := range l.extents {
-		b = appendVarints(b, uint64(x.Offset), uint64(x.Length), uint64(x.blob), uint64(x.from))
+		b = appendVarints(b, uint64(x.Offset), uint64(x.Length), uint64(x.blob), uint64(x.from), uint64(x.of))
 	}
 	return b
 }
@@ -260,8 +261,8 @@ func (d *decoder) layout() *layout {
 	l.extents = make([]extent, d.upTo(maxExtents))
 	var done uint32
 	for i := range l.extents {
-		x := extent{Range{d.upTo(l.length), d.upTo(l.length)}, blobID(d.uint64()), d.upTo(realm.ObjectSize)}
-		d.require(x.Length > 0 && x.Offset >= done && x.end() <= l.length && x.from+x.Length <= realm.ObjectSize)
+		x := extent{Range{d.upTo(l.length), d.upTo(l.length)}, blobID(d.uint64()), d.upTo(realm.ObjectSize), d.upTo(realm.ObjectSize)}
+		d.require(x.Length > 0 && x.Offset >= done && x.end() <= l.length && x.from+x.Length <= x.of)
 		l.extents[i], done = x, x.end()
 	}
 	return l

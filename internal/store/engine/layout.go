@@ -55,13 +55,14 @@ const ownBlob blobID = 0
 type extent struct {
 	Range
 	blob blobID
-	from uint32
+	from uint32 // Where in the blob it starts.
+	of   uint32 // The blob's length.
 }
 
 // clip returns the part of the extent that lies in [start, end).
 func (x extent) clip(start, end uint32) (extent, bool) {
 	start, end = max(start, x.Offset), min(end, x.end())
-	return extent{Range{start, end - start}, x.blob, x.from + start - x.Offset}, start < end
+	return extent{Range{start, end - start}, x.blob, x.from + start - x.Offset, x.of}, start < end
 }
 
 // blocks is a set of the blocks of a blob.
@@ -103,15 +104,15 @@ func within(extents []extent, start, end uint32) []extent {
 	return parts
 }
 
-// overlay lays the ranges, whose bytes follow each other in ownBlob, over the
-// first keep bytes of a base.
-func overlay(base []extent, keep uint32, ranges []Range) []extent {
+// overlay lays the ranges, whose bytes follow each other in an ownBlob of the
+// given length, over the first keep bytes of a base.
+func overlay(base []extent, keep uint32, ranges []Range, length uint32) []extent {
 	var extents []extent
 	var done, from uint32
 	for _, r := range ranges {
 		if r.Length > 0 {
 			extents = append(extents, within(base, done, min(r.Offset, keep))...)
-			extents = append(extents, extent{r, ownBlob, from})
+			extents = append(extents, extent{r, ownBlob, from, length})
 			done, from = r.end(), from+r.Length
 		}
 	}

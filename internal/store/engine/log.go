@@ -81,9 +81,10 @@ func (e *Engine) append(records ...*appending) error {
 
 func (e *Engine) lead() {
 	l := &e.log
+	limit := int(min(maxBatch, e.space.segmentSize()))
 	l.mu.Lock()
 	count, size := 1, l.queue[0].size()
-	for l.queue[0].record != nil && count < len(l.queue) && l.queue[count].record != nil && size+l.queue[count].size() <= maxBatch {
+	for l.queue[0].record != nil && count < len(l.queue) && l.queue[count].record != nil && size+l.queue[count].size() <= limit {
 		count, size = count+1, size+l.queue[count].size()
 	}
 	batch := slices.Clone(l.queue[:count])
@@ -167,7 +168,7 @@ func (e *Engine) writeFailed(err error) error {
 func (e *Engine) makeRoom(size int64) error {
 	l := &e.log
 	limit := e.space.segmentSize()
-	if l.end+size > limit {
+	if l.end >= limit { // Never earlier, which would waste what is preallocated.
 		e.seal()
 	}
 	if l.file == nil {

@@ -51,7 +51,7 @@ func (e *Engine) view(id ID, r Range) (*view, error) {
 	}
 	for _, x := range v.parts {
 		b := v.blobs[x.blob]
-		if b == nil || e.segments[b.at.segment()] == nil || !b.present.covers(v.used[x.blob]) || x.from+x.Length > b.length {
+		if b == nil || e.segments[b.at.segment()] == nil || !b.present.covers(v.used[x.blob]) || b.length != x.of {
 			return nil, e.damagedIndex(fmt.Errorf("version %v lacks blob %x", id, x.blob))
 		}
 	}

@@ -69,14 +69,14 @@ func (e *Engine) writeOn(base *layout, w *Write) error {
 		}
 		shared = base.extents
 	}
-	l := &layout{length: w.Length, context: w.Context, extents: overlay(shared, w.Keep, w.Ranges)}
+	l := &layout{length: w.Length, context: w.Context, extents: overlay(shared, w.Keep, w.Ranges, uint32(len(w.Data)))}
 	data, sums := w.Data, w.Sums
 	if l.wasteful() {
 		var err error
 		if data, err = e.flatten(w); err != nil {
 			return err
 		}
-		l.extents, sums = []extent{{Range: Range{0, w.Length}}}, wire.Checksums(data)
+		l.extents, sums = []extent{{Range{0, w.Length}, ownBlob, 0, w.Length}}, wire.Checksums(data)
 	}
 	r := &record{id: w.ID, layout: l, contents: contents{length: uint32(len(data)), present: blocksOf(0, uint32(len(data)))}}
 	copy(r.sums[:], sums)
@@ -94,19 +94,10 @@ func (l *layout) wasteful() bool {
 	if len(l.extents) > maxExtents {
 		return true
 	}
-	// Looking up the blobs of every small patch would cost more than the patch.
-	// The last byte in use gives a length that is short by less than a block.
-	seen := make(map[blobID]*contents, 1)
+	used, held := uses(l.extents), 0
 	for _, x := range l.extents {
-		if seen[x.blob] == nil {
-			seen[x.blob] = &contents{}
-		}
-		c := seen[x.blob]
-		c.length, c.present = max(c.length, x.from+x.Length), c.present|blocksOf(x.from, x.Length)
-	}
-	held := 0
-	for _, c := range seen {
-		held += c.size(c.present)
+		held += (&contents{length: x.of}).size(used[x.blob])
+		delete(used, x.blob)
 	}
 	return held > 2*int(l.length)+blockSize
 }
