@@ -12,6 +12,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/lab/bench"
 	"github.com/realmfs/realmfs/internal/lab/bench/report"
+	"github.com/realmfs/realmfs/internal/lab/local"
 )
 
 // benchTarget holds the flags that say what to measure.
@@ -57,7 +58,7 @@ Scenarios, which change the defaults shown below (--json shows what was used):
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&target.dir, "dir", "", "a local cluster's directory")
+	flags.StringVar(&target.dir, "dir", "", "the `DIR` of a cluster on this machine (by default that of 'realmfs up')")
 	flags.StringSliceVar(&target.metas, "metas", nil, "meta addresses, to use the client library and no mount")
 	flags.IntVar(&target.clients, "clients", 4, "how many clients to start, with --metas")
 	flags.StringVar(&target.label, "label", "", "what to call the file system in the output")
@@ -128,20 +129,32 @@ func applyScenario(flags *pflag.FlagSet, scenario string) error {
 }
 
 func (t benchTarget) open(ctx context.Context, mounts []string) (target bench.Target, disconnect func() error, err error) {
-	target, disconnect = bench.Target{Dir: t.dir, Label: cmp.Or(t.label, t.dir, "mounts")}, func() error { return nil }
+	disconnect = func() error { return nil }
 	if len(t.metas) > 0 {
-		return target, nil, errors.New("the client library is not there yet")
+		if len(mounts) > 0 {
+			return target, nil, errors.New("give mounts or --metas, not both")
+		}
+		target.Dir, target.Label = t.dir, cmp.Or(t.label, "the client library")
+		if err = checkAddresses("--metas", t.metas...); err == nil {
+			disconnect, err = target.Connect(ctx, t.metas, t.clients)
+		}
+	} else {
+		if len(mounts) == 0 {
+			t.dir = cmp.Or(t.dir, defaultDir())
+			if mounts = bench.Mounts(t.dir); len(mounts) == 0 {
+				return target, nil, fmt.Errorf("no cluster is mounted in %s: start one with 'realmfs up', or give mounts, --dir or --metas", t.dir)
+			}
+		}
+		target.Dir, target.Label = t.dir, cmp.Or(t.label, t.dir, "mounts")
+		for _, mount := range mounts {
+			target.Clients = append(target.Clients, bench.Mount(mount))
+		}
 	}
-	if len(mounts) == 0 && t.dir != "" {
-		mounts = bench.Mounts(t.dir)
+	// The directory may also be that of another file system's cluster.
+	if cluster, err := local.Open(t.dir); t.dir != "" && err == nil {
+		target.Watch(cluster)
 	}
-	if len(mounts) == 0 {
-		return target, nil, errors.New("nothing to measure: give mounts, --metas, or the --dir of a cluster that is up")
-	}
-	for _, mount := range mounts {
-		target.Clients = append(target.Clients, bench.Mount(mount))
-	}
-	return target, disconnect, nil
+	return target, disconnect, err
 }
 
 func printBench(cmd *cobra.Command, result *bench.Result, asJSON bool) (err error) {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/realmfs/realmfs/internal/admin"
 )
 
 // Target is what is measured. Only Clients is needed; a scenario that needs
@@ -22,19 +24,11 @@ type Target struct {
 	// processes to account for and to harm, and mount.K is Clients[K].
 	Dir string
 	// Status reports on the servers.
-	Status func(context.Context) (Status, error)
+	Status func(context.Context) (*admin.Report, error)
 	// Leader returns the node, such as "meta.1", that leads a Raft group.
 	Leader func(ctx context.Context, group int) (string, error)
 	// Revive starts the nodes that are not running.
 	Revive func(context.Context) error
-}
-
-// Status is what the servers say that they hold.
-type Status struct {
-	Healthy     bool  `json:"healthy"`
-	Snapshots   int64 `json:"snapshots"`
-	TrimBacklog int64 `json:"trim_backlog"`
-	StoredBytes int64 `json:"stored_bytes"`
 }
 
 // A run is one scenario in progress. Its phases follow one another.
@@ -56,6 +50,20 @@ type run struct {
 
 	recorder *recorder
 	result   *Result
+	ended    chan error
+}
+
+// stuckAfter is far beyond any recovery. A system call cannot be taken back, so
+// the goroutines of a stuck run stay behind, for the process's exit to end.
+const stuckAfter = 3 * time.Minute
+
+var errStuck = fmt.Errorf("the file system is stuck: an operation has not returned in %v", stuckAfter)
+
+func (r *run) end(err error) {
+	select {
+	case r.ended <- err:
+	default:
+	}
 }
 
 // Run plays a scenario. Wrong answers and failed operations are counted in the
@@ -70,7 +78,7 @@ func Run(ctx context.Context, target Target, config Config) (*Result, error) {
 	}
 	r := &run{
 		Target: target, ctx: ctx, config: config, root: fmt.Sprintf("bench-%08x", rand.Uint32()),
-		clients: len(target.Clients), savers: len(target.Clients), recorder: &recorder{},
+		clients: len(target.Clients), savers: len(target.Clients), recorder: &recorder{}, ended: make(chan error, 1),
 		result: &Result{Format: ResultFormat, Label: target.Label, Clients: len(target.Clients), Config: config, Headline: s.headline},
 	}
 	if r.clients == 0 {
@@ -79,10 +87,16 @@ func Run(ctx context.Context, target Target, config Config) (*Result, error) {
 	if s.oneSaver {
 		r.savers = 1
 	}
-	if err := r.Clients[0].Mkdir(r.root); err != nil {
+	go func() {
+		err := r.Clients[0].Mkdir(r.root)
+		if err == nil {
+			err = errors.Join(r.play(s), r.cleanUp())
+		}
+		r.end(err)
+	}()
+	if err = <-r.ended; errors.Is(err, errStuck) {
 		return nil, err
 	}
-	err = errors.Join(r.play(s), r.cleanUp())
 	r.result.Checked, r.result.Wrong, r.result.Failed = r.recorder.checked.Load(), r.recorder.wrong, r.recorder.failed
 	r.result.Problems = r.recorder.problems
 	return r.result, err
@@ -299,8 +313,8 @@ func (r *run) measure(name string, c Config, others ...stream) *Phase {
 	result := r.recorder.summarize(name, c.Series)
 	result.Usage = meter.stop()
 	if r.Status != nil {
-		if status, err := r.Status(r.ctx); err == nil {
-			result.Status = &status
+		if s, err := r.Status(r.ctx); err == nil && s.Snapshots != nil {
+			result.Status = &Status{s.Healthy, *s.Snapshots, s.TrimBacklog, s.StoredBytes, s.DiskBytes}
 		}
 	}
 	r.result.Phases = append(r.result.Phases, result)

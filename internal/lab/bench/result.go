@@ -44,6 +44,15 @@ type Phase struct {
 	SnapshotsAt []float64          `json:"snapshots_at,omitempty"` // Seconds into the phase.
 }
 
+// Status is what the servers say that they hold.
+type Status struct {
+	Healthy     bool   `json:"healthy"`
+	Snapshots   uint64 `json:"snapshots"`
+	TrimBacklog uint64 `json:"trim_backlog"`
+	StoredBytes uint64 `json:"stored_bytes"`
+	DiskBytes   uint64 `json:"disk_bytes"`
+}
+
 // Stats sums up one kind of operation, failed ones included.
 type Stats struct {
 	Count        int     `json:"count"`
@@ -126,8 +135,8 @@ func (p *Phase) writeTable(text *strings.Builder, first *Phase) {
 			float64(servers.DiskBytes)/float64(saves.Bytes))
 	}
 	if s := p.Status; s != nil {
-		fmt.Fprintf(text, "  at the end: healthy %t, %d snapshots, trim backlog %d, %.0f MiB stored\n",
-			s.Healthy, s.Snapshots, s.TrimBacklog, float64(s.StoredBytes)/mib)
+		fmt.Fprintf(text, "  at the end: healthy %t, %d snapshots, trim backlog %d, %.0f MiB stored in %.0f\n",
+			s.Healthy, s.Snapshots, s.TrimBacklog, float64(s.StoredBytes)/mib, float64(s.DiskBytes)/mib)
 	}
 	for _, name := range slices.Sorted(maps.Keys(p.Figures)) {
 		fmt.Fprintf(text, "  %s: %.6g\n", name, p.Figures[name])

@@ -44,6 +44,7 @@ func (w *worker) space(size int) []byte {
 func (w *worker) timed(name string, size int, do func() error) error {
 	due, queued := w.due, w.queued
 	w.due, w.queued = time.Time{}, 0
+	defer time.AfterFunc(stuckAfter, func() { w.end(errStuck) }).Stop()
 	time.Sleep(time.Until(due))
 	start := time.Now()
 	err := do()
