@@ -2,17 +2,12 @@ package client
 
 import (
 	"context"
-	"errors"
 
 	"github.com/realmfs/realmfs/client/internal/objectmap"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
-
-// attendLimit has a poll made afresh, rather than repeated, when a shard's leader
-// changes: the new one must hear of every file that is open by now.
-const attendLimit = wire.LongPoll * 3 / 2
 
 // interest is what ties the client to a shard.
 type interest struct {
@@ -62,53 +57,54 @@ func (c *Client) attend(shard realm.Shard) {
 
 // poll keeps one Attend in flight to a shard until nothing is left to attend to.
 func (c *Client) poll(s *session, shard realm.Shard) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	interest := c.interest(shard)
 	var flushed uint64
-	for s.ctx.Err() == nil {
-		request := &pb.AttendRequest{
-			Header: c.header(shard, s.id, 0), Flushed: flushed, UnpinBelow: c.ticks + 1,
-			Leaving: !interest.active && len(interest.inodes)+len(interest.pins) == 0,
-		}
-		for ino := range interest.inodes {
-			request.Open = append(request.Open, ino)
-		}
-		for pin := range interest.pins {
-			request.UnpinBelow = min(request.UnpinBelow, pin)
-		}
-		interest.active = false
-
-		reply, err := c.sendAttend(s, shard, request)
-		if wire.Is(err, pb.Failure_FENCED) {
-			c.lose(s, err)
-		}
-		if err != nil || s.ended {
+	for more := true; more && s.ctx.Err() == nil; {
+		var request *pb.AttendRequest
+		// A new leader keeps only the orphans that its first report names.
+		reply, err := wire.Attend.AskAfresh(s.ctx, c.router, shard, func() *pb.AttendRequest {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			request = c.report(s, shard, flushed)
+			return request
+		})
+		if err != nil && s.ctx.Err() == nil && !wire.Is(err, pb.Failure_FENCED) {
+			c.config.Log.Warn("a shard refused a poll", "shard", shard, "error", err)
+			_ = wire.Sleep(s.ctx, wire.LongPoll)
 			continue
 		}
-		c.heed(s, reply)
-		if reply.Flush != 0 && c.flushFor(s) == nil {
-			flushed = reply.Flush
+		c.heard(reply.GetPosition())
+
+		c.mu.Lock()
+		if err != nil && s.ctx.Err() == nil {
+			c.lose(s, err)
 		}
-		if request.Leaving && !interest.active && reply.Flush == 0 {
-			break
+		if err == nil && !s.ended {
+			c.heed(s, reply)
+			if reply.Flush != 0 && c.flushFor(s) == nil {
+				flushed = reply.Flush
+			}
+			if request.Leaving && !c.interest(shard).active && reply.Flush == 0 {
+				more, s.attending[shard] = false, false
+			}
 		}
+		c.mu.Unlock()
 	}
-	delete(s.attending, shard)
 }
 
-// sendAttend gives up Client.mu while it waits.
-func (c *Client) sendAttend(s *session, shard realm.Shard, request *pb.AttendRequest) (*pb.AttendReply, error) {
-	c.mu.Unlock()
-	defer c.mu.Lock()
-	ctx, cancel := context.WithTimeout(s.ctx, attendLimit)
-	defer cancel()
-	reply, err := ask(ctx, c, wire.Attend, shard, request)
-	if err != nil && ctx.Err() == nil && !wire.Is(err, pb.Failure_FENCED) && !errors.Is(err, errClosed) {
-		c.config.Log.Warn("a shard refused a poll", "shard", shard, "error", err)
-		<-ctx.Done()
+func (c *Client) report(s *session, shard realm.Shard, flushed uint64) *pb.AttendRequest {
+	interest := c.interest(shard)
+	request := &pb.AttendRequest{
+		Header: c.header(shard, s.id, 0), Flushed: flushed, UnpinBelow: c.stamp().tick,
+		Leaving: !interest.active && len(interest.inodes)+len(interest.pins) == 0,
 	}
-	return reply, err
+	for ino := range interest.inodes {
+		request.Open = append(request.Open, ino)
+	}
+	for pin := range interest.pins {
+		request.UnpinBelow = min(request.UnpinBelow, pin)
+	}
+	interest.active = false
+	return request
 }
 
 // heed acts on a shard's news.

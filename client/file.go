@@ -191,14 +191,10 @@ func (f *File) confirm(ctx context.Context) error {
 	if err := f.check(); err != nil {
 		return err
 	}
-	writes := f.writes
 	err := f.client.barrier(ctx)
 	if f.lost != nil {
 		f.client.reported(f)
 		return f.lost
-	}
-	if err == nil {
-		f.flushed = max(f.flushed, writes)
 	}
 	return err
 }
@@ -212,8 +208,8 @@ func (f *File) Flush(ctx context.Context) error {
 }
 
 func (f *File) flush(ctx context.Context) error {
-	c, n := f.client, f.inode
-	if err := f.check(); err != nil || f.writes == 0 {
+	c, n, writes := f.client, f.inode, f.writes
+	if err := f.check(); err != nil || f.flushed == writes {
 		return err
 	}
 	if n.writers == 1 && n.lease.state == held {
@@ -221,10 +217,11 @@ func (f *File) flush(ctx context.Context) error {
 	}
 	c.endHold(f)
 	c.review(n)
-	if f.flushed == f.writes && c.backlog.dirty == 0 {
-		return nil
+	err := f.confirm(ctx)
+	if err == nil {
+		f.flushed = max(f.flushed, writes)
 	}
-	return f.confirm(ctx)
+	return err
 }
 
 // Close is Flush, and then ends the handle and its locks, whatever the error.

@@ -124,6 +124,13 @@ func (c *Client) charge(s *session, cost int64) {
 	c.backlog.dirty += cost
 }
 
+// cutIfLong also ensures that a full backlog has something on its way out.
+func (c *Client) cutIfLong(s *session) {
+	if s.open.cost >= min(maxStretchCost, c.config.DirtyBytes/2) {
+		c.cut(s)
+	}
+}
+
 // cut ends the open stretch, as soon as that would split no write().
 func (c *Client) cut(s *session) {
 	if s.open.cutWanted = true; len(c.holds) > 0 || s.ended {

@@ -72,7 +72,7 @@ func (f *File) Write(ctx context.Context, w Write) (offset int64, err error) {
 			offset = int64(at)
 		}
 	}
-	if f.synchronous && !w.More {
+	if f.synchronous {
 		err = f.Sync(ctx)
 	}
 	return offset, err
@@ -92,6 +92,8 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	defer c.review(n)
 	if h := c.holds[f]; h != nil && (h.caller != w.Caller || !w.Append && h.next != uint64(w.Offset)) {
 		c.endHold(f)
+	} else if h != nil {
+		h.busy = true
 	}
 	s, err := f.prepare(ctx, w.More)
 	if offset = uint64(w.Offset); w.Append {
@@ -108,9 +110,7 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		if w.More {
 			c.extendHold(f, w.Caller, offset, len(w.Data))
 		}
-		if s.open.cost >= min(maxStretchCost, c.config.DirtyBytes/2) {
-			c.cut(s)
-		}
+		c.cutIfLong(s)
 		if h := c.holds[f]; w.More && h.bytes < MaxWholeWrite {
 			return offset, nil
 		}
@@ -170,11 +170,9 @@ func (f *File) prepare(ctx context.Context, mayHold bool) (*session, error) {
 }
 
 func (c *Client) hasRoom(s *session, f *File, mayHold bool) bool {
-	if h := c.holds[f]; h != nil {
-		// A continuation must not wait for a commit, which waits for it.
-		h.busy = true
-	} else if c.backlog.dirty >= c.config.DirtyBytes || mayHold && s.open.cutWanted {
-		// Holds that overlap could put off a cut for ever, so new ones wait for it.
+	// A continuation must not wait for a commit, which waits for it. Holds that
+	// overlap could put off a cut for ever, so new ones do wait.
+	if c.holds[f] == nil && (c.backlog.dirty >= c.config.DirtyBytes || mayHold && s.open.cutWanted) {
 		return false
 	}
 	return c.backlog.unstaged < c.backlog.window
@@ -198,9 +196,7 @@ func (f *File) Truncate(ctx context.Context, size uint64) error {
 				c.dropJob(s, ch, index)
 			}
 		}
-		if s.open.cost >= min(maxStretchCost, c.config.DirtyBytes/2) {
-			c.cut(s)
-		}
+		c.cutIfLong(s)
 	}
 	c.review(f.inode)
 	if err == nil && f.synchronous {

@@ -87,10 +87,16 @@ func greet(ctx context.Context, node *Node, metas []string) (*pb.Cluster, []erro
 // Ask calls the leader of a group, again and again until it gets a final answer
 // or the context ends. So the request must be safe to repeat.
 func (m Method[Q, R]) Ask(ctx context.Context, r *Router, group realm.Shard, request *Q) (*R, error) {
+	return m.AskAfresh(ctx, r, group, func() *Q { return request })
+}
+
+// AskAfresh is Ask for a request that reports a changing state, of which a new
+// leader must not get an old picture. Each attempt builds it anew.
+func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shard, build func() *Q) (*R, error) {
 	for backoff := (Backoff{}); ; {
 		route := r.route(group)
 		attempt, done := r.watch(ctx, group, route)
-		reply, err := m.Call(attempt, r.Node, route.address, request)
+		reply, err := m.Call(attempt, r.Node, route.address, build())
 		done()
 		if err == nil || !Passing(err) {
 			r.confirm(route)

@@ -1,0 +1,266 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/sim"
+	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+func TestPitfallNoChangeSucceedsAfterAWriteWasLostInSilence(t *testing.T) {
+	run(t, func(w *world) {
+		w.save(w.a, "asset", []byte("asset"))
+		seven, eight, idle := w.open(w.a, "frame7", create), w.open(w.a, "frame8", create), w.open(w.a, "idle", create)
+		w.write(seven, 0, []byte("lost"))
+		w.write(eight, 0, []byte("lost"))
+		w.fence(w.a)
+		time.Sleep(5 * time.Second)
+
+		w.fails(w.a.FS().WriteFile(w.ctx, "done", nil), syscall.EIO)
+		w.fails(second(idle.WriteAt(w.ctx, []byte("x"), 0)), syscall.EIO)
+		w.holds(w.a, "asset", []byte("asset"))
+		w.shows(seven, nil)
+		w.fails(seven.Sync(w.ctx), syscall.EIO)
+		w.fails(w.a.FS().Mkdir(w.ctx, ".snap/s", 0o755), syscall.EIO)
+		w.fails(eight.Close(w.ctx), syscall.EIO)
+
+		w.within(time.Second, func() { w.save(w.a, "done", nil) })
+		w.write(idle, 0, []byte("x"))
+		w.ok(idle.Close(w.ctx))
+		w.fails(second(seven.WriteAt(w.ctx, []byte("x"), 0)), syscall.EIO)
+		w.fails(seven.Close(w.ctx), syscall.EIO)
+		w.holds(w.b, "frame7", nil)
+		w.tidy()
+	})
+}
+
+func TestAnOperatorResetsAStuckClient(t *testing.T) {
+	run(t, func(w *world) {
+		f, session := w.open(w.a, "f", create), w.a.Session()
+		w.write(f, 0, []byte("lost"))
+		w.fence(w.a)
+		time.Sleep(3 * time.Second)
+		w.equal("stuck", w.a.Counters().Stuck, true)
+		w.ok(second(wire.Reset.Ask(w.ctx, w.Router, realm.Timeline, &pb.ResetRequest{Session: session})))
+		time.Sleep(2 * time.Second)
+		w.save(w.a, "g", []byte("g"))
+		w.fails(f.Close(w.ctx), syscall.EIO)
+	})
+}
+
+func TestP5AShortPauseLosesNothingAndALongOneIsReported(t *testing.T) {
+	run(t, func(w *world) {
+		f := w.open(w.a, "f", create)
+		w.write(f, 0, []byte("kept"))
+		w.Net.Pause("a")
+		w.within(50*time.Millisecond, func() { w.mkdir(w.b, ".snap/s"); w.holds(w.b, ".snap/s/f", nil) })
+		time.Sleep(28 * time.Second)
+		w.Net.Resume("a")
+		w.ok(f.Sync(w.ctx))
+		w.holds(w.b, ".snap/s/f", nil)
+		w.holds(w.b, "f", []byte("kept"))
+
+		w.write(f, 0, []byte("late"))
+		w.Net.Pause("a")
+		w.save(w.b, "f", []byte("taken over"))
+		w.Net.Resume("a")
+		w.holds(w.a, "f", []byte("taken over"))
+		w.fails(f.Close(w.ctx), syscall.EIO)
+		w.holds(w.b, "f", []byte("taken over"))
+	})
+}
+
+func TestACommitInFlightAtAFenceIsNeverReportedAsASuccess(t *testing.T) {
+	run(t, func(w *world) {
+		f := w.open(w.a, "f", create)
+		w.write(f, 0, []byte("applied"))
+		intercept(w, wire.Commit, func(*pb.CommitRequest, simnet.Call) simnet.Fate { return simnet.Fate{DropReply: true} })
+		closing := background(func() error { return f.Close(w.ctx) })
+		time.Sleep(time.Second)
+		w.fence(w.a)
+		w.Net.SetHook(nil)
+		w.fails(closing(), syscall.EIO)
+		w.holds(w.a, "f", []byte("applied"))
+		w.save(w.a, "f", []byte("again"))
+	})
+}
+
+func TestAFenceThatLosesOnlyLocksFailsOnlyTheirHandles(t *testing.T) {
+	run(t, func(w *world) {
+		locked, unlocked := w.open(w.a, "f", create), w.open(w.a, "g", create)
+		lock := client.Lock{Kind: client.Exclusive, Start: 10, End: 19, Owner: 1}
+		w.ok(locked.SetLock(w.ctx, lock, false))
+		w.ok(unlocked.SetLock(w.ctx, lock, false))
+		lock.Kind = client.Unlocked
+		w.ok(unlocked.SetLock(w.ctx, lock, false))
+		w.fence(w.a)
+		time.Sleep(2 * time.Second)
+		w.write(unlocked, 0, []byte("x"))
+		w.ok(unlocked.Close(w.ctx))
+		w.fails(second(locked.WriteAt(w.ctx, []byte("x"), 0)), syscall.EIO)
+	})
+}
+
+func TestAnOutageOfTheServersOnlyDelays(t *testing.T) {
+	run(t, func(w *world) {
+		f, frame := w.open(w.a, "f", create), noise(1, mib+5)
+		w.write(f, 0, frame)
+		for _, server := range w.Servers() {
+			server.CutPower(1)
+		}
+		closing := background(func() error { return f.Close(w.ctx) })
+		time.Sleep(40 * time.Second)
+		for _, server := range w.Servers() {
+			server.Start()
+		}
+		w.ok(closing())
+		w.holds(w.b, "f", frame)
+		w.equal("sessions lost", w.a.Counters().SessionsLost, 0)
+	})
+}
+
+func TestPitfallAcknowledgementsOfWipedStoresDoNotCount(t *testing.T) {
+	run(t, func(w *world) {
+		f, frame := w.open(w.a, "f", create), noise(1, mib)
+		w.write(f, 0, frame)
+		time.Sleep(10 * time.Millisecond)
+		for _, store := range w.Stores {
+			store.SwapDisk(simdisk.New(sim.DiskCapacity))
+			store.Start()
+		}
+		time.Sleep(300 * time.Millisecond)
+		w.ok(f.Close(w.ctx))
+		w.equal("objects staged again", w.a.Counters().Restaged, 1)
+		w.holds(w.b, "f", frame)
+		w.tidy()
+	})
+}
+
+func TestPitfallOneSlowStoreSlowsNoSaveAndFewReads(t *testing.T) {
+	run(t, func(w *world) {
+		frames := map[string][]byte{}
+		for i := range 12 {
+			frames[fmt.Sprint(i)] = noise(uint64(i), 1000)
+			w.save(w.a, fmt.Sprint(i), frames[fmt.Sprint(i)])
+		}
+		for _, store := range w.Stores[:2] {
+			w.Net.Pause(store.Name)
+			reader := w.Connect("reader of " + store.Name)
+			w.within(100*time.Millisecond, func() {
+				for path, frame := range frames {
+					w.holds(reader, path, frame)
+				}
+			})
+			for path, frame := range frames {
+				w.within(10*time.Millisecond, func() {
+					f := w.open(w.a, path, os.O_WRONLY)
+					frame[0]++
+					w.write(f, 0, frame[:1])
+					w.ok(f.Close(w.ctx))
+				})
+			}
+			w.Net.Resume(store.Name)
+			time.Sleep(time.Second)
+		}
+		w.tidy()
+	})
+}
+
+func TestAStuckPatchMovesToAnotherGroupWithItsBase(t *testing.T) {
+	runWith(t, sim.Options{Stores: 6}, func(w *world) {
+		frame := noise(1, 5000)
+		w.save(w.a, "f", frame)
+		var stuck uint32
+		groups := map[uint64]uint32{}
+		intercept(w, wire.Write, func(request *pb.WriteRequest, _ simnet.Call) simnet.Fate {
+			v := request.Version
+			if group, used := groups[v.Number]; used && group != v.Group {
+				t.Errorf("version %d went to groups %d and %d", v.Number, group, v.Group)
+			}
+			if groups[v.Number] = v.Group; stuck == 0 {
+				stuck = v.Group
+			}
+			return simnet.Fate{DropRequest: v.Group == stuck}
+		})
+		f := w.open(w.a, "f", os.O_WRONLY)
+		w.write(f, 100, []byte("patch"))
+		w.within(time.Second, func() { w.ok(f.Close(w.ctx)) })
+		copy(frame[100:], "patch")
+		w.holds(w.b, "f", frame)
+		w.tidy()
+	})
+}
+
+func TestTheBacklogIsBoundedWhileNothingDrains(t *testing.T) {
+	runWith(t, sim.Options{DirtyBytes: 2 * mib}, func(w *world) {
+		f := w.open(w.a, "f", create)
+		w.Net.Partition([]string{"a"}, sim.Names(w.Stores))
+		brief, cancel := context.WithTimeout(w.ctx, 5*time.Second)
+		defer cancel()
+		var accepted []byte
+		for chunk := noise(1, 100_000); ; accepted = append(accepted, chunk...) {
+			if _, err := f.Append(brief, chunk); err != nil {
+				w.fails(err, syscall.EINTR)
+				break
+			}
+			if len(accepted) > 2*mib {
+				t.Fatalf("%d bytes were accepted", len(accepted))
+			}
+		}
+		w.shows(f, accepted)
+		w.Net.Heal()
+		w.ok(f.Close(w.ctx))
+		w.holds(w.b, "f", accepted)
+		w.equal("dirty bytes", w.a.Counters().DirtyBytes, 0)
+	})
+}
+
+func TestAFullClusterRefusesWritesBeforeAcceptingThem(t *testing.T) {
+	run(t, func(w *world) {
+		w.save(w.a, "old", noise(1, 100))
+		f := w.open(w.a, "f", create)
+		resize := func(capacity int64) {
+			for _, store := range w.Stores {
+				store.Disk().SetCapacity(capacity)
+			}
+			time.Sleep(5 * time.Second)
+		}
+		resize(1)
+		w.fails(second(f.WriteAt(w.ctx, []byte("x"), 0)), syscall.ENOSPC)
+		w.ok(w.a.FS().Truncate(w.ctx, "old", 10))
+		w.ok(w.a.FS().Unlink(w.ctx, "old"))
+		resize(sim.DiskCapacity)
+		w.write(f, 0, []byte("room"))
+		w.ok(f.Close(w.ctx))
+		w.holds(w.b, "f", []byte("room"))
+	})
+}
+
+func TestAnOpenOrphanSurvivesAChangeOfLeader(t *testing.T) {
+	run(t, func(w *world) {
+		w.save(w.b, "f", []byte("still here"))
+		w.open(w.b, "other", create) // Both clients poll the shard,
+		w.open(w.a, "other", os.O_RDONLY)
+		time.Sleep(100 * time.Millisecond)
+		f := w.open(w.a, "f", os.O_RDONLY) // and the poll in flight lacks this file.
+		w.ok(w.b.FS().Unlink(w.ctx, "f"))
+		w.ok(second(wire.Stat.Ask(w.ctx, w.Router, 1, &pb.StatRequest{Header: &pb.Header{Shard: 1}, Ino: client.Root.Ino})))
+		for _, meta := range w.Metas {
+			if meta.Name == w.Router.Leader(1) {
+				meta.Kill()
+			}
+		}
+		time.Sleep(20 * time.Second)
+		w.shows(f, []byte("still here"))
+	})
+}
