@@ -140,6 +140,28 @@ func TestSlowLeaderDiskDelaysNothing(t *testing.T) {
 	})
 }
 
+func TestCommitWaitsForAMajorityOfSyncs(t *testing.T) {
+	for fast := range 3 {
+		bubble(t, 3, 1, func(c *cluster) {
+			var slow atomic.Bool
+			c.onLogSync(func(m int) error {
+				if m != fast && slow.Load() {
+					time.Sleep(time.Second)
+				}
+				return nil
+			})
+			c.up()
+			c.commit(0, "x")
+			slow.Store(true)
+			if c.try(0, 0, "y", 900*time.Millisecond) == nil {
+				c.t.Errorf("a command was confirmed that only %s had synced", c.names[fast])
+			}
+			slow.Store(false)
+			c.verify(c.all()...)
+		})
+	}
+}
+
 func TestElectionOutlastsSlowDisks(t *testing.T) {
 	bubble(t, 3, 1, func(c *cluster) {
 		var slow atomic.Bool

@@ -169,20 +169,21 @@ func TestR15AcknowledgementOfAnEarlierRunDoesNotCount(t *testing.T) {
 func TestR15VoteOfAnEarlierRunDoesNotCount(t *testing.T) {
 	bubble(t, 5, 1, func(c *cluster) {
 		c.up()
-		// The polls are over before the candidate can time out.
+		// Only B hears of C's candidacy, and nobody else stands.
 		c.net.SetHook(func(call simnet.Call) simnet.Fate {
-			return simnet.Fate{DropRequest: call.From == "C" && call.To != "B" && carries(call, raftpb.MsgVote, raftpb.MsgAppResp, raftpb.MsgPreVote)}
+			return simnet.Fate{DropRequest: carries(call, raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote) ||
+				call.To != "B" && carries(call, raftpb.MsgVote)}
 		})
 		c.stand(cc)
 		term := c.status(b).Groups[0].Term
 		c.crash(b)
 		c.inLoop(d, func(g *Group) { g.host.describe(&pb.PollRequest{Asker: &pb.MetaIdentity{Member: b}, Run: nonce()}) })
-		time.Sleep(10 * time.Millisecond)
+		time.Sleep(5 * gapWait)
 		c.inLoop(d, func(g *Group) {
 			last := g.log.last()
 			g.receive(cc, &pb.RaftMessage{Type: int32(raftpb.MsgVote), Term: term, LogTerm: last.term, Index: last.index, Context: []byte("CampaignTransfer")})
 		})
-		time.Sleep(10 * time.Millisecond)
+		time.Sleep(5 * gapWait)
 		if c.status(d).Groups[0].Term != term || c.leads(cc) {
 			c.t.Error("D should have voted, and C not have won with the vote that B has forgotten")
 		}
