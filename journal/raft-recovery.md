@@ -82,4 +82,4 @@ that it notices, and cannot notice an old disk.
 
 We took out one rule at a time. Two removals went unnoticed at first: acknowledging before the
 sync, which 16 random schedules missed, and a candidate that keeps its votes, whose test passed
-only because a reordered batch was dropped. Each now has a test that fails without the rule.
+for the wrong reason. Each now has a test that fails without the rule.
