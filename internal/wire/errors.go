@@ -58,9 +58,9 @@ func Is(err error, code pb.Failure_Code) bool {
 	return ok && e.Code == code
 }
 
-// failed encodes an error. One without a code, such as a disk's own errno, is
+// Failed encodes an error. One without a code, such as a disk's own errno, is
 // trouble at the server and no answer to the request, so it is UNAVAILABLE.
-func failed(err error) Reply {
+func Failed(err error) Reply {
 	failure := &pb.Failure{Message: strings.ToValidUTF8(err.Error(), "?")}
 	if e, ok := errors.AsType[*Error](err); ok {
 		failure.Code, failure.Errno, failure.Leader = e.Code, uint32(e.Errno), e.Leader

@@ -80,12 +80,12 @@ func (n *Node) Listen(address string) (stop func(), err error) {
 // Serve answers one request.
 func (n *Node) Serve(ctx context.Context, request Request) Reply {
 	if own := n.Cluster(); own != 0 && request.Cluster != 0 && own != request.Cluster {
-		return failed(Errorf(pb.Failure_WRONG_CLUSTER,
+		return Failed(Errorf(pb.Failure_WRONG_CLUSTER,
 			"this node belongs to cluster %016x, and the caller to %016x", own, request.Cluster))
 	}
 	handler, ok := n.handlers[request.Method]
 	if !ok {
-		return failed(Malformed("this node does not serve method %d: is the address that of another kind of node?", request.Method))
+		return Failed(Malformed("this node does not serve method %d: is the address that of another kind of node?", request.Method))
 	}
 	return handler(ctx, request)
 }
@@ -134,7 +134,7 @@ func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byt
 	n.handlers[m.ID] = func(ctx context.Context, call Request) Reply {
 		request, err := decode[Q](call.Message)
 		if err != nil {
-			return failed(err)
+			return Failed(err)
 		}
 		var in []byte
 		if len(call.Bulk) > 0 {
@@ -142,11 +142,11 @@ func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byt
 		}
 		reply, out, err := handle(ctx, request, in)
 		if err != nil {
-			return failed(err)
+			return Failed(err)
 		}
 		message, err := encode(reply)
 		if err != nil {
-			return failed(err)
+			return Failed(err)
 		}
 		return Reply{Message: message, Bulk: out}
 	}

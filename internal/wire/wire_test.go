@@ -53,7 +53,7 @@ func FuzzRequest(f *testing.F) {
 
 // Any bytes give the caller a reply or an *Error, and a failure is never a success.
 func FuzzReply(f *testing.F) {
-	f.Add(failed(NotLeader("meta:1")).Message, true)
+	f.Add(Failed(NotLeader("meta:1")).Message, true)
 	f.Add([]byte{}, true)
 	f.Add([]byte{8, 1, 18, 200}, false)
 	f.Fuzz(func(t *testing.T, message []byte, isFailure bool) {

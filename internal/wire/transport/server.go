@@ -2,22 +2,19 @@ package transport
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
 	"net"
 	"sync"
 	"sync/atomic"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/experimental"
-	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/status"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
 const (
-	// callsPerConnection makes one busy caller wait instead of crowding others out.
-	callsPerConnection = 1024
 	// laneBudget bounds the memory of the calls that a server is handling on one
 	// lane. Beyond it calls are turned away, not queued: handlers call each
 	// other's nodes, so two full queues could wait for each other for good.
@@ -25,70 +22,175 @@ const (
 	// callCost is about a goroutine's stack. bulkCallCost stands for a read's reply.
 	callCost     = 8 << 10
 	bulkCallCost = 256 << 10
-	// workers keep their grown stacks from call to call. When all are busy, a
-	// call gets a new goroutine.
-	workers = 16
+	// spareWorkers keep their grown stacks from call to call.
+	spareWorkers = 32
 )
 
 type server struct {
+	ctx     context.Context // Ends with stop.
 	handler wire.Handler
+	running sync.WaitGroup
 	used    [wire.Bulk + 1]atomic.Int64 // Of laneBudget, by lane.
+	spare   atomic.Int32                // Workers that wait on jobs.
+	jobs    chan func()
 }
 
 // Listen implements wire.Network.
 func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err error) {
-	listener, err := net.Listen("tcp", address)
+	ctx, cancel := context.WithCancel(context.Background())
+	// Accepted sockets inherit the listener's options.
+	listener, err := (&net.ListenConfig{KeepAliveConfig: keepAlive, Control: tuneSocket}).Listen(ctx, "tcp", address)
 	if err != nil {
+		cancel()
 		return nil, err
 	}
-	rpc := grpc.NewServer(
-		grpc.ForceServerCodecV2(codec{}),
-		grpc.MaxRecvMsgSize(maxFrame),
-		grpc.MaxHeaderListSize(8<<10),
-		grpc.MaxConcurrentStreams(callsPerConnection),
-		grpc.NumStreamWorkers(workers),
-		grpc.WaitForHandlers(true),
-		grpc.ConnectionTimeout(deadAfter),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * pingEvery, Timeout: deadAfter}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingEvery / 2, PermitWithoutStream: true}),
-		grpc.StaticStreamWindowSize(window),
-		grpc.StaticConnWindowSize(window),
-		grpc.ReadBufferSize(socketBuffer),
-		grpc.WriteBufferSize(socketBuffer),
-		experimental.BufferPool(&buffers),
-	)
-	s := &server{handler: handler}
-	rpc.RegisterService(&grpc.ServiceDesc{
-		ServiceName: service,
-		Methods:     []grpc.MethodDesc{{MethodName: method, Handler: s.serve}},
-	}, nil)
-	var serving sync.WaitGroup
-	serving.Go(func() { _ = rpc.Serve(listener) }) // It rides out errors of accept until it is stopped.
-	return func() { rpc.Stop(); serving.Wait() }, nil
+	s := &server{ctx: ctx, handler: handler, jobs: make(chan func())}
+	s.running.Go(func() {
+		for backoff := (wire.Backoff{}); ; {
+			if socket, err := listener.Accept(); err == nil {
+				s.running.Go(func() { s.serve(socket) })
+			} else if backoff.Wait(ctx) != nil { // Being out of descriptors passes.
+				return
+			}
+		}
+	})
+	return func() { cancel(); listener.Close(); s.running.Wait() }, nil
 }
 
-func (s *server) serve(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-	var call incoming
-	if err := decode(&call); err != nil {
-		return nil, err
+// caller is the serving end of one connection.
+type caller struct {
+	*conn
+	ctx context.Context // Ends with the connection.
+
+	mu    sync.Mutex
+	calls map[uint64]context.CancelFunc
+}
+
+func (s *server) serve(socket net.Conn) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	context.AfterFunc(ctx, func() { socket.Close() })
+	c := &caller{conn: newConn(socket), ctx: ctx, calls: map[uint64]context.CancelFunc{}}
+	defer c.close()
+	defer cancel()
+
+	var h header
+	err := readGreeting(c.reader)
+	greeted := err == nil
+	for err == nil {
+		if h, err = readHeader(c.reader); err == nil {
+			err = s.receive(c, h)
+		}
 	}
-	defer call.release()
-	if call.invalid != nil {
-		reply := refusal(call.invalid)
-		return &reply, nil
+	if errors.Is(err, errProtocol) {
+		if greeted {
+			c.reply(h.call, wire.Failed(wire.Malformed("%v", err)))
+		}
+		// Closing with unread bytes would reset the connection, and lose our last words.
+		_ = socket.SetReadDeadline(time.Now().Add(time.Second))
+		_, _ = io.Copy(io.Discard, c.reader)
 	}
-	cost := int64(callCost + len(call.Message) + total(call.Bulk))
-	if call.Lane == wire.Bulk {
+}
+
+// receive reads the rest of a frame, and sets a worker to answer it.
+func (s *server) receive(c *caller, h header) error {
+	if h.kind == kindCancel && h.message+h.bulk == 0 {
+		c.finish(h.call)
+		return nil
+	}
+	if h.kind != kindRequest {
+		return fmt.Errorf("%w: a frame of kind %d is no request", errProtocol, h.kind)
+	}
+	used, cost := &s.used[h.lane], int64(callCost+h.message+h.bulk)
+	if h.lane == wire.Bulk {
 		cost = max(cost, bulkCallCost)
 	}
-	used := &s.used[call.Lane]
-	defer used.Add(-cost)
 	if used.Add(cost) > laneBudget {
-		return nil, status.Error(codes.ResourceExhausted, "it is overloaded")
+		used.Add(-cost)
+		_, err := c.reader.Discard(h.message + h.bulk)
+		c.reply(h.call, wire.Failed(wire.Unavailable("%s is overloaded", c.socket.LocalAddr())))
+		return err
 	}
-	reply := s.handler(ctx, call.Request)
-	if err := checkSizes(len(reply.Message), len(reply.Bulk)); err != nil {
-		reply = refusal(err)
+	request := wire.Request{Method: h.method, Lane: h.lane, Cluster: h.cluster, Message: make([]byte, h.message)}
+	buffer := takeBuffer(h.bulk)
+	bulk := (*buffer)[:h.bulk:h.bulk]
+	if h.bulk > 0 {
+		request.Bulk = [][]byte{bulk}
 	}
-	return &reply, nil
+	if err := c.read(request.Message, bulk); err != nil {
+		used.Add(-cost)
+		return err
+	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	c.mu.Lock()
+	c.calls[h.call] = cancel
+	c.mu.Unlock()
+	s.start(func() {
+		if reply := s.handler(ctx, request); ctx.Err() == nil {
+			c.reply(h.call, reply)
+		}
+		c.finish(h.call)
+		returnBuffer(buffer)
+		used.Add(-cost)
+	})
+	return nil
 }
+
+func (c *caller) finish(call uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cancel := c.calls[call]; cancel != nil {
+		cancel()
+		delete(c.calls, call)
+	}
+}
+
+// reply needs no context: a socket that takes nothing is closed after deadAfter.
+func (c *caller) reply(call uint64, reply wire.Reply) {
+	if err := checkSizes(len(reply.Message), len(reply.Bulk)); err != nil {
+		reply = wire.Failed(wire.Malformed("%v", err))
+	}
+	h := header{kind: kindReply, call: call}
+	if reply.Failed {
+		h.kind = kindFailure
+	}
+	c.send(context.Background(), h, reply.Message, reply.Bulk)
+}
+
+// start runs a job at once, on a spare worker or a new one.
+func (s *server) start(job func()) {
+	select {
+	case s.jobs <- job:
+	default:
+		s.running.Go(func() {
+			for job != nil {
+				job()
+				job = s.next()
+			}
+		})
+	}
+}
+
+func (s *server) next() (job func()) {
+	defer s.spare.Add(-1)
+	if s.spare.Add(1) <= spareWorkers {
+		select {
+		case job = <-s.jobs:
+		case <-s.ctx.Done():
+		}
+	}
+	return job
+}
+
+// buffers holds the bulk of requests, by powers of two.
+var buffers [bits.UintSize]sync.Pool
+
+func sizeClass(size int) int { return bits.Len(uint(max(size, 1) - 1)) }
+
+func takeBuffer(size int) *[]byte {
+	if buffer, ok := buffers[sizeClass(size)].Get().(*[]byte); ok {
+		return buffer
+	}
+	return new(make([]byte, 1<<sizeClass(size)))
+}
+
+func returnBuffer(buffer *[]byte) { buffers[sizeClass(len(*buffer))].Put(buffer) }

@@ -1,55 +1,41 @@
-// Package transport is the wire.Network of real processes: gRPC over TCP, with
-// a codec that only frames bytes.
+// Package transport is the wire.Network of real processes: calls multiplexed as
+// frames over TCP.
 //
 // It keeps one connection for each peer and lane. A connection is dialled by
 // the first call that needs it and closed when idle. A call to a peer that
 // refuses connections fails at once, and is never queued or repeated here:
-// callers know better where else to turn. Nothing is encrypted or authenticated.
+// callers know better where else to turn. A call to a paused peer waits until
+// its context ends. Nothing is encrypted or authenticated.
 package transport
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
-	"strings"
 	"sync"
+	"syscall"
 	"time"
-
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/experimental"
-	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/status"
 
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
 const (
-	service = "realmfs.Wire"
-	method  = "Call"
-
-	// window lets the largest message through without a round trip.
-	window = 16 << 20
-	// socketBuffer is how much one system call moves. Idle connections hold none.
-	socketBuffer = 256 << 10
-
-	// redialAfter is how long a failed dial answers for the calls that follow it.
-	redialAfter = 20 * time.Millisecond
-	dialLimit   = 2 * time.Second
-	// deadAfter ends a connection whose bytes go unacknowledged. TCP alone would
-	// back off for minutes, and so outlast the partition that caused it.
-	deadAfter = 4 * time.Second
-	pingEvery = 10 * time.Second
+	dialLimit = 2 * time.Second
 	idleAfter = time.Minute
 )
 
+var errClosed = errors.New("the connection was closed")
+
 // Network is a wire.Network on sockets. It is safe for concurrent use.
 type Network struct {
+	ctx     context.Context // Ends with Close.
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
 	mu    sync.Mutex
-	links map[peer]*link // Nil once closed.
+	links map[peer]*link
 }
 
 var _ wire.Network = (*Network)(nil)
@@ -59,45 +45,34 @@ type peer struct {
 	lane    wire.Lane
 }
 
+// link is the calling end of one connection, from its dial to its failure.
 type link struct {
-	*grpc.ClientConn
-	dialled time.Time
+	dialled chan struct{} // Closed once conn is set.
+	conn    *conn
+	ctx     context.Context // Ends, with the cause, when the link does.
+	end     context.CancelCauseFunc
+
+	mu      sync.Mutex
+	last    uint64 // The number of the newest call.
+	waiting map[uint64]chan wire.Reply
+	cancels []uint64 // Of calls that were sent, so the socket's buffer bounds them.
+	ring    chan struct{}
 }
 
 // New returns a network with no connections yet.
-func New() *Network { return &Network{links: map[peer]*link{}} }
+func New() *Network {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Network{ctx: ctx, cancel: cancel, links: map[peer]*link{}}
+}
 
 // Close ends the outgoing connections and the calls on them. Listeners are
 // stopped by their own stop functions.
 func (n *Network) Close() error {
 	n.mu.Lock()
-	links := n.links
-	n.links = nil
+	n.cancel()
 	n.mu.Unlock()
-	var failures []error
-	for _, link := range links {
-		failures = append(failures, link.Close())
-	}
-	return errors.Join(failures...)
-}
-
-// Call implements wire.Network.
-func (n *Network) Call(ctx context.Context, address string, request wire.Request) (wire.Reply, error) {
-	if err := checkSizes(len(request.Message), total(request.Bulk)); err != nil {
-		return refusal(err), nil
-	}
-	if err := CheckAddress(address); err != nil {
-		return refusal(err), nil
-	}
-	link, err := n.link(peer{address, request.Lane})
-	if err != nil {
-		return wire.Reply{}, err
-	}
-	var reply wire.Reply
-	if err := link.Invoke(ctx, "/"+service+"/"+method, &request, &reply); err != nil {
-		return wire.Reply{}, explain(err)
-	}
-	return reply, nil
+	n.running.Wait()
+	return nil
 }
 
 // CheckAddress returns why address cannot name a node, or nil.
@@ -108,57 +83,170 @@ func CheckAddress(address string) error {
 	return nil
 }
 
-// link replaces a connection that has failed, so that a peer which is back is
-// reached by the next call instead of at the end of gRPC's backoff.
-func (n *Network) link(to peer) (*link, error) {
+// Call implements wire.Network.
+func (n *Network) Call(ctx context.Context, address string, request wire.Request) (wire.Reply, error) {
+	if err := errors.Join(CheckAddress(address), checkSizes(len(request.Message), total(request.Bulk))); err != nil {
+		return wire.Failed(wire.Malformed("%v", err)), nil
+	}
+	answer := make(chan wire.Reply, 1)
+	l, call := n.begin(peer{address, request.Lane}, answer)
+	if l == nil {
+		return wire.Reply{}, errClosed
+	}
+	sent := false
+	select {
+	case <-l.dialled:
+		h := header{kind: kindRequest, lane: request.Lane, method: request.Method, call: call, cluster: request.Cluster}
+		sent = l.conn.send(ctx, h, request.Message, request.Bulk...)
+	case <-l.ctx.Done():
+	case <-ctx.Done():
+	}
+	select {
+	case reply := <-answer:
+		return reply, nil
+	case <-ctx.Done():
+		l.abandon(call, sent)
+		return wire.Reply{}, ctx.Err()
+	case <-l.ctx.Done():
+		if len(answer) > 0 {
+			return <-answer, nil
+		}
+		return explain(address, context.Cause(l.ctx))
+	}
+}
+
+// explain keeps the part of a link's failure that means something to a person.
+func explain(address string, err error) (wire.Reply, error) {
+	if errors.Is(err, errProtocol) {
+		return wire.Failed(wire.Malformed("calling %s: %v", address, err)), nil
+	}
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return wire.Reply{}, errno
+	}
+	for _, closed := range []error{io.EOF, io.ErrUnexpectedEOF, net.ErrClosed, context.Canceled} {
+		if errors.Is(err, closed) {
+			return wire.Reply{}, errClosed
+		}
+	}
+	return wire.Reply{}, err
+}
+
+// begin numbers a call on the link to a peer. It returns nil after Close.
+func (n *Network) begin(to peer, answer chan wire.Reply) (l *link, call uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.links == nil {
-		return nil, errors.New("the network is closed")
+	if n.ctx.Err() != nil {
+		return nil, 0
 	}
-	old := n.links[to]
-	if old != nil && (old.GetState() != connectivity.TransientFailure || time.Since(old.dialled) < redialAfter) {
-		return old, nil
+	if l = n.links[to]; l == nil || l.ctx.Err() != nil {
+		l = &link{dialled: make(chan struct{}), waiting: map[uint64]chan wire.Reply{}, ring: make(chan struct{}, 1)}
+		l.ctx, l.end = context.WithCancelCause(n.ctx)
+		n.links[to] = l
+		n.running.Go(func() { n.run(to, l) })
 	}
-	conn, err := grpc.NewClient("passthrough:///"+to.address, dialOptions()...)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.last++
+	l.waiting[l.last] = answer
+	return l, l.last
+}
+
+// run is the life of a link.
+func (n *Network) run(to peer, l *link) {
+	defer func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if n.links[to] == l {
+			delete(n.links, to)
+		}
+	}()
+	dialer := net.Dialer{Timeout: dialLimit, KeepAliveConfig: keepAlive, Control: tuneSocket}
+	socket, err := dialer.DialContext(l.ctx, "tcp", to.address)
 	if err != nil {
-		return nil, err
+		l.end(err)
+		return
 	}
-	if old != nil {
-		_ = old.Close() // It has no socket, so this neither waits nor fails.
-	}
-	n.links[to] = &link{ClientConn: conn, dialled: time.Now()}
-	return n.links[to], nil
-}
+	l.conn = newConn(socket)
+	close(l.dialled)
+	n.running.Go(func() { l.end(l.receive()) })
+	defer l.conn.close()
 
-func dialOptions() []grpc.DialOption {
-	return []grpc.DialOption{
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithNoProxy(),
-		grpc.WithDisableRetry(),
-		grpc.WithDisableServiceConfig(),
-		grpc.WithIdleTimeout(idleAfter),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: dialLimit, Multiplier: 1, MaxDelay: dialLimit},
-			MinConnectTimeout: dialLimit,
-		}),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingEvery, Timeout: deadAfter}),
-		grpc.WithStaticStreamWindowSize(window),
-		grpc.WithStaticConnWindowSize(window),
-		grpc.WithReadBufferSize(socketBuffer),
-		grpc.WithWriteBufferSize(socketBuffer),
-		experimental.WithBufferPool(&buffers),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(maxFrame)),
+	idle := time.NewTicker(idleAfter)
+	defer idle.Stop()
+	for seen := uint64(0); ; {
+		select {
+		case <-l.ring:
+			l.sendCancels()
+		case <-idle.C:
+			seen = n.endIfIdle(l, seen)
+		case <-l.ctx.Done():
+			return
+		}
 	}
 }
 
-// explain keeps the part of a gRPC error that means something to a person.
-func explain(err error) error {
-	message := status.Convert(err).Message()
-	if _, cause, ok := strings.Cut(message, "Error while dialing: "); ok {
-		message = strings.TrimSuffix(cause[strings.LastIndex(cause, ": ")+1:], `"`)
-	} else if strings.Contains(message, "server preface") {
-		message = "it accepts connections but does not speak: it is paused, or no realmfs node"
+// endIfIdle holds the network's lock, so that no call begins on the link meanwhile.
+func (n *Network) endIfIdle(l *link, seen uint64) (last uint64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.last == seen && len(l.waiting) == 0 {
+		l.end(errClosed)
 	}
-	return errors.New(strings.TrimSpace(message))
+	return l.last
+}
+
+// receive hands replies to their callers until the connection fails.
+func (l *link) receive() error {
+	if err := readGreeting(l.conn.reader); err != nil {
+		return err
+	}
+	for {
+		h, err := readHeader(l.conn.reader)
+		if err != nil {
+			return err
+		}
+		if h.kind != kindReply && h.kind != kindFailure {
+			return fmt.Errorf("%w: a frame of kind %d is no reply", errProtocol, h.kind)
+		}
+		reply := wire.Reply{Failed: h.kind == kindFailure, Message: make([]byte, h.message)}
+		if h.bulk > 0 {
+			reply.Bulk = make([]byte, h.bulk)
+		}
+		if err := l.conn.read(reply.Message, reply.Bulk); err != nil {
+			return err
+		}
+		l.mu.Lock()
+		answer := l.waiting[h.call]
+		delete(l.waiting, h.call)
+		l.mu.Unlock()
+		if answer != nil {
+			answer <- reply // It has room for one.
+		}
+	}
+}
+
+// abandon never waits: the socket may be full, which is often why a caller gives up.
+func (l *link) abandon(call uint64, sent bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if sent && l.waiting[call] != nil {
+		l.cancels = append(l.cancels, call)
+		select {
+		case l.ring <- struct{}{}:
+		default:
+		}
+	}
+	delete(l.waiting, call)
+}
+
+func (l *link) sendCancels() {
+	l.mu.Lock()
+	calls := l.cancels
+	l.cancels = nil
+	l.mu.Unlock()
+	for _, call := range calls {
+		l.conn.send(l.ctx, header{kind: kindCancel, call: call}, nil)
+	}
 }

@@ -1,17 +1,17 @@
 package transport
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
+	"io"
 	"net"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
-
-	"google.golang.org/grpc/mem"
 
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -73,13 +73,79 @@ func TestHopelessCallsAreRefusedForGood(t *testing.T) {
 	}
 }
 
-func TestAnotherProtocolVersionIsNamed(t *testing.T) {
-	var call incoming
-	if err := (codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer{version + 1}}, &call); err != nil {
+// impostor accepts one connection, says something, and reads nothing until told to.
+func impostor(t *testing.T, says string) (address string, accepted <-chan net.Conn) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
 		t.Fatal(err)
 	}
-	if call.invalid == nil || !strings.Contains(call.invalid.Error(), "version 2") {
-		t.Fatalf("got %v", call.invalid)
+	t.Cleanup(func() { listener.Close() })
+	sockets := make(chan net.Conn, 1)
+	go func() {
+		if socket, err := listener.Accept(); err == nil {
+			context.AfterFunc(t.Context(), func() { socket.Close() })
+			socket.Write([]byte(says))
+			sockets <- socket
+		}
+	}()
+	return listener.Addr().String(), sockets
+}
+
+const greeting = magic + string(rune(version))
+
+func TestAPeerOfAnotherKindIsNamed(t *testing.T) {
+	n := New()
+	defer n.Close()
+	for says, want := range map[string]string{
+		magic + "\x02":    "version 2",
+		"SSH-2.0-OpenSSH": "not a realmfs node",
+		greeting + string(header{kind: kindReply, bulk: wire.MaxBulk + 1}.encode(nil)): "over the limits",
+	} {
+		address, _ := impostor(t, says)
+		if _, err := wire.Hello.Call(t.Context(), wire.NewNode(n), address, &pb.Empty{}); wire.Passing(err) || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v", says, err)
+		}
+	}
+}
+
+func TestAFullSocketHoldsUpNoCallerAndTearsNoFrame(t *testing.T) {
+	n := New()
+	defer n.Close()
+	address, accepted := impostor(t, greeting)
+	bulk := bytes.Repeat([]byte{1}, wire.MaxBulk)
+	for range 4 {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		if _, err := n.Call(ctx, address, wire.Request{Bulk: [][]byte{bulk}}); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("got %v", err)
+		}
+		cancel()
+	}
+	clear(bulk)
+	reader := bufio.NewReader(<-accepted)
+	readGreeting(reader)
+	for {
+		h, err := readHeader(reader)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if io.ReadFull(reader, bulk[:h.bulk]); bytes.Count(bulk[:h.bulk], []byte{1}) != h.bulk {
+			t.Fatal("the peer got bytes that were written after the call")
+		}
+		if h.kind == kindCancel {
+			return
+		}
+	}
+}
+
+func TestAPeerThatTakesNothingIsGivenUp(t *testing.T) {
+	t.Parallel()
+	n := New()
+	defer n.Close()
+	address, _ := impostor(t, greeting)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*deadAfter)
+	defer cancel()
+	if _, err := n.Call(ctx, address, wire.Request{Bulk: [][]byte{make([]byte, wire.MaxBulk)}}); err == nil || ctx.Err() != nil {
+		t.Fatalf("got %v", err)
 	}
 }
 
@@ -143,36 +209,65 @@ func TestACallerMayReuseItsBytesAfterGivingUp(t *testing.T) {
 }
 
 func TestAFullLaneTurnsCallsAwayAndSparesTheOther(t *testing.T) {
-	var entered atomic.Bool
-	s := &server{handler: func(context.Context, wire.Request) wire.Reply { entered.Store(true); return wire.Reply{} }}
-	s.used[wire.Bulk].Store(laneBudget)
-	for _, lane := range []wire.Lane{wire.Bulk, wire.Control} {
-		_, err := s.serve(nil, t.Context(), func(call any) error { call.(*incoming).Lane = lane; return nil }, nil)
-		if served := lane == wire.Control; entered.Load() != served || (err == nil) != served {
-			t.Errorf("lane %d: entered %v, error %v", lane, entered.Load(), err)
+	address, release := freeAddress(t), make(chan struct{})
+	n, _ := listen(t, address, func(_ context.Context, request wire.Request) wire.Reply {
+		if request.Lane == wire.Bulk {
+			<-release
 		}
+		return wire.Reply{}
+	})
+	const room = laneBudget / bulkCallCost
+	results := make(chan error)
+	for range room + 1 {
+		go func() {
+			_, err := wire.Read.Call(t.Context(), wire.NewNode(n), address, &pb.ReadRequest{})
+			results <- err
+		}()
 	}
-	if s.used[wire.Bulk].Load() != laneBudget || s.used[wire.Control].Load() != 0 {
-		t.Error("the budget leaked")
+	if err := <-results; !wire.Passing(err) || !strings.Contains(err.Error(), "overloaded") {
+		t.Errorf("one call too many got %v", err)
+	}
+	if reply, err := n.Call(t.Context(), address, wire.Request{}); err != nil || reply.Failed {
+		t.Errorf("the other lane got %v, %v", reply, err)
+	}
+	close(release)
+	for range room {
+		if err := <-results; err != nil {
+			t.Error(err)
+		}
 	}
 }
 
-// Whatever a decoder accepts must encode to the same bytes again.
-func FuzzFrames(f *testing.F) {
-	f.Add(encodeRequest(&wire.Request{Method: 80, Lane: wire.Bulk, Cluster: 5, Message: []byte("m"), Bulk: [][]byte{[]byte("bulk")}}).Materialize(), uint8(3))
-	f.Add(encodeReply(&wire.Reply{Failed: true, Message: []byte("m"), Bulk: []byte("bulk")}).Materialize(), uint8(6))
-	f.Add([]byte{0, 255, 255, 255, 255}, uint8(0))
-	f.Fuzz(func(t *testing.T, frame []byte, cut uint8) {
-		at := min(int(cut), len(frame))
-		pieces := mem.BufferSlice{mem.SliceBuffer(frame[:at]), mem.SliceBuffer(frame[at:])}
-		var call incoming
-		defer call.release()
-		if decodeRequest(pieces.Reader(), &call) == nil && !bytes.Equal(encodeRequest(&call.Request).Materialize(), frame) {
-			t.Errorf("request %+v", call.Request)
+// script is a socket that reads given bytes and takes whatever is written.
+type script struct {
+	net.Conn
+	in io.Reader
+}
+
+func (s script) Read(p []byte) (int, error)    { return s.in.Read(p) }
+func (script) Write(p []byte) (int, error)     { return len(p), nil }
+func (script) Close() error                    { return nil }
+func (script) SetReadDeadline(time.Time) error { return nil }
+
+// Whatever bytes come, both ends stop, and the server gets its budget back.
+func FuzzConnection(f *testing.F) {
+	for kind := range kindFailure + 2 {
+		f.Add(append(header{kind: kind, call: 1, message: 1, bulk: 2}.encode(nil), "mbb"...))
+		f.Add(header{kind: kind, call: 1, bulk: 2}.encode(nil))
+	}
+	f.Fuzz(func(t *testing.T, frames []byte) {
+		socket := func() net.Conn { return script{in: strings.NewReader(greeting + string(frames))} }
+		ctx, stop := context.WithCancel(t.Context())
+		s := &server{ctx: ctx, handler: echo}
+		s.serve(socket())
+		stop()
+		s.running.Wait()
+		if s.used[wire.Control].Load() != 0 || s.used[wire.Bulk].Load() != 0 {
+			t.Error("the budget leaked")
 		}
-		var reply wire.Reply
-		if decodeReply(pieces.Reader(), &reply) == nil && !bytes.Equal(encodeReply(&reply).Materialize(), frame) {
-			t.Errorf("reply %+v", reply)
+		l := &link{conn: newConn(socket()), waiting: map[uint64]chan wire.Reply{1: make(chan wire.Reply, 1)}}
+		if l.receive() == nil {
+			t.Error("the caller's end saw no end")
 		}
 	})
 }

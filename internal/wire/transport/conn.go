@@ -1,0 +1,205 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+// Each end of a connection first sends the greeting, whose form never changes,
+// and then frames. Numbers are big-endian.
+//
+//	greeting  | "realmfs" | version (1) |
+//	frame     | kind (1) | lane (1) | method (2) | call (8) | cluster (8) | n (4) | m (4) | message (n) | bulk (m) |
+const (
+	magic      = "realmfs"
+	version    = 1
+	headerSize = 28
+)
+
+type kind uint8
+
+const (
+	kindRequest kind = iota
+	kindCancel       // The caller has given up.
+	kindReply
+	kindFailure
+)
+
+const (
+	// deadAfter ends a connection whose bytes go unacknowledged. TCP alone would
+	// back off for minutes, and so outlast the partition that caused it.
+	deadAfter = 4 * time.Second
+	// probeAfter is how long a silent connection waits before it checks the peer.
+	probeAfter = 10 * time.Second
+	// readBuffer gathers small frames. Bulk is read straight to where it belongs.
+	readBuffer = 8 << 10
+)
+
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: probeAfter, Interval: time.Second, Count: int(deadAfter / time.Second)}
+
+func tuneSocket(_, _ string, socket syscall.RawConn) (err error) {
+	failure := socket.Control(func(fd uintptr) {
+		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deadAfter.Milliseconds()))
+	})
+	return errors.Join(failure, err)
+}
+
+type header struct {
+	kind          kind
+	lane          wire.Lane
+	method        uint16
+	call, cluster uint64
+	message, bulk int // Lengths.
+}
+
+func (h header) encode(to []byte) []byte {
+	to = append(to, byte(h.kind), byte(h.lane))
+	to = binary.BigEndian.AppendUint16(to, h.method)
+	to = binary.BigEndian.AppendUint64(to, h.call)
+	to = binary.BigEndian.AppendUint64(to, h.cluster)
+	to = binary.BigEndian.AppendUint32(to, uint32(h.message))
+	return binary.BigEndian.AppendUint32(to, uint32(h.bulk))
+}
+
+// errProtocol marks what a peer must not send, and will send again if asked again.
+var errProtocol = errors.New("protocol error")
+
+// readHeader checks the sizes, so that the caller may allocate them.
+func readHeader(reader *bufio.Reader) (header, error) {
+	b, err := reader.Peek(headerSize)
+	if err != nil {
+		return header{}, err
+	}
+	h := header{
+		kind: kind(b[0]), lane: wire.Lane(b[1]), method: binary.BigEndian.Uint16(b[2:]),
+		call: binary.BigEndian.Uint64(b[4:]), cluster: binary.BigEndian.Uint64(b[12:]),
+		message: int(binary.BigEndian.Uint32(b[20:])), bulk: int(binary.BigEndian.Uint32(b[24:])),
+	}
+	if h.kind > kindFailure || h.lane > wire.Bulk {
+		return h, fmt.Errorf("%w: a frame of kind %d on lane %d", errProtocol, h.kind, h.lane)
+	}
+	if err := checkSizes(h.message, h.bulk); err != nil {
+		return h, err
+	}
+	_, err = reader.Discard(headerSize)
+	return h, err
+}
+
+func checkSizes(message, bulk int) error {
+	if uint(message) > wire.MaxMessage || uint(bulk) > wire.MaxBulk {
+		return fmt.Errorf("%w: a message of %d bytes with %d of file data is over the limits of %d and %d",
+			errProtocol, message, bulk, wire.MaxMessage, wire.MaxBulk)
+	}
+	return nil
+}
+
+func readGreeting(reader io.Reader) error {
+	var greeting [len(magic) + 1]byte
+	if _, err := io.ReadFull(reader, greeting[:]); err != nil {
+		return err
+	}
+	if string(greeting[:len(magic)]) != magic {
+		return fmt.Errorf("%w: the other end is not a realmfs node", errProtocol)
+	}
+	if theirs := greeting[len(magic)]; theirs != version {
+		return fmt.Errorf("%w: the other end speaks version %d of the realmfs protocol, and this one version %d", errProtocol, theirs, version)
+	}
+	return nil
+}
+
+// conn is one end of a connection. Any goroutine may send; one reads, and learns
+// of a failure to send because that closes the socket.
+type conn struct {
+	socket net.Conn
+	reader *bufio.Reader
+	turn   chan struct{} // Full while a frame is being sent.
+}
+
+func newConn(socket net.Conn) *conn {
+	c := &conn{socket: socket, reader: bufio.NewReaderSize(socket, readBuffer), turn: make(chan struct{}, 1)}
+	if _, err := socket.Write(append([]byte(magic), version)); err != nil {
+		socket.Close()
+	}
+	return c
+}
+
+// send writes a frame from the caller's own memory and on its own goroutine,
+// which saves a copy and a wake-up. It returns false if it sent nothing.
+//
+// If the context ends half-way, the connection still needs the rest, and the
+// caller wants its memory back. Only then is the rest copied.
+func (c *conn) send(ctx context.Context, h header, message []byte, bulk ...[]byte) bool {
+	if ctx.Err() != nil {
+		return false
+	}
+	select {
+	case c.turn <- struct{}{}:
+	case <-ctx.Done():
+		return false
+	}
+	h.message, h.bulk = len(message), total(bulk)
+	pieces := append(make(net.Buffers, 0, 2+len(bulk)), h.encode(make([]byte, 0, headerSize)), message)
+	pieces = append(pieces, bulk...)
+
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		_ = c.socket.SetWriteDeadline(time.Unix(1, 0)) // Fails only on a closed socket.
+		close(interrupted)
+	})
+	_, err := pieces.WriteTo(c.socket)
+	if !stop() {
+		<-interrupted
+		_ = c.socket.SetWriteDeadline(time.Time{})
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		rest := bytes.Join(pieces, nil)
+		go func() { _, err := c.socket.Write(rest); c.endTurn(err) }()
+	} else {
+		c.endTurn(err)
+	}
+	return true
+}
+
+func (c *conn) endTurn(err error) {
+	if err != nil {
+		c.socket.Close()
+	}
+	<-c.turn
+}
+
+// close returns once nothing is being sent.
+func (c *conn) close() {
+	c.socket.Close()
+	c.turn <- struct{}{}
+	<-c.turn
+}
+
+// read fills buffers with what follows a header.
+func (c *conn) read(buffers ...[]byte) error {
+	for _, buffer := range buffers {
+		if _, err := io.ReadFull(c.reader, buffer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func total(pieces [][]byte) (size int) {
+	for _, piece := range pieces {
+		size += len(piece)
+	}
+	return size
+}
