@@ -206,12 +206,12 @@ func TestFsckTellsDamageFromWorkInProgress(t *testing.T) {
 			s.after(time.Second, func() { s.named, s.held = []uint64{3}, [][]uint64{nil, {3}, {3}, nil} })
 		}, ""},
 		"former member":  {func(s *scene) { s.held[3], s.timeline.Map.Groups[0].Former = []uint64{1}, []uint32{4} }, ""},
-		"missing":        {func(s *scene) { s.held[1] = []uint64{1} }, "store 2 lacks version 7.2"},
+		"missing":        {func(s *scene) { s.held[1] = []uint64{1} }, "store 2 (s2) lacks version 7.2"},
 		"lost":           {func(s *scene) { s.named = []uint64{1, 2, 3} }, "no store that answered has version 7.3"},
 		"damaged":        {func(s *scene) { s.damaged = []uint64{2} }, "damaged copy of version 7.2"},
-		"leaked":         {func(s *scene) { s.held[2] = []uint64{1, 2, 3} }, "store 3 keeps version 7.3"},
-		"on an outsider": {func(s *scene) { s.held[3] = []uint64{1} }, "store 4 keeps version 7.1"},
-		"paused store":   {func(s *scene) { s.paused["s1"] = true }, "store 1 could not be checked"},
+		"leaked":         {func(s *scene) { s.held[2] = []uint64{1, 2, 3} }, "store 3 (s3) keeps version 7.3"},
+		"on an outsider": {func(s *scene) { s.held[3] = []uint64{1} }, "store 4 (s4) keeps version 7.1"},
+		"paused store":   {func(s *scene) { s.paused["s1"] = true }, "store 1 (s1) could not be checked"},
 		"bad records":    {func(s *scene) { s.audit = []string{"a wrong count"} }, "shard 1: a wrong count"},
 	}, DefaultPatience+2*time.Second, func(t *testing.T, s *scene) (bool, []string) {
 		report, err := Fsck(t.Context(), s, metas, FsckOptions{})

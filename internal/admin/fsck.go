@@ -83,6 +83,7 @@ type finding struct {
 
 type fsck struct {
 	router *wire.Router
+	stores map[uint32]string // What to call them; changed only between passes.
 
 	mu       sync.Mutex
 	report   FsckReport
@@ -102,7 +103,7 @@ func Fsck(ctx context.Context, network wire.Network, metas []string, options Fsc
 		return nil, err
 	}
 	f := &fsck{
-		router: router, report: FsckReport{Problems: []string{}},
+		router: router, stores: map[uint32]string{}, report: FsckReport{Problems: []string{}},
 		silent: map[uint32]bool{}, listed: map[uint32]uint64{}, suspects: map[uint32]map[finding]bool{},
 	}
 	if err := f.firstPass(ctx); err != nil {
@@ -192,6 +193,9 @@ func (v view) header(shard uint32) *pb.Header { return &pb.Header{Shard: shard, 
 
 func (f *fsck) look(ctx context.Context) (view, error) {
 	status, err := ask(ctx, f.router, wire.TimelineStatus, realm.Timeline, &pb.Empty{})
+	for _, store := range status.GetMap().GetStores() {
+		f.stores[store.GetId()] = fmt.Sprintf("store %d (%s)", store.GetId(), store.GetAddress())
+	}
 	return view{new(placement.Map).With(status.GetMap()), status.GetPosition()}, err
 }
 
@@ -316,7 +320,7 @@ func (f *fsck) inventory(ctx context.Context, store *pb.Store, group uint32, ver
 			if verify {
 				// No race explains a wrong checksum, so it is told even if repair is quick.
 				f.update(func() { f.report.Damaged++ })
-				f.problem("store %d (%s) had a damaged copy of %v", store.GetId(), store.GetAddress(), keyOf(v))
+				f.problem("%s had a damaged copy of %v", f.stores[store.GetId()], keyOf(v))
 			}
 		}
 		if request.After = reply.Resume; request.After == nil {
@@ -380,7 +384,7 @@ func callStore[Q, R any](ctx context.Context, f *fsck, store *pb.Store, method w
 		if !wire.Passing(err) || backoff.Wait(retries) != nil {
 			f.update(func() { silent, f.silent[store.GetId()] = f.silent[store.GetId()], true })
 			if !silent {
-				f.problem("store %d could not be checked: %v", store.GetId(), err)
+				f.problem("%s could not be checked: %v", f.stores[store.GetId()], err)
 			}
 			return nil, false
 		}
@@ -415,10 +419,10 @@ func (f *fsck) convict() {
 			f.problem("no store that answered has %v", one.version)
 		case missing:
 			f.report.Missing++
-			f.problem("store %d lacks %v", one.store, one.version)
+			f.problem("%s lacks %v", f.stores[one.store], one.version)
 		case leaked:
 			f.report.Leaked++
-			f.problem("store %d keeps %v, which nobody needs there", one.store, one.version)
+			f.problem("%s keeps %v, which nobody needs there", f.stores[one.store], one.version)
 		}
 	}
 }

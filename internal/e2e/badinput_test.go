@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"crypto/rand"
+	"io"
 	"maps"
 	"math"
 	random "math/rand/v2"
@@ -13,13 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
-	rpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
-	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/lab/local"
@@ -51,8 +47,8 @@ func TestWrongAddressesAndDirectoriesGetAClearMessage(t *testing.T) {
 		"meta's dir in use":   {"in use", "meta --data " + ours.DataDir(meta0) + " --listen " + free + " --metas " + free},
 		"another's store":     {"cluster", "store --data " + theirs.DataDir(store0) + " --listen " + spare + " --metas " + meta},
 		"another's meta":      {"cluster", "meta --data " + theirs.DataDir(meta0) + " --listen " + spare + " --metas " + spare + "," + meta},
-		"store on a meta":     {"meta", "store --data " + theirs.DataDir(meta0) + " --listen " + spare + " --metas " + meta},
-		"meta on a store":     {"store", "meta --data " + theirs.DataDir(store0) + " --listen " + free + " --metas " + free},
+		"store on a meta":     {"not a store", "store --data " + theirs.DataDir(meta0) + " --listen " + spare + " --metas " + meta},
+		"meta on a store":     {"not a meta", "meta --data " + theirs.DataDir(store0) + " --listen " + free + " --metas " + free},
 		"too few stores":      {"stores, not 2", "up --stores 2 --dir " + t.TempDir()},
 		"no cluster":          {"realmfs up", "status --dir " + t.TempDir()},
 	} {
@@ -113,23 +109,28 @@ func TestMalformedMessagesCrashNothingAndLoseNothing(t *testing.T) {
 	succeeds(t, "fsck", "--dir", cluster.Dir)
 }
 
-// sendNoise sends what is no gRPC, what is no frame of ours, and what is too large.
+// sendNoise sends what is no frame of ours, and frames that are too large.
 func sendNoise(t *testing.T, address string) {
-	for _, opening := range []string{"", "GET / HTTP/1.1\r\n\r\n", "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"} {
+	const greeting, huge = "realmfs\x01", "\xff\xff\xff\xff"
+	header := greeting + string(make([]byte, 20))
+	for opening, want := range map[string]string{
+		"GET / HTTP/1.1\r\n\r\n":                    greeting,
+		"realmfs\x02":                               greeting,
+		greeting:                                    "protocol error",
+		header + huge + "\x00\x00\x00\x00":          "over the limits",
+		header + "\x00\x00\x00\x00" + huge:          "over the limits",
+		header + "\x00\x70\x00\x00\x00\x00\x00\x00": greeting, // Never finished.
+	} {
 		conn, err := net.Dial("tcp", address)
 		check(t, err)
-		conn.Write([]byte(opening + strings.Repeat(rand.Text(), 1000)))
+		conn.SetDeadline(time.Now().Add(patience))
+		conn.Write([]byte(opening + strings.Repeat(rand.Text(), 100)))
+		conn.(*net.TCPConn).CloseWrite()
+		if answer, err := io.ReadAll(conn); !strings.Contains(string(answer), want) {
+			t.Errorf("%s answered %q with %q and %v", address, opening, answer, err)
+		}
 		conn.Close()
 	}
-	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	check(t, err)
-	defer conn.Close()
-	err = conn.Invoke(t.Context(), "/realmfs.Wire/Call", wrapperspb.Bytes(make([]byte, wire.MaxMessage+wire.MaxBulk+100)), &pb.Empty{})
-	if rpcstatus.Code(err) != codes.ResourceExhausted {
-		t.Errorf("an oversized message to %s got %v", address, err)
-	}
-	conn.Invoke(t.Context(), "/realmfs.Wire/Call", wrapperspb.String("no frame"), &pb.Empty{})
-	conn.Invoke(t.Context(), "/realmfs.Wire/Call", &pb.Empty{}, &pb.Empty{})
 }
 
 func requestOf[Q, R any](method wire.Method[Q, R]) (uint16, proto.Message) {

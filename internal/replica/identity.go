@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -180,6 +181,15 @@ func setAside(config Config, reason error) error {
 func lockDir(files vfs.FS, dir string) (io.Closer, error) {
 	if err := makeDir(files, dir); err != nil {
 		return nil, err
+	}
+	names, err := files.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if !slices.Contains(names, dataDir) && name != "LOCK" && name != "lost+found" && !strings.HasPrefix(name, "damaged-") {
+			return nil, fmt.Errorf("%s holds %q, and is not a meta node's data directory: give an empty one", dir, name)
+		}
 	}
 	lock, err := files.Lock(files.PathJoin(dir, "LOCK"))
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"net"
 	"slices"
 	"sync"
 	"syscall"
@@ -227,8 +228,8 @@ func (l *leader) reset(_ context.Context, request *pb.ResetRequest) (*pb.Empty, 
 }
 
 func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinReply, error) {
-	if request.Address == "" || request.Nonce == 0 || len(request.Address)+len(request.Domain) > maxLabel {
-		return nil, wire.Malformed("a store needs a nonce, and an address and domain of at most %d bytes", maxLabel)
+	if _, _, err := net.SplitHostPort(request.Address); err != nil || request.Nonce == 0 || len(request.Address)+len(request.Domain) > maxLabel {
+		return nil, wire.Malformed("a store needs a nonce, and a HOST:PORT and domain of at most %d bytes", maxLabel)
 	}
 	reply, err := propose[pb.JoinReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Join{Join: request}})
 	if err != nil {

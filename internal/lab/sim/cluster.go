@@ -104,7 +104,7 @@ func (c *Cluster) runMeta(ctx context.Context, name string, network wire.Network
 
 func (c *Cluster) runStore(ctx context.Context, name string, network wire.Network, disk *simdisk.Disk) error {
 	return store.Run(ctx, store.Config{
-		Network: network, FS: disk, Dir: "/data", Listen: name, Advertise: name,
+		Network: network, FS: disk, Dir: "/data", Listen: name + ":7200", Advertise: name + ":7200",
 		Domain: name, Metas: Names(c.Metas), Log: c.logger(name),
 	})
 }
