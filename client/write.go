@@ -179,7 +179,12 @@ func (c *Client) hasRoom(s *session, f *File, mayHold bool) bool {
 }
 
 // Truncate sets the file's size. Like a write, it is committed later.
-func (f *File) Truncate(ctx context.Context, size uint64) error {
+func (f *File) Truncate(ctx context.Context, size uint64) error { return f.resize(ctx, size, true) }
+
+// Extend is Truncate that never shortens the file, whoever else writes it.
+func (f *File) Extend(ctx context.Context, size uint64) error { return f.resize(ctx, size, false) }
+
+func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	if size > realm.MaxFileSize {
 		return syscall.EFBIG
 	}
@@ -188,7 +193,7 @@ func (f *File) Truncate(ctx context.Context, size uint64) error {
 	defer c.mu.Unlock()
 	c.endHold(f)
 	s, err := f.prepare(ctx, false)
-	if err == nil {
+	if err == nil && (mayShorten || size > f.inode.size()) {
 		ch := c.change(s, f)
 		ch.Truncate(size)
 		for index := range ch.jobs {

@@ -130,7 +130,8 @@ func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
 	if err != nil {
 		return attr, err
 	}
-	if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 && change.Mode == nil {
+	// Before a fallocate, the kernel asks for this by asking for nothing.
+	if (in.Valid == 0 || in.Valid&fuse.FATTR_KILL_SUIDGID != 0) && change.Mode == nil {
 		if change.Mode, err = r.modeWithoutPrivileges(); err != nil {
 			return attr, err
 		}

@@ -202,13 +202,18 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 	}
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	file, end := f.files.get(in.Fh), in.Offset+in.Length
-	attr, err := file.Stat(r.ctx, client.Latest)
-	if err == nil && attr.Size < end {
-		err = file.Truncate(r.ctx, end)
-	}
+	err := f.files.get(in.Fh).Extend(r.ctx, in.Offset+in.Length)
 	if err == nil {
-		f.table.wrote(r.node, end)
+		f.table.wrote(r.node, in.Offset+in.Length)
 	}
+	return r.status(err)
+}
+
+// Lseek is asked only for SEEK_DATA and SEEK_HOLE.
+func (f *fileSystem) Lseek(interrupt <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	var err error
+	out.Offset, err = f.files.get(in.Fh).Find(r.ctx, in.Offset, in.Whence == unix.SEEK_HOLE)
 	return r.status(err)
 }

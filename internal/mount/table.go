@@ -26,11 +26,13 @@ const (
 	maxCachedLinks = 4
 )
 
-// nodeKey tells apart the ways into one snapshot, DIR/.snap/NAME/sub and
-// DIR/sub/.snap/_NAME_INODE: the kernel allows a directory only one name.
+// nodeKey makes a directory that turns up under another parent a new inode to the
+// kernel. Otherwise the kernel would move the one that it has, and fail the lookup
+// if it could not take the locks for that at once. This also keeps apart the ways
+// into one snapshot, DIR/.snap/NAME/sub and DIR/sub/.snap/_NAME_INODE.
 type nodeKey struct {
-	id  client.Node
-	via uint64 // The directory through whose .snap it is reached, or 0.
+	id     client.Node
+	parent *node // Of a directory. The table's lock guards it.
 }
 
 // node is an inode that the kernel knows.
@@ -53,10 +55,10 @@ type node struct {
 }
 
 func (n *node) keyOf(child client.Node) nodeKey {
-	if n.id.SnapDir {
-		return nodeKey{child, n.id.Ino}
+	if child.IsDir() {
+		return nodeKey{child, n}
 	}
-	return nodeKey{child, n.via}
+	return nodeKey{id: child}
 }
 
 // edge is a name that the kernel was given for a node.
@@ -140,11 +142,17 @@ func (t *table) forget(number, lookups uint64) {
 		return
 	}
 	delete(t.byNumber, number)
-	delete(t.byKey, n.nodeKey)
+	t.unlist(n)
 	for _, e := range n.edges {
 		if e.isHeld() {
 			delete(e.parent.dentries, e.name)
 		}
+	}
+}
+
+func (t *table) unlist(n *node) {
+	if t.byKey[n.nodeKey] == n {
+		delete(t.byKey, n.nodeKey)
 	}
 }
 
@@ -417,6 +425,11 @@ func (c change) finish(done bool, moved int) {
 		if done && e != nil && e.child.lookups > 0 {
 			to := c.places[1-i]
 			c.table.hold(to.dir, to.name, e.child).expires = e.expires
+			if e.child.id.IsDir() {
+				c.table.unlist(e.child)
+				e.child.parent = to.dir
+				c.table.byKey[e.child.nodeKey] = e.child
+			}
 		}
 	}
 }

@@ -25,7 +25,6 @@ var fileScenarios = []scenario{
 	{"mmap", testMmap},
 	{"appends from two clients", testAppends},
 	{"two clients write one file", testTwoWriters},
-	{"an unlinked file stays readable", testUnlinkedButOpen},
 	{"rereading moves no data", testHotAsset},
 	{"signals interrupt nothing", testSignals},
 	{"renameat2", testRenameFlags},
@@ -33,13 +32,16 @@ var fileScenarios = []scenario{
 
 func testPosix(t *testing.T, d dirs) {
 	for _, name := range slices.Sorted(maps.Keys(posixtest.All)) {
-		if name == "Tmpfile" {
-			continue // See docs/semantics.md.
+		switch name {
+		case "Tmpfile": // There is no O_TMPFILE; see docs/semantics.md.
+		case "FcntlFlockLocksFile": // It wants a process to conflict with itself, and fails on ext4 too.
+		case "OpenSymlinkRace": // It is among the slow scenarios.
+		default:
+			t.Run(name, func(t *testing.T) {
+				check(t, os.Mkdir(d.a+"/"+name, 0o755))
+				posixtest.All[name](t, d.a+"/"+name)
+			})
 		}
-		t.Run(name, func(t *testing.T) {
-			check(t, os.Mkdir(d.a+"/"+name, 0o755))
-			posixtest.All[name](t, d.a+"/"+name)
-		})
 	}
 }
 

@@ -16,11 +16,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/hanwen/go-fuse/v2/posixtest"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/lab/local"
@@ -42,23 +46,34 @@ type scenario struct {
 	run  func(*testing.T, dirs)
 }
 
+// slowScenarios mostly wait, so they run beside the scripts.
+var slowScenarios = []scenario{
+	{"posixtest OpenSymlinkRace", func(t *testing.T, d dirs) { posixtest.OpenSymlinkRace(t, d.a) }},
+	{"a listing keeps its place", testListing},
+	{"an unlinked file stays readable", testUnlinkedButOpen},
+}
+
 func TestMounts(t *testing.T) {
 	t.Parallel()
 	cluster := labtest.Start(t, local.Options{Mounts: 2})
-	all := scripts(t)
-	all = append(all, pathScenarios...)
-	all = append(all, fileScenarios...)
-	all = append(all, lockScenarios...)
-	all = append(all, snapshotScenarios...)
-	for _, s := range all {
+	play := func(s scenario) {
 		t.Run(s.name, func(t *testing.T) {
 			d := dirs{filepath.Join(cluster.MountPath(0), s.name), filepath.Join(cluster.MountPath(1), s.name)}
 			check(t, os.Mkdir(d.a, 0o755))
 			s.run(t, d)
 		})
 	}
+	var playing sync.WaitGroup
+	for _, s := range slices.Concat(scripts(t), slowScenarios) {
+		playing.Go(func() { play(s) })
+	}
+	playing.Wait()
+	// These count calls or descriptors, or race the kernel's timeouts.
+	for _, s := range slices.Concat(pathScenarios, fileScenarios, lockScenarios, snapshotScenarios) {
+		play(s)
+	}
 	t.Run("all space comes back", func(t *testing.T) {
-		removeEverything(t, cluster.MountPath(1))
+		check(t, empty(cluster.MountPath(1)))
 		labtest.Eventually(t, time.Minute, func() error {
 			report, err := cluster.Status(t.Context())
 			if err != nil {
@@ -73,23 +88,26 @@ func TestMounts(t *testing.T) {
 	})
 }
 
-func removeEverything(t *testing.T, dir string) {
+// empty deletes a directory's snapshots and all that is in it.
+func empty(dir string) error {
 	snapshots, err := os.ReadDir(dir + "/.snap")
-	check(t, err)
 	for _, s := range snapshots {
 		if !strings.HasPrefix(s.Name(), "_") {
-			check(t, syscall.Rmdir(dir+"/.snap/"+s.Name()))
+			err = errors.Join(err, syscall.Rmdir(dir+"/.snap/"+s.Name()))
 		}
 	}
-	entries, err := os.ReadDir(dir)
-	check(t, err)
+	entries, listErr := os.ReadDir(dir)
+	var removing errgroup.Group
+	removing.SetLimit(8)
 	for _, e := range entries {
-		path := filepath.Join(dir, e.Name())
-		if e.IsDir() {
-			removeEverything(t, path)
-		}
-		check(t, os.Remove(path))
+		removing.Go(func() (err error) {
+			if e.IsDir() {
+				err = empty(dir + "/" + e.Name())
+			}
+			return errors.Join(err, os.Remove(dir+"/"+e.Name()))
+		})
 	}
+	return errors.Join(err, listErr, removing.Wait())
 }
 
 //go:embed testdata/prelude.bash

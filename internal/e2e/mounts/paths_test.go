@@ -26,12 +26,12 @@ var pathScenarios = []scenario{
 	{"a file that is replaced all the time", testReplacedAllTheTime},
 	{"a directory that is swapped all the time", testSwappedAllTheTime},
 	{"a directory that moves under its users", testMovesUnderUsers},
+	{"a directory that changes parents on a busy mount", testChangesParents},
 	{"links are never followed to their old target", testSymlinkReplaced},
 	{"a stale hard link", testStaleHardLink},
 	{"a new name is never missing", testNeverMissing},
 	{"two clients create one name", testCreateRace},
 	{"stat storms stay at the client", testStatStorm},
-	{"a listing keeps its place", testListing},
 }
 
 const hammerTime = 1500 * time.Millisecond
@@ -230,6 +230,26 @@ func testMovesUnderUsers(t *testing.T, d dirs) {
 	together(t, tasks...)
 }
 
+// testChangesParents holds the kernel's rename lock on B nearly all the time.
+func testChangesParents(t *testing.T, d dirs) {
+	for _, dir := range []string{"/0/shot/sub", "/1", "/busy0", "/busy1"} {
+		check(t, os.MkdirAll(d.a+dir, 0o755))
+	}
+	write(t, d.a+"/0/shot/sub/frame", "pixels")
+	write(t, d.a+"/busy0/file", "")
+	together(t, repeat(hammerTime, func(i int) error {
+		return syscall.Rename(fmt.Sprint(d.b, "/busy", (i+1)%2, "/file"), fmt.Sprint(d.b, "/busy", i%2, "/file"))
+	}), repeat(hammerTime, func(i int) error {
+		from, to := fmt.Sprint("/", (i+1)%2, "/shot"), fmt.Sprint("/", i%2, "/shot")
+		mover := []string{d.a, d.a, d.b}[i%3]
+		if err := syscall.Rename(mover+from, mover+to); err != nil {
+			return err
+		}
+		_, err := os.ReadFile(d.b + to + "/sub/frame")
+		return err
+	}))
+}
+
 func testSymlinkReplaced(t *testing.T, d dirs) {
 	for _, version := range []string{"v1", "v2", "v3"} {
 		check(t, os.Mkdir(d.a+"/"+version, 0o755))
@@ -316,19 +336,10 @@ func testStatStorm(t *testing.T, d dirs) {
 }
 
 func testListing(t *testing.T, d dirs) {
-	const count = 1500 // More than a page.
-	write(t, d.a+"/seed", "")
-	var makers []func() error
-	for maker := range 15 {
-		own := fmt.Sprint(d.a, "/", maker)
-		makers = append(makers, func() (err error) {
-			for i := 0; i < count/15 && err == nil; i++ {
-				err = syscall.Mknod(fmt.Sprint(own, "-", i), syscall.S_IFREG|0o644, 0)
-			}
-			return err
-		})
+	const count = 1200 // More than a page.
+	for i := range count {
+		check(t, syscall.Mknod(fmt.Sprint(d.a, "/", i), syscall.S_IFREG|0o644, 0))
 	}
-	together(t, makers...)
 	dir, seen := open(t, d.b, os.O_RDONLY), map[string]bool{}
 	for {
 		names, err := dir.Readdirnames(100)
@@ -344,8 +355,8 @@ func testListing(t *testing.T, d dirs) {
 		}
 		check(t, os.Remove(d.a+"/"+names[0])) // Which must not shift the rest.
 	}
-	if len(seen) != count+1 {
-		t.Fatalf("listed %d of %d", len(seen), count+1)
+	if len(seen) != count {
+		t.Fatalf("listed %d of %d", len(seen), count)
 	}
 	write(t, d.a+"/late", "")
 	dir.Seek(0, io.SeekStart)

@@ -12,12 +12,15 @@ fails 'No such attribute' setfattr -x user.a "$B/file"
 touch -d '1960-01-02 03:04:05.000000007 UTC' "$A/old"
 is '1960-01-02 03:04:05.000000007 +0000' env TZ=UTC stat -c %y "$B/old"
 
-# A terabyte with one byte in it takes next to nothing.
-truncate -s 1T "$A/sparse"
-printf x | dd of="$A/sparse" bs=1 seek=500G conv=notrunc status=none
-is x dd if="$B/sparse" bs=1 skip=500G count=1 status=none
-(($(stat -c %b "$B/sparse") <= 2048))
+# Holes take no space, and cp need not read them.
+truncate -s 100G "$A/sparse"
+printf x | dd of="$A/sparse" bs=1 seek=50G conv=notrunc status=none
+timeout 30 cp "$B/sparse" "$B/copy"
+is x dd if="$A/copy" bs=1 skip=50G count=1 status=none
+is $((100 << 30)) stat -c %s "$A/copy"
+(($(stat -c %b "$A/copy") <= 2048))
 fallocate -l 3000000 "$A/file"
+fallocate -l 2 "$B/file"
 is text head -1 "$B/file"
 is 3000000 stat -c %s "$B/file"
 

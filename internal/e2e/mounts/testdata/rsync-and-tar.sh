@@ -1,4 +1,5 @@
 # Needs: rsync tar setfattr getfattr
+rsync() { command rsync --modify-window=-1 "$@"; } # Compare nanoseconds too.
 sample "$T/tree"
 want=$(describe "$T/tree")
 rsync -aHS "$T/tree/" "$A/synced/"
