@@ -200,7 +200,7 @@ func (l *ledger) addReview(group uint32, after time.Duration, lacking bool) {
 	l.reconcile.ring()
 }
 
-// review asks for groups to be reconciled, and those of which the store is a member.
+// review has some groups reconciled, and all of which the store is a member.
 func (l *ledger) review(groups []uint32) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -232,9 +232,9 @@ func (l *ledger) nextReview(wait time.Duration) (*review, time.Duration) {
 	}
 	urgency := func(r *review) int {
 		if r.lacking {
-			return l.othersUp(r.group)
+			return l.urgency(r.group)
 		}
-		return placement.Replicas
+		return hopeless + 1
 	}
 	next := slices.MinFunc(due, func(a, b *review) int {
 		return cmp.Or(cmp.Compare(urgency(a), urgency(b)), a.due.Compare(b.due), cmp.Compare(a.group, b.group))
@@ -248,22 +248,33 @@ func (l *ledger) crossOff(r *review) {
 	defer l.mu.Unlock()
 	if l.reviews[r.group] == r {
 		delete(l.reviews, r.group)
-	} else if newer := l.reviews[r.group]; time.Until(newer.due) < retryAfter {
-		newer.due = time.Now().Add(retryAfter) // An overflow needs time to drain.
+	} else if len(l.wanted) > maxWanted/2 || len(l.staged) > maxStaged/2 {
+		l.reviews[r.group].due = time.Now().Add(retryAfter) // An overflow needs time to drain.
 	}
 	l.tell()
 }
 
-// othersUp counts the other members of a group that are up: the fewer, the more
-// endangered is what this store lacks.
-func (l *ledger) othersUp(group uint32) int {
-	count := 0
-	for _, id := range l.cluster.Group(group).GetMembers() {
-		if id != l.self && !l.cluster.Store(id).GetDown() {
-			count++
+// How urgent it is to copy what the store lacks of a group.
+const (
+	endangered = iota // A member is down.
+	routine
+	hopeless // No other store is up, so trying would only hold up the rest.
+)
+
+func (l *ledger) urgency(id uint32) int {
+	group, up := l.cluster.Group(id), 0
+	for _, store := range slices.Concat(group.GetMembers(), group.GetFormer()) {
+		if store != l.self && !l.cluster.Store(store).GetDown() {
+			up++
 		}
 	}
-	return count
+	switch {
+	case up == 0:
+		return hopeless
+	case l.cluster.Up(group) < placement.Replicas:
+		return endangered
+	}
+	return routine
 }
 
 // stage notes versions that are held with no word from a shard.
@@ -340,43 +351,61 @@ func (l *ledger) want(ids []engine.ID, after time.Duration) {
 	l.tell()
 }
 
-// got crosses off a wanted version. It looks again under the lock, or it could
-// cross off damage that was found since the caller looked.
-func (l *ledger) got(id engine.ID, sound func(engine.ID) (bool, error)) {
+// stillWanted crosses off a version that is here by now. It looks under the lock,
+// or it could cross off damage that has been found since.
+func (l *ledger) stillWanted(id engine.ID, sound func(engine.ID) (bool, error)) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if _, wanted := l.wanted[id]; wanted {
-		if ok, _ := sound(id); ok {
-			delete(l.wanted, id)
-			l.tell()
-		}
+	if _, wanted := l.wanted[id]; !wanted {
+		return false
 	}
+	if ok, _ := sound(id); !ok {
+		return true
+	}
+	delete(l.wanted, id)
+	l.tell()
+	return false
 }
 
-// nextWanted returns the most endangered versions that are due, or else how long
-// to wait, at most. They stay wanted, put off by longer each time.
-func (l *ledger) nextWanted(limit int, wait time.Duration) ([]engine.ID, time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	// Those that failed before come last, so that they cannot starve the rest.
-	var ranks [placement.Replicas + 1][]engine.ID
+// dueWanted returns the versions to fetch now, the most urgent first, or else
+// how long to wait, at most. Those of one urgency come in the order of writing,
+// in which each differs least from the one before.
+func (l *ledger) dueWanted(wait time.Duration) ([]engine.ID, time.Duration) {
+	var ranks [hopeless + 1][]engine.ID
+	urgencies := map[uint32]int{}
 	now := time.Now()
+	l.mu.Lock()
 	for id, w := range l.wanted {
-		rank := min(l.othersUp(id.Group), placement.Replicas-1)
+		rank, known := urgencies[id.Group]
+		if !known {
+			rank = l.urgency(id.Group)
+			urgencies[id.Group] = rank
+		}
 		if w.tries > 0 {
-			rank = placement.Replicas
+			rank = hopeless // So that they cannot starve the rest.
 		}
 		if w.due.After(now) {
 			wait = min(wait, w.due.Sub(now))
-		} else if len(ranks[rank]) < limit {
+		} else {
 			ranks[rank] = append(ranks[rank], id)
 		}
 	}
-	ids := slices.Concat(ranks[:]...)
-	ids = ids[:min(len(ids), limit)]
-	for _, id := range ids {
-		tries := l.wanted[id].tries
-		l.wanted[id] = want{due: now.Add(250 * time.Millisecond << min(tries, 3)), tries: tries + 1}
+	l.mu.Unlock()
+	for _, ids := range ranks {
+		slices.SortFunc(ids, func(a, b engine.ID) int {
+			return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Number, b.Number))
+		})
 	}
-	return ids, wait
+	return slices.Concat(ranks[:]...), wait
+}
+
+// putOff delays the next try at wanted versions, by longer each time.
+func (l *ledger) putOff(ids []engine.ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, id := range ids {
+		if w, wanted := l.wanted[id]; wanted {
+			l.wanted[id] = want{due: time.Now().Add(fetchAfter << min(w.tries, 3)), tries: w.tries + 1}
+		}
+	}
 }

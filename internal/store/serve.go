@@ -170,10 +170,14 @@ func (s *store) read(ctx context.Context, request *pb.ReadRequest, _ []byte) (*p
 		s.noteDamage(id, err)
 		return nil, nil, s.failure(id, err)
 	}
-	return &pb.ReadReply{
+	reply := &pb.ReadReply{
 		Checksums: piece.Sums, Length: piece.Length,
 		Context: &pb.Context{Realm: piece.Context.Realm, Sequence: piece.Context.Sequence},
-	}, piece.Data, nil
+	}
+	if piece.Family != (engine.ID{}) {
+		reply.Family = versionOf(piece.Family)
+	}
+	return reply, piece.Data, nil
 }
 
 func (s *store) notify(ctx context.Context, notices *pb.Notices) (*pb.Empty, error) {
@@ -228,10 +232,11 @@ func (s *store) inventory(ctx context.Context, request *pb.InventoryRequest) (*p
 		return nil, err
 	}
 	reply := &pb.InventoryReply{}
+	var pass engine.Pass
 	start := time.Now()
 	for i, held := range page {
 		if request.Verify && !held.Damaged {
-			_, err = s.engine.Verify(held.ID)
+			_, err = s.engine.Verify(held.ID, &pass)
 			if held.Damaged = s.noteDamage(held.ID, err); err != nil && !held.Damaged && !errors.Is(err, engine.ErrAbsent) {
 				return nil, err
 			}

@@ -91,6 +91,7 @@ type store struct {
 
 	reads   slots
 	fetches slots
+	kin     kin
 
 	repaired, damaged, clones atomic.Uint64
 	toldFull                  atomic.Bool

@@ -60,6 +60,23 @@ func TestMissingThirdCopyIsRepaired(t *testing.T) {
 	})
 }
 
+func TestRepairedClonesShareTheirBytes(t *testing.T) {
+	inRig(t, func(r *rig) {
+		versions := []*pb.Version{r.write(r.prepare(nil, realm.ObjectSize), 1, 2)}
+		for i := range 40 {
+			versions = append(versions, r.write(r.prepare(versions[i], 100), 1, 2))
+		}
+		r.release(versions[:1], 1, 2)
+		r.rule(pb.JudgeReply_NAMED, versions[1:]...)
+		r.notify(&pb.Notices{Keep: versions[1:]}, 3)
+		time.Sleep(time.Second)
+		r.wantHeld(3, true, versions[1:]...)
+		if status := r.status(3); status.StoredBytes > realm.ObjectSize+40*diffUnit || status.Clones != 0 {
+			r.t.Fatal(status)
+		}
+	})
+}
+
 func TestWriteInFlightIsWaitedForAndNotFetched(t *testing.T) {
 	inRig(t, func(r *rig) {
 		third, base := r.prepare(nil, 10), r.prepare(nil, 10)
@@ -381,7 +398,7 @@ func TestMostEndangeredIsRepairedFirst(t *testing.T) {
 		l.want([]engine.ID{{Group: 1, Number: number}}, 0)
 	}
 	l.want([]engine.ID{{Group: 2}}, 0)
-	if ids, _ := l.nextWanted(1, 0); ids[0].Group != 2 {
+	if ids, _ := l.dueWanted(0); ids[0].Group != 2 {
 		t.Errorf("%v is fetched first", ids)
 	}
 }

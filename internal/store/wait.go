@@ -82,7 +82,7 @@ func (s *store) awaitVersion(ctx context.Context, id engine.ID, limit time.Durat
 // told to keep is judged again, since its release may have come and gone.
 func (s *store) arrived(id engine.ID) {
 	s.ledger.stage(id)
-	s.ledger.got(id, s.engine.Sound)
+	s.ledger.stillWanted(id, s.engine.Sound)
 	s.mu.Lock()
 	if a := s.arrivals[id]; a != nil {
 		close(a.done)

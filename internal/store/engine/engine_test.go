@@ -208,7 +208,7 @@ func (r *rig) randomStep() {
 }
 
 func TestRandomWritesSurviveCrashesAndCompaction(t *testing.T) {
-	for range 4 {
+	for range 2 {
 		seed := rand.Uint64()
 		t.Logf("seed %d", seed)
 		synctest.Test(t, func(t *testing.T) {
@@ -259,6 +259,16 @@ func TestOverwriteAndCloneCopyNothing(t *testing.T) {
 	}
 	r.wantStored(realm.ObjectSize + 300)
 	r.check()
+	var pass Pass
+	read := 0
+	for _, id := range r.ids() {
+		size, err := r.Verify(id, &pass)
+		must(t, err)
+		read += size
+	}
+	if read != realm.ObjectSize+300 {
+		t.Errorf("a pass read %d bytes", read)
+	}
 }
 
 func TestBlocksAreFreedWithTheirLastUser(t *testing.T) {

@@ -208,7 +208,7 @@ func TestPassingReadErrorIsNotDamage(t *testing.T) {
 	}), "", 0)
 	id := r.create(10)
 	failing.Store(true)
-	if _, err := r.Verify(id); !errors.Is(err, syscall.ENOMEM) {
+	if _, err := r.Verify(id, &Pass{}); !errors.Is(err, syscall.ENOMEM) {
 		t.Fatalf("got %v", err)
 	}
 	r.wantSound(id, true)

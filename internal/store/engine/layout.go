@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -160,6 +161,8 @@ type blob struct {
 	origin ID     // The version that brought it.
 	users  [maxBlocks]uint32
 }
+
+func (b *blob) shared() bool { return slices.Max(b.users[:]) > 1 }
 
 func (b *blob) live() blocks {
 	var live blocks

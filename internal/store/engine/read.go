@@ -21,6 +21,9 @@ type Piece struct {
 	Sums    []uint32 // wire.Checksums of Data.
 	Length  uint32   // Of the whole version.
 	Context Context
+	// Family is the version that brought the largest blob among those that the
+	// piece shares with other versions, or zero.
+	Family ID
 }
 
 // view is a range of a version, with the blobs that it needs. Their segments
@@ -63,6 +66,16 @@ func (e *Engine) view(id ID, r Range) (*view, error) {
 	return v, nil
 }
 
+func (v *view) family() (family ID) {
+	largest := 0
+	for id, set := range v.used {
+		if b := v.blobs[id]; b.shared() && b.size(set) > largest {
+			family, largest = b.origin, b.size(set)
+		}
+	}
+	return family
+}
+
 func (v *view) close() {
 	for _, segment := range v.pinned {
 		segment.readers.Add(-1)
@@ -78,7 +91,7 @@ func (e *Engine) Read(id ID, r Range) (*Piece, error) {
 	}
 	defer v.close()
 	r.Length = min(r.end(), v.length) - min(r.Offset, v.length)
-	piece := &Piece{Length: v.length, Context: v.context}
+	piece := &Piece{Length: v.length, Context: v.context, Family: v.family()}
 	whole := len(v.parts) == 1 && v.parts[0].Range == r
 	if !whole {
 		piece.Data = make([]byte, r.Length)
@@ -108,9 +121,21 @@ func (e *Engine) Read(id ID, r Range) (*Piece, error) {
 	return piece, nil
 }
 
+// Pass is one round of checks. It remembers the shared blocks that it has found
+// sound, so that a thousand clones do not cost a thousand reads. The zero value
+// is ready.
+type Pass struct{ sound map[blobID]blocks }
+
+func (p *Pass) remember(id blobID, set blocks) {
+	if p.sound == nil || len(p.sound) >= 1<<16 {
+		p.sound = map[blobID]blocks{}
+	}
+	p.sound[id] |= set
+}
+
 // Verify checks all of a version on the disk itself, not in the kernel's cache.
 // It returns how many bytes it read.
-func (e *Engine) Verify(id ID) (int, error) {
+func (e *Engine) Verify(id ID, pass *Pass) (int, error) {
 	v, err := e.view(id, Range{0, realm.ObjectSize})
 	if err != nil {
 		return 0, err
@@ -121,11 +146,16 @@ func (e *Engine) Verify(id ID) (int, error) {
 	}
 	size := 0
 	for blobID, set := range v.used {
+		if set &^= pass.sound[blobID]; set == 0 {
+			continue
+		}
 		run, err := e.load(v.blobs[blobID], set, true)
 		if err != nil {
 			return size, e.readFailed(id, err)
 		}
-		size += len(run)
+		if size += len(run); v.blobs[blobID].shared() {
+			pass.remember(blobID, set)
+		}
 	}
 	return size, nil
 }

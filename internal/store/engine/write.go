@@ -18,7 +18,7 @@ type Write struct {
 	Ranges  []Range  // Ascending, not overlapping, within Length.
 	Data    []byte   // The ranges' bytes, one after another.
 	Sums    []uint32 // wire.Checksums of Data.
-	Repair  bool     // No client waits for it.
+	Repair  bool     // It is a copy from another store: its base is only for sharing bytes.
 }
 
 // needsBase reports whether any byte of the base shows through.
@@ -39,7 +39,7 @@ func (e *Engine) Write(w *Write) (cloned bool, err error) {
 		e.lastWrite.Store(time.Now().UnixNano())
 	}
 	// A repeat vouches for the bytes anew, so it has to look at them.
-	if _, err := e.Verify(w.ID); !errors.Is(err, ErrAbsent) && !errors.Is(err, ErrDamaged) {
+	if _, err := e.Verify(w.ID, &Pass{}); !errors.Is(err, ErrAbsent) && !errors.Is(err, ErrDamaged) {
 		return false, err
 	}
 	for {
@@ -53,7 +53,7 @@ func (e *Engine) Write(w *Write) (cloned bool, err error) {
 		if err = e.writeOn(base, w); errors.Is(err, errBaseGone) {
 			continue
 		}
-		if err != nil || base == nil || base.marks&markFrozen != 0 || w.Context.Sequence <= base.context.Sequence {
+		if err != nil || w.Repair || base == nil || base.marks&markFrozen != 0 || w.Context.Sequence <= base.context.Sequence {
 			return false, err
 		}
 		count, err := e.Freeze([]ID{w.Base})

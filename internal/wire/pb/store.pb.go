@@ -243,10 +243,13 @@ func (x *ReadRequest) GetLength() uint32 {
 }
 
 type ReadReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Checksums     []uint32               `protobuf:"fixed32,1,rep,packed,name=checksums,proto3" json:"checksums,omitempty"` // wire.Checksums of the bulk.
-	Length        uint32                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`               // Of the whole version.
-	Context       *Context               `protobuf:"bytes,3,opt,name=context,proto3" json:"context,omitempty"`              // Under which it was written.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Checksums []uint32               `protobuf:"fixed32,1,rep,packed,name=checksums,proto3" json:"checksums,omitempty"` // wire.Checksums of the bulk.
+	Length    uint32                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`               // Of the whole version.
+	Context   *Context               `protobuf:"bytes,3,opt,name=context,proto3" json:"context,omitempty"`              // Under which it was written.
+	// A hint for repair: versions of one family share bytes at this store. It is
+	// the version that brought most of them, and unset if nothing is shared.
+	Family        *Version `protobuf:"bytes,4,opt,name=family,proto3" json:"family,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +301,13 @@ func (x *ReadReply) GetLength() uint32 {
 func (x *ReadReply) GetContext() *Context {
 	if x != nil {
 		return x.Context
+	}
+	return nil
+}
+
+func (x *ReadReply) GetFamily() *Version {
+	if x != nil {
+		return x.Family
 	}
 	return nil
 }
@@ -737,11 +747,12 @@ const file_store_proto_rawDesc = "" +
 	"\vReadRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\"m\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\"\x97\x01\n" +
 	"\tReadReply\x12\x1c\n" +
 	"\tchecksums\x18\x01 \x03(\aR\tchecksums\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12*\n" +
-	"\acontext\x18\x03 \x01(\v2\x10.realmfs.ContextR\acontext\"\xbe\x01\n" +
+	"\acontext\x18\x03 \x01(\v2\x10.realmfs.ContextR\acontext\x12(\n" +
+	"\x06family\x18\x04 \x01(\v2\x10.realmfs.VersionR\x06family\"\xbe\x01\n" +
 	"\aNotices\x12$\n" +
 	"\x04keep\x18\x01 \x03(\v2\x10.realmfs.VersionR\x04keep\x12(\n" +
 	"\x06freeze\x18\x02 \x03(\v2\x10.realmfs.VersionR\x06freeze\x12*\n" +
@@ -809,18 +820,19 @@ var file_store_proto_depIdxs = []int32{
 	10, // 3: realmfs.WriteRequest.context:type_name -> realmfs.Context
 	9,  // 4: realmfs.ReadRequest.version:type_name -> realmfs.Version
 	10, // 5: realmfs.ReadReply.context:type_name -> realmfs.Context
-	9,  // 6: realmfs.Notices.keep:type_name -> realmfs.Version
-	9,  // 7: realmfs.Notices.freeze:type_name -> realmfs.Version
-	9,  // 8: realmfs.Notices.release:type_name -> realmfs.Version
-	9,  // 9: realmfs.InventoryRequest.after:type_name -> realmfs.Version
-	9,  // 10: realmfs.InventoryReply.versions:type_name -> realmfs.Version
-	9,  // 11: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
-	9,  // 12: realmfs.InventoryReply.resume:type_name -> realmfs.Version
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 6: realmfs.ReadReply.family:type_name -> realmfs.Version
+	9,  // 7: realmfs.Notices.keep:type_name -> realmfs.Version
+	9,  // 8: realmfs.Notices.freeze:type_name -> realmfs.Version
+	9,  // 9: realmfs.Notices.release:type_name -> realmfs.Version
+	9,  // 10: realmfs.InventoryRequest.after:type_name -> realmfs.Version
+	9,  // 11: realmfs.InventoryReply.versions:type_name -> realmfs.Version
+	9,  // 12: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
+	9,  // 13: realmfs.InventoryReply.resume:type_name -> realmfs.Version
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
