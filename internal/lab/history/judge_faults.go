@@ -142,7 +142,9 @@ func (j *judge) judgeError(e *Event) {
 			promise = "P5"
 		}
 	case "ESTALE":
-		excused = fenced && e.Kind == Peek // It may have been removed since it was opened.
+		// A fenced client no longer keeps alive the files that have lost their names.
+		opened, orphan := j.byName[e.Who].orphan(e)
+		excused = fenced && e.Kind == Peek || orphan && (j.UnknownFaults || f.fenced[e.Mount].touches(opened, e.End))
 	case errnoNoSpace:
 		excused = full && !slices.Contains([]Kind{Unlink, Rmdir, Delete, Retire, Close, Fsync, Review, Peek, List, Readdir}, e.Kind)
 	case ShortWrite:

@@ -252,6 +252,20 @@ var stories = []struct {
 		s.now += either[Time](bad, 30, 1) * second
 		s.open("b", 1).Err = "EIO"
 	}},
+	{Errors, "a fence takes an open file that still has a name", func(s *story, bad bool) {
+		s.saved("a")
+		s.call("a", Event{Kind: either(bad, Chmod, Unlink), Path: "a.f1"})
+		s.fault(LongPause, 45, "mount.0")
+		s.now += 100 * second
+		s.write("a", 1, 1).Err = "ESTALE"
+	}},
+	{Errors, "an open file goes with its name, without a fence", func(s *story, bad bool) {
+		s.saved("a")
+		s.call("a", Event{Kind: Unlink, Path: "a.f1"})
+		s.fault("pause mount", either[Time](bad, 25, 45), "mount.0")
+		s.now += 100 * second
+		s.write("a", 1, 1).Err = "ESTALE"
+	}},
 	{Errors, "no space on a disk that has some", func(s *story, bad bool) {
 		s.fault(either(bad, "pause store", FullPrefix), 5, "store.0")
 		s.open("a", 1).Err = "ENOSPC"

@@ -94,6 +94,16 @@ func (w *writer) confirm(prefix int, at Time) {
 
 func (w *writer) last() int { return len(w.steps) - 1 }
 
+// orphan reports whether a call that failed was on a file without a name, and
+// when that was opened. There may be no writer.
+func (w *writer) orphan(e *Event) (opened Time, ok bool) {
+	if w == nil || w.model.handles[e.Handle] == nil {
+		return 0, false
+	}
+	i := slices.IndexFunc(w.steps, func(step *Event) bool { return step.Handle == e.Handle })
+	return w.steps[i].Start, w.model.handles[e.Handle].states.at(w.last()).Links == 0
+}
+
 // window returns the prefixes that a reader may see: no less than what was
 // confirmed before it began, and nothing that was issued after it ended.
 func (w *writer) window(start, end Time) (lo, hi int) {
