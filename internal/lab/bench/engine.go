@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -308,9 +309,9 @@ func (r *run) measure(name string, c Config, others ...stream) *Phase {
 	}
 	counted.Wait()
 	phase.finish()
-	open.Wait()
+	r.drain(&open)
 
-	result := r.recorder.summarize(name, c.Series)
+	result := r.recorder.summarize(name, *phase.end.Load(), c.Series)
 	result.Usage = meter.stop()
 	if r.Status != nil {
 		if s, err := r.Status(r.ctx); err == nil && s.Snapshots != nil {
@@ -320,6 +321,39 @@ func (r *run) measure(name string, c Config, others ...stream) *Phase {
 	r.result.Phases = append(r.result.Phases, result)
 	r.checkPostponed()
 	return result
+}
+
+// drain waits for the last operations of a phase. On CephFS a reader sometimes
+// waits until the file's writer next does something, which by now is never. That
+// counts as a failure, and closing the held files lets the run go on.
+func (r *run) drain(workers *sync.WaitGroup) {
+	const patience = 10 * time.Second
+	ctx, cancel := context.WithCancel(context.Background())
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for last := r.clock.last.Load(); sleep(ctx, patience); last = r.clock.last.Load() {
+			if r.clock.last.Load() == last {
+				r.recorder.note(fmt.Errorf("no operation ended for %v, so the held files were reopened", patience))
+				r.recorder.note(r.reopenHeld())
+			}
+		}
+	})
+	workers.Wait()
+	cancel()
+	watcher.Wait()
+}
+
+func (r *run) reopenHeld() (err error) {
+	for _, f := range r.held {
+		f.using.Lock()
+		err = errors.Join(err, f.handle.Close())
+		handle, failure := r.Clients[f.holder].Open(f.path(), os.O_WRONLY)
+		if err = errors.Join(err, failure); failure == nil {
+			f.handle = handle
+		}
+		f.using.Unlock()
+	}
+	return err
 }
 
 func (r *run) checkPostponed() {

@@ -131,7 +131,9 @@ func (d *descriptor) Sync() error {
 
 // Close is never repeated: the number is free again whatever it returns.
 func (d *descriptor) Close() error {
-	if err := syscall.Close(d.number); err != nil {
+	number := d.number
+	d.number = -1
+	if err := syscall.Close(number); err != nil {
 		return &os.PathError{Op: "close", Path: d.name, Err: err}
 	}
 	return nil

@@ -65,8 +65,10 @@ type file struct {
 	name   string
 
 	changing sync.Mutex // Held by the one worker that changes the file, until it has checked the change.
-	handle   File       // Set if the file is held open,
-	holder   int        // by this client.
+
+	using  sync.Mutex
+	handle File // Set if the file is held open,
+	holder int  // by this client.
 
 	mu      sync.Mutex
 	history []version // The first is absent, and confirmed at tick 0.

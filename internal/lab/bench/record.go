@@ -100,7 +100,7 @@ func (r *recorder) takePostponed() (checks []postponed) {
 	return checks
 }
 
-func (r *recorder) summarize(name string, step time.Duration) *Phase {
+func (r *recorder) summarize(name string, end time.Time, step time.Duration) *Phase {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	elapsed := time.Since(r.start)
@@ -113,7 +113,12 @@ func (r *recorder) summarize(name string, step time.Duration) *Phase {
 		}
 	}
 	for op, samples := range all {
-		phase.Ops[op] = summarize(samples, elapsed)
+		// A rate is over the phase, or until the last of this kind ended if that is later.
+		over := end.Sub(r.start)
+		for _, s := range samples {
+			over = max(over, s.at+s.took)
+		}
+		phase.Ops[op] = summarize(samples, over)
 	}
 	if step > 0 {
 		steps := make([][]sample, elapsed/step+1)

@@ -127,6 +127,8 @@ func (w *worker) patch(f *file, name string) error {
 	block := w.space(blockSize)
 	generate(block, next.key, next.offset)
 	return w.change(f, next, name, blockSize, func() error {
+		f.using.Lock()
+		defer f.using.Unlock()
 		if _, err := f.handle.WriteAt(block, int64(next.offset)); err != nil {
 			return err
 		}
