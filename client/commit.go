@@ -105,6 +105,9 @@ func (s *session) offer(batch []*entry) []*pb.Step {
 		for _, n := range e.releases {
 			changes.Releases = append(changes.Releases, n.node.Ino)
 		}
+		if len(e.releases) > 0 {
+			changes.Claims = &pb.Claims{Next: s.nextClaim, Pending: slices.Clone(s.claims)}
+		}
 		if e.settles {
 			changes.SettleOn = []uint32{uint32(e.shard)}
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/realmfs/realmfs/client/internal/objectmap"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -50,14 +51,16 @@ func (c *Client) awaitLease(ctx context.Context, s *session, n *inode) error {
 
 func (c *Client) acquire(s *session, n *inode, failure *error) {
 	c.mu.Lock()
-	sent := c.stamp()
+	sent, claim := c.stamp(), s.nextClaim
+	s.nextClaim, s.claims = claim+1, append(s.claims, claim)
 	c.mu.Unlock()
 	shard := n.node.shard()
 	reply, err := ask(s.ctx, c, wire.Acquire, shard,
-		&pb.AcquireRequest{Header: c.header(shard, s.id, 0), Ino: n.node.Ino, Objects: objectmap.PageObjects})
+		&pb.AcquireRequest{Header: c.header(shard, s.id, 0), Ino: n.node.Ino, Objects: objectmap.PageObjects, Claim: claim})
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	s.claims = slices.DeleteFunc(s.claims, func(other uint64) bool { return other == claim })
 	switch {
 	case s.ended:
 	case wire.Is(err, pb.Failure_FENCED):

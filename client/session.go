@@ -39,6 +39,9 @@ type session struct {
 	// never be committed, until the shard has been told.
 	abandoned map[realm.Shard]uint64
 
+	nextClaim uint64
+	claims    []uint64 // Of the requests for leases that are in flight.
+
 	attending  map[realm.Shard]bool
 	lastTicket uint64
 	tickets    map[uint64]bool // In flight.

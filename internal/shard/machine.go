@@ -125,7 +125,7 @@ func (m *Machine) Apply(state *pebble.Batch, index uint64, encoded []byte) any {
 	case *pb.ShardCommand_Prepare:
 		return u.prepare(what.Prepare)
 	case *pb.ShardCommand_Acquire_:
-		return u.acquire(realm.Session(what.Acquire.Session), realm.Ino(what.Acquire.Ino))
+		return u.acquire(realm.Session(what.Acquire.Session), realm.Ino(what.Acquire.Ino), what.Acquire.Claim)
 	case *pb.ShardCommand_Reap_:
 		u.reap(what.Reap.Orphans)
 	case *pb.ShardCommand_Trim:
@@ -192,11 +192,13 @@ func (u *update) endSession(id realm.Session) {
 	u.dropLocks(id)
 }
 
-func (u *update) acquire(session realm.Session, ino realm.Ino) any {
+func (u *update) acquire(session realm.Session, ino realm.Ino, claim uint64) any {
 	inode := u.Inode(ino, realm.Live)
-	switch {
+	switch claims := u.sessions[session].GetClaims(); {
 	case u.sessions[session] == nil:
 		return errFenced(session)
+	case claim < claims.GetNext() && !slices.Contains(claims.Pending, claim):
+		return wire.Malformed("request %d for a lease was answered long ago", claim)
 	case inode == nil:
 		return wire.Refused(syscall.ESTALE)
 	case inode.Mode&syscall.S_IFMT != syscall.S_IFREG:

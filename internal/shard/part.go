@@ -123,14 +123,20 @@ func (u *update) carryOut(session realm.Session, part *pb.Part, made *pb.Inode) 
 		for _, ino := range changes.Releases {
 			note(u.release(session, realm.Ino(ino)))
 		}
+		if changes.Claims != nil {
+			u.sessions[session].Claims = changes.Claims
+		}
 		u.sessions[session].Settled = max(u.sessions[session].Settled, changes.Settled)
 	}
 	return outcome
 }
 
-// editEntry returns the directory.
+// editEntry returns the directory, or nil if the entry was only to be checked.
 func (u *update) editEntry(edit *pb.Part_EntryEdit, made *pb.Inode, time int64) *pb.Inode {
 	entry := edit.Entry
+	if edit.Was != 0 && edit.Was == entry.Ino {
+		return nil
+	}
 	if entry.Type != 0 && entry.Ino == 0 {
 		entry = &pb.Entry{Name: entry.Name, Ino: made.GetIno(), Type: entry.Type}
 	}

@@ -192,6 +192,9 @@ func (c *Cluster) count(ctx context.Context, found *census, snapshot, ino uint64
 		return nil
 	}
 
+	if snapshot != 0 {
+		found.held += uint64(c.Router.Cluster.Shards) // Each has its own record of the directory's parent.
+	}
 	for request := (&pb.ListRequest{Header: header, Snapshot: snapshot, Dir: ino, Limit: 1000}); ; {
 		page, err := wire.List.Ask(ctx, c.Router, shard, request)
 		if err != nil {

@@ -91,7 +91,7 @@ func (p *Plan) changes(all *pb.Changes) {
 	on := func(shard realm.Shard) *pb.Changes {
 		part := p.part(shard)
 		if part.Changes == nil {
-			part.Changes = &pb.Changes{Settled: all.Settled}
+			part.Changes = &pb.Changes{Settled: all.Settled, Claims: all.Claims}
 		}
 		return part.Changes
 	}
@@ -248,7 +248,11 @@ func (p *Plan) rename(op *pb.Rename, view View) error {
 	case op.NoReplace && target != nil:
 		return wire.Refused(syscall.EEXIST)
 	case source.Ino == target.GetIno():
-		return nil // Two names of one file: POSIX says to do nothing.
+		// Two names of one file: POSIX says to do nothing. But they were read one
+		// after the other, so the shards must check that both are there at once.
+		p.setEntry(op.From, source, source)
+		p.setEntry(op.To, target, target)
+		return nil
 	case source.Ino == op.To.Dir:
 		return wire.Refused(syscall.EINVAL) // The timeline finds the longer loops.
 	}

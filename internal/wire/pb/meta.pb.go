@@ -1512,6 +1512,7 @@ type ShardSession struct {
 	Milestone     *Milestone             `protobuf:"bytes,3,opt,name=milestone,proto3" json:"milestone,omitempty"` // to be given once this is reached.
 	Settled       uint64                 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
 	Decided       *Attempt               `protobuf:"bytes,5,opt,name=decided,proto3" json:"decided,omitempty"`
+	Claims        *Claims                `protobuf:"bytes,6,opt,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1577,6 +1578,13 @@ func (x *ShardSession) GetSettled() uint64 {
 func (x *ShardSession) GetDecided() *Attempt {
 	if x != nil {
 		return x.Decided
+	}
+	return nil
+}
+
+func (x *ShardSession) GetClaims() *Claims {
+	if x != nil {
+		return x.Claims
 	}
 	return nil
 }
@@ -2027,6 +2035,7 @@ type ShardCommand_Acquire struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
+	Claim         uint64                 `protobuf:"varint,3,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2071,6 +2080,13 @@ func (x *ShardCommand_Acquire) GetSession() uint64 {
 func (x *ShardCommand_Acquire) GetIno() uint64 {
 	if x != nil {
 		return x.Ino
+	}
+	return 0
+}
+
+func (x *ShardCommand_Acquire) GetClaim() uint64 {
+	if x != nil {
+		return x.Claim
 	}
 	return 0
 }
@@ -2388,7 +2404,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0fSnapshotOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
-	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\"\xe3\x05\n" +
+	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\"\xf9\x05\n" +
 	"\fShardCommand\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
 	"\x06commit\x18\x02 \x01(\v2\x16.realmfs.CommitRequestH\x00R\x06commit\x12-\n" +
@@ -2396,10 +2412,11 @@ const file_meta_proto_rawDesc = "" +
 	"\aacquire\x18\x04 \x01(\v2\x1d.realmfs.ShardCommand.AcquireH\x00R\aacquire\x120\n" +
 	"\x04reap\x18\x05 \x01(\v2\x1a.realmfs.ShardCommand.ReapH\x00R\x04reap\x12$\n" +
 	"\x04trim\x18\x06 \x01(\v2\x0e.realmfs.EmptyH\x00R\x04trim\x12?\n" +
-	"\tdelivered\x18\a \x01(\v2\x1f.realmfs.ShardCommand.DeliveredH\x00R\tdelivered\x1a5\n" +
+	"\tdelivered\x18\a \x01(\v2\x1f.realmfs.ShardCommand.DeliveredH\x00R\tdelivered\x1aK\n" +
 	"\aAcquire\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
-	"\x03ino\x18\x02 \x01(\x04R\x03ino\x1a0\n" +
+	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
+	"\x05claim\x18\x03 \x01(\x04R\x05claim\x1a0\n" +
 	"\x06Orphan\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x1a>\n" +
@@ -2421,13 +2438,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x0econtext_clones\x18\x05 \x01(\x04R\rcontextClones\x12\x1f\n" +
 	"\vlate_clones\x18\x06 \x01(\x04R\n" +
 	"lateClones\x12\x14\n" +
-	"\x05index\x18\a \x01(\x04R\x05index\"\xcc\x01\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\"\xf5\x01\n" +
 	"\fShardSession\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
-	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\"L\n" +
+	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
+	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\"L\n" +
 	"\bTreeLink\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -2499,8 +2517,9 @@ var file_meta_proto_goTypes = []any{
 	(*Session)(nil),                        // 43: realmfs.Session
 	(*CommitRequest)(nil),                  // 44: realmfs.CommitRequest
 	(*Outcome)(nil),                        // 45: realmfs.Outcome
-	(*Lock)(nil),                           // 46: realmfs.Lock
-	(*Entry)(nil),                          // 47: realmfs.Entry
+	(*Claims)(nil),                         // 46: realmfs.Claims
+	(*Lock)(nil),                           // 47: realmfs.Lock
+	(*Entry)(nil),                          // 48: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
 	32, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
@@ -2541,17 +2560,18 @@ var file_meta_proto_depIdxs = []int32{
 	45, // 35: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
 	9,  // 36: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
 	1,  // 37: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	46, // 38: realmfs.Locks.locks:type_name -> realmfs.Lock
-	35, // 39: realmfs.Remains.inode:type_name -> realmfs.Inode
-	47, // 40: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	34, // 41: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	28, // 42: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	31, // 43: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	46, // 38: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	47, // 39: realmfs.Locks.locks:type_name -> realmfs.Lock
+	35, // 40: realmfs.Remains.inode:type_name -> realmfs.Inode
+	48, // 41: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	34, // 42: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	28, // 43: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	31, // 44: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

@@ -69,7 +69,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26, 0}
+	return file_shard_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type JudgeReply_Verdict int32
@@ -118,7 +118,7 @@ func (x JudgeReply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JudgeReply_Verdict.Descriptor instead.
 func (JudgeReply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{29, 0}
+	return file_shard_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // Header opens every request to a shard. The shard catches up with `position`,
@@ -776,6 +776,7 @@ type AcquireRequest struct {
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
 	Objects       uint32                 `protobuf:"varint,3,opt,name=objects,proto3" json:"objects,omitempty"`
+	Claim         uint64                 `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"` // See Claims.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +832,68 @@ func (x *AcquireRequest) GetObjects() uint32 {
 	return 0
 }
 
+func (x *AcquireRequest) GetClaim() uint64 {
+	if x != nil {
+		return x.Claim
+	}
+	return 0
+}
+
+// A session numbers its requests for leases, and says with each release which it
+// still stands by. Otherwise a late repeat of an old one would take a lease that
+// the client does not know of, and whose recall it would never hear.
+type Claims struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Next          uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`              // This number and all above it,
+	Pending       []uint64               `protobuf:"varint,2,rep,packed,name=pending,proto3" json:"pending,omitempty"` // and these.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claims) Reset() {
+	*x = Claims{}
+	mi := &file_shard_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claims) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claims) ProtoMessage() {}
+
+func (x *Claims) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claims.ProtoReflect.Descriptor instead.
+func (*Claims) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Claims) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *Claims) GetPending() []uint64 {
+	if x != nil {
+		return x.Pending
+	}
+	return nil
+}
+
 type AcquireReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -844,7 +907,7 @@ type AcquireReply struct {
 
 func (x *AcquireReply) Reset() {
 	*x = AcquireReply{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +919,7 @@ func (x *AcquireReply) String() string {
 func (*AcquireReply) ProtoMessage() {}
 
 func (x *AcquireReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +932,7 @@ func (x *AcquireReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireReply.ProtoReflect.Descriptor instead.
 func (*AcquireReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AcquireReply) GetPosition() uint64 {
@@ -926,7 +989,7 @@ type AttendRequest struct {
 
 func (x *AttendRequest) Reset() {
 	*x = AttendRequest{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1001,7 @@ func (x *AttendRequest) String() string {
 func (*AttendRequest) ProtoMessage() {}
 
 func (x *AttendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1014,7 @@ func (x *AttendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendRequest.ProtoReflect.Descriptor instead.
 func (*AttendRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AttendRequest) GetHeader() *Header {
@@ -1002,7 +1065,7 @@ type AttendReply struct {
 
 func (x *AttendReply) Reset() {
 	*x = AttendReply{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1077,7 @@ func (x *AttendReply) String() string {
 func (*AttendReply) ProtoMessage() {}
 
 func (x *AttendReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1090,7 @@ func (x *AttendReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendReply.ProtoReflect.Descriptor instead.
 func (*AttendReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AttendReply) GetPosition() uint64 {
@@ -1074,7 +1137,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1149,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1162,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitRequest) GetHeader() *Header {
@@ -1133,7 +1196,7 @@ type CommitReply struct {
 
 func (x *CommitReply) Reset() {
 	*x = CommitReply{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1208,7 @@ func (x *CommitReply) String() string {
 func (*CommitReply) ProtoMessage() {}
 
 func (x *CommitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1221,7 @@ func (x *CommitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply.ProtoReflect.Descriptor instead.
 func (*CommitReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitReply) GetPosition() uint64 {
@@ -1196,7 +1259,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1271,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1284,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Step) GetTime() int64 {
@@ -1379,7 +1442,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1454,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1467,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Outcome) GetErrno() uint32 {
@@ -1446,13 +1509,14 @@ type Changes struct {
 	// let go of the versions that it staged for them and abandoned.
 	Settled       uint64   `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
 	SettleOn      []uint32 `protobuf:"varint,4,rep,packed,name=settle_on,json=settleOn,proto3" json:"settle_on,omitempty"`
+	Claims        *Claims  `protobuf:"bytes,5,opt,name=claims,proto3" json:"claims,omitempty"` // With releases.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1528,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1541,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Changes) GetFiles() []*FileChange {
@@ -1508,6 +1572,13 @@ func (x *Changes) GetSettleOn() []uint32 {
 	return nil
 }
 
+func (x *Changes) GetClaims() *Claims {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 type FileChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
@@ -1522,7 +1593,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1605,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1618,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FileChange) GetIno() uint64 {
@@ -1602,7 +1673,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1685,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1698,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Staged) GetObject() *Object {
@@ -1661,7 +1732,7 @@ type Make struct {
 
 func (x *Make) Reset() {
 	*x = Make{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1744,7 @@ func (x *Make) String() string {
 func (*Make) ProtoMessage() {}
 
 func (x *Make) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1757,7 @@ func (x *Make) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Make.ProtoReflect.Descriptor instead.
 func (*Make) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Make) GetPlace() *Place {
@@ -1748,7 +1819,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1831,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1844,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Link) GetIno() uint64 {
@@ -1800,7 +1871,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1883,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1896,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Remove) GetPlace() *Place {
@@ -1854,7 +1925,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1937,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1950,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Rename) GetFrom() *Place {
@@ -1925,7 +1996,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2008,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2021,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetAttr) GetIno() uint64 {
@@ -2008,7 +2079,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2091,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2104,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetXattr) GetIno() uint64 {
@@ -2087,7 +2158,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2170,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2183,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26}
+	return file_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -2176,7 +2247,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2259,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2272,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{27}
+	return file_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetLock) GetIno() uint64 {
@@ -2236,7 +2307,7 @@ type JudgeRequest struct {
 
 func (x *JudgeRequest) Reset() {
 	*x = JudgeRequest{}
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2319,7 @@ func (x *JudgeRequest) String() string {
 func (*JudgeRequest) ProtoMessage() {}
 
 func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2332,7 @@ func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeRequest.ProtoReflect.Descriptor instead.
 func (*JudgeRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{28}
+	return file_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *JudgeRequest) GetHeader() *Header {
@@ -2288,7 +2359,7 @@ type JudgeReply struct {
 
 func (x *JudgeReply) Reset() {
 	*x = JudgeReply{}
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2371,7 @@ func (x *JudgeReply) String() string {
 func (*JudgeReply) ProtoMessage() {}
 
 func (x *JudgeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2384,7 @@ func (x *JudgeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeReply.ProtoReflect.Descriptor instead.
 func (*JudgeReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{29}
+	return file_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *JudgeReply) GetPosition() uint64 {
@@ -2345,7 +2416,7 @@ type NamedRequest struct {
 
 func (x *NamedRequest) Reset() {
 	*x = NamedRequest{}
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2428,7 @@ func (x *NamedRequest) String() string {
 func (*NamedRequest) ProtoMessage() {}
 
 func (x *NamedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2441,7 @@ func (x *NamedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedRequest.ProtoReflect.Descriptor instead.
 func (*NamedRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{30}
+	return file_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NamedRequest) GetHeader() *Header {
@@ -2405,7 +2476,7 @@ type NamedReply struct {
 
 func (x *NamedReply) Reset() {
 	*x = NamedReply{}
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2488,7 @@ func (x *NamedReply) String() string {
 func (*NamedReply) ProtoMessage() {}
 
 func (x *NamedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2501,7 @@ func (x *NamedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedReply.ProtoReflect.Descriptor instead.
 func (*NamedReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{31}
+	return file_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NamedReply) GetPosition() uint64 {
@@ -2463,7 +2534,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2546,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2559,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{32}
+	return file_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShardStatusRequest) GetHeader() *Header {
@@ -2518,7 +2589,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2530,7 +2601,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2543,7 +2614,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{33}
+	return file_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShardStatus) GetPosition() uint64 {
@@ -2620,7 +2691,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2703,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +2716,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{34}
+	return file_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AuditRequest) GetHeader() *Header {
@@ -2666,7 +2737,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2749,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2762,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{35}
+	return file_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AuditReply) GetPosition() uint64 {
@@ -2725,7 +2796,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2808,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2821,7 @@ func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendReply_NewContext.ProtoReflect.Descriptor instead.
 func (*AttendReply_NewContext) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12, 0}
+	return file_shard_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *AttendReply_NewContext) GetIno() uint64 {
@@ -2777,7 +2848,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2860,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2873,7 @@ func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged_Holder.ProtoReflect.Descriptor instead.
 func (*Staged_Holder) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19, 0}
+	return file_shard_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Staged_Holder) GetStore() uint32 {
@@ -2871,11 +2942,15 @@ const file_shard_proto_rawDesc = "" +
 	"\x05trail\x18\x04 \x03(\v2\r.realmfs.EdgeR\x05trail\"]\n" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
-	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\"e\n" +
+	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\"{\n" +
 	"\x0eAcquireRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x18\n" +
-	"\aobjects\x18\x03 \x01(\rR\aobjects\"\xbf\x01\n" +
+	"\aobjects\x18\x03 \x01(\rR\aobjects\x12\x14\n" +
+	"\x05claim\x18\x04 \x01(\x04R\x05claim\"6\n" +
+	"\x06Claims\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
+	"\apending\x18\x02 \x03(\x04R\apending\"\xbf\x01\n" +
 	"\fAcquireReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12)\n" +
@@ -2920,12 +2995,13 @@ const file_shard_proto_rawDesc = "" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12&\n" +
 	"\x06inodes\x18\x02 \x03(\v2\x0e.realmfs.InodeR\x06inodes\x12*\n" +
 	"\acontext\x18\x03 \x01(\v2\x10.realmfs.ContextR\acontext\x12)\n" +
-	"\bconflict\x18\x04 \x01(\v2\r.realmfs.LockR\bconflict\"\x87\x01\n" +
+	"\bconflict\x18\x04 \x01(\v2\r.realmfs.LockR\bconflict\"\xb0\x01\n" +
 	"\aChanges\x12)\n" +
 	"\x05files\x18\x01 \x03(\v2\x13.realmfs.FileChangeR\x05files\x12\x1a\n" +
 	"\breleases\x18\x02 \x03(\x04R\breleases\x12\x18\n" +
 	"\asettled\x18\x03 \x01(\x04R\asettled\x12\x1b\n" +
-	"\tsettle_on\x18\x04 \x03(\rR\bsettleOn\"\xa6\x01\n" +
+	"\tsettle_on\x18\x04 \x03(\rR\bsettleOn\x12'\n" +
+	"\x06claims\x18\x05 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\"\xa6\x01\n" +
 	"\n" +
 	"FileChange\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
@@ -3055,7 +3131,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                 // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),        // 1: realmfs.JudgeReply.Verdict
@@ -3069,108 +3145,110 @@ var file_shard_proto_goTypes = []any{
 	(*SnapshotsRequest)(nil),       // 9: realmfs.SnapshotsRequest
 	(*SnapshotsReply)(nil),         // 10: realmfs.SnapshotsReply
 	(*AcquireRequest)(nil),         // 11: realmfs.AcquireRequest
-	(*AcquireReply)(nil),           // 12: realmfs.AcquireReply
-	(*AttendRequest)(nil),          // 13: realmfs.AttendRequest
-	(*AttendReply)(nil),            // 14: realmfs.AttendReply
-	(*CommitRequest)(nil),          // 15: realmfs.CommitRequest
-	(*CommitReply)(nil),            // 16: realmfs.CommitReply
-	(*Step)(nil),                   // 17: realmfs.Step
-	(*Outcome)(nil),                // 18: realmfs.Outcome
-	(*Changes)(nil),                // 19: realmfs.Changes
-	(*FileChange)(nil),             // 20: realmfs.FileChange
-	(*Staged)(nil),                 // 21: realmfs.Staged
-	(*Make)(nil),                   // 22: realmfs.Make
-	(*Link)(nil),                   // 23: realmfs.Link
-	(*Remove)(nil),                 // 24: realmfs.Remove
-	(*Rename)(nil),                 // 25: realmfs.Rename
-	(*SetAttr)(nil),                // 26: realmfs.SetAttr
-	(*SetXattr)(nil),               // 27: realmfs.SetXattr
-	(*Lock)(nil),                   // 28: realmfs.Lock
-	(*SetLock)(nil),                // 29: realmfs.SetLock
-	(*JudgeRequest)(nil),           // 30: realmfs.JudgeRequest
-	(*JudgeReply)(nil),             // 31: realmfs.JudgeReply
-	(*NamedRequest)(nil),           // 32: realmfs.NamedRequest
-	(*NamedReply)(nil),             // 33: realmfs.NamedReply
-	(*ShardStatusRequest)(nil),     // 34: realmfs.ShardStatusRequest
-	(*ShardStatus)(nil),            // 35: realmfs.ShardStatus
-	(*AuditRequest)(nil),           // 36: realmfs.AuditRequest
-	(*AuditReply)(nil),             // 37: realmfs.AuditReply
-	(*AttendReply_NewContext)(nil), // 38: realmfs.AttendReply.NewContext
-	(*Staged_Holder)(nil),          // 39: realmfs.Staged.Holder
-	(*Place)(nil),                  // 40: realmfs.Place
-	(*Entry)(nil),                  // 41: realmfs.Entry
-	(*Inode)(nil),                  // 42: realmfs.Inode
-	(*Object)(nil),                 // 43: realmfs.Object
-	(*Edge)(nil),                   // 44: realmfs.Edge
-	(*Snapshot)(nil),               // 45: realmfs.Snapshot
-	(*Context)(nil),                // 46: realmfs.Context
-	(*Xattr)(nil),                  // 47: realmfs.Xattr
-	(*Version)(nil),                // 48: realmfs.Version
+	(*Claims)(nil),                 // 12: realmfs.Claims
+	(*AcquireReply)(nil),           // 13: realmfs.AcquireReply
+	(*AttendRequest)(nil),          // 14: realmfs.AttendRequest
+	(*AttendReply)(nil),            // 15: realmfs.AttendReply
+	(*CommitRequest)(nil),          // 16: realmfs.CommitRequest
+	(*CommitReply)(nil),            // 17: realmfs.CommitReply
+	(*Step)(nil),                   // 18: realmfs.Step
+	(*Outcome)(nil),                // 19: realmfs.Outcome
+	(*Changes)(nil),                // 20: realmfs.Changes
+	(*FileChange)(nil),             // 21: realmfs.FileChange
+	(*Staged)(nil),                 // 22: realmfs.Staged
+	(*Make)(nil),                   // 23: realmfs.Make
+	(*Link)(nil),                   // 24: realmfs.Link
+	(*Remove)(nil),                 // 25: realmfs.Remove
+	(*Rename)(nil),                 // 26: realmfs.Rename
+	(*SetAttr)(nil),                // 27: realmfs.SetAttr
+	(*SetXattr)(nil),               // 28: realmfs.SetXattr
+	(*Lock)(nil),                   // 29: realmfs.Lock
+	(*SetLock)(nil),                // 30: realmfs.SetLock
+	(*JudgeRequest)(nil),           // 31: realmfs.JudgeRequest
+	(*JudgeReply)(nil),             // 32: realmfs.JudgeReply
+	(*NamedRequest)(nil),           // 33: realmfs.NamedRequest
+	(*NamedReply)(nil),             // 34: realmfs.NamedReply
+	(*ShardStatusRequest)(nil),     // 35: realmfs.ShardStatusRequest
+	(*ShardStatus)(nil),            // 36: realmfs.ShardStatus
+	(*AuditRequest)(nil),           // 37: realmfs.AuditRequest
+	(*AuditReply)(nil),             // 38: realmfs.AuditReply
+	(*AttendReply_NewContext)(nil), // 39: realmfs.AttendReply.NewContext
+	(*Staged_Holder)(nil),          // 40: realmfs.Staged.Holder
+	(*Place)(nil),                  // 41: realmfs.Place
+	(*Entry)(nil),                  // 42: realmfs.Entry
+	(*Inode)(nil),                  // 43: realmfs.Inode
+	(*Object)(nil),                 // 44: realmfs.Object
+	(*Edge)(nil),                   // 45: realmfs.Edge
+	(*Snapshot)(nil),               // 46: realmfs.Snapshot
+	(*Context)(nil),                // 47: realmfs.Context
+	(*Xattr)(nil),                  // 48: realmfs.Xattr
+	(*Version)(nil),                // 49: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	2,  // 0: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	40, // 1: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	41, // 2: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	42, // 3: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	43, // 4: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	41, // 1: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	42, // 2: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	43, // 3: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	44, // 4: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	2,  // 5: realmfs.StatRequest.header:type_name -> realmfs.Header
-	44, // 6: realmfs.StatRequest.trail:type_name -> realmfs.Edge
-	42, // 7: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	43, // 8: realmfs.StatReply.objects:type_name -> realmfs.Object
+	45, // 6: realmfs.StatRequest.trail:type_name -> realmfs.Edge
+	43, // 7: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	44, // 8: realmfs.StatReply.objects:type_name -> realmfs.Object
 	2,  // 9: realmfs.ListRequest.header:type_name -> realmfs.Header
-	44, // 10: realmfs.ListRequest.trail:type_name -> realmfs.Edge
-	41, // 11: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	42, // 12: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	42, // 13: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	45, // 10: realmfs.ListRequest.trail:type_name -> realmfs.Edge
+	42, // 11: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	43, // 12: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	43, // 13: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	2,  // 14: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	44, // 15: realmfs.SnapshotsRequest.trail:type_name -> realmfs.Edge
-	45, // 16: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	45, // 15: realmfs.SnapshotsRequest.trail:type_name -> realmfs.Edge
+	46, // 16: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,  // 17: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	42, // 18: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	43, // 19: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	46, // 20: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	43, // 18: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	44, // 19: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	47, // 20: realmfs.AcquireReply.context:type_name -> realmfs.Context
 	2,  // 21: realmfs.AttendRequest.header:type_name -> realmfs.Header
-	38, // 22: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	39, // 22: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
 	2,  // 23: realmfs.CommitRequest.header:type_name -> realmfs.Header
-	17, // 24: realmfs.CommitRequest.steps:type_name -> realmfs.Step
-	18, // 25: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	19, // 26: realmfs.Step.changes:type_name -> realmfs.Changes
-	22, // 27: realmfs.Step.make:type_name -> realmfs.Make
-	23, // 28: realmfs.Step.link:type_name -> realmfs.Link
-	24, // 29: realmfs.Step.remove:type_name -> realmfs.Remove
-	25, // 30: realmfs.Step.rename:type_name -> realmfs.Rename
-	26, // 31: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	27, // 32: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	29, // 33: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	42, // 34: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	46, // 35: realmfs.Outcome.context:type_name -> realmfs.Context
-	28, // 36: realmfs.Outcome.conflict:type_name -> realmfs.Lock
-	20, // 37: realmfs.Changes.files:type_name -> realmfs.FileChange
-	21, // 38: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	43, // 39: realmfs.Staged.object:type_name -> realmfs.Object
-	39, // 40: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	40, // 41: realmfs.Make.place:type_name -> realmfs.Place
-	40, // 42: realmfs.Link.place:type_name -> realmfs.Place
-	40, // 43: realmfs.Remove.place:type_name -> realmfs.Place
-	40, // 44: realmfs.Rename.from:type_name -> realmfs.Place
-	40, // 45: realmfs.Rename.to:type_name -> realmfs.Place
-	47, // 46: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,  // 47: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	28, // 48: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,  // 49: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	48, // 50: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,  // 51: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	2,  // 52: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	48, // 53: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	48, // 54: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 55: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 56: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	46, // 57: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	18, // 24: realmfs.CommitRequest.steps:type_name -> realmfs.Step
+	19, // 25: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
+	20, // 26: realmfs.Step.changes:type_name -> realmfs.Changes
+	23, // 27: realmfs.Step.make:type_name -> realmfs.Make
+	24, // 28: realmfs.Step.link:type_name -> realmfs.Link
+	25, // 29: realmfs.Step.remove:type_name -> realmfs.Remove
+	26, // 30: realmfs.Step.rename:type_name -> realmfs.Rename
+	27, // 31: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	28, // 32: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	30, // 33: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	43, // 34: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	47, // 35: realmfs.Outcome.context:type_name -> realmfs.Context
+	29, // 36: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	21, // 37: realmfs.Changes.files:type_name -> realmfs.FileChange
+	12, // 38: realmfs.Changes.claims:type_name -> realmfs.Claims
+	22, // 39: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	44, // 40: realmfs.Staged.object:type_name -> realmfs.Object
+	40, // 41: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	41, // 42: realmfs.Make.place:type_name -> realmfs.Place
+	41, // 43: realmfs.Link.place:type_name -> realmfs.Place
+	41, // 44: realmfs.Remove.place:type_name -> realmfs.Place
+	41, // 45: realmfs.Rename.from:type_name -> realmfs.Place
+	41, // 46: realmfs.Rename.to:type_name -> realmfs.Place
+	48, // 47: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,  // 48: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	29, // 49: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,  // 50: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	49, // 51: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,  // 52: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	2,  // 53: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	49, // 54: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	49, // 55: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	2,  // 56: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 57: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	47, // 58: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3179,7 +3257,7 @@ func file_shard_proto_init() {
 		return
 	}
 	file_types_proto_init()
-	file_shard_proto_msgTypes[15].OneofWrappers = []any{
+	file_shard_proto_msgTypes[16].OneofWrappers = []any{
 		(*Step_Changes)(nil),
 		(*Step_Make)(nil),
 		(*Step_Link)(nil),
@@ -3189,15 +3267,15 @@ func file_shard_proto_init() {
 		(*Step_SetXattr)(nil),
 		(*Step_SetLock)(nil),
 	}
-	file_shard_proto_msgTypes[18].OneofWrappers = []any{}
-	file_shard_proto_msgTypes[24].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[19].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
