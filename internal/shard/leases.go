@@ -130,7 +130,12 @@ func (l *leader) tendGuests() {
 	l.group.View(func(pebble.Reader) {
 		cluster := l.machine.cluster
 		overdue = l.guests.tend(l.machine, func() bool {
-			return outage || !slices.ContainsFunc(cluster.Groups, func(group *pb.Group) bool { return cluster.Up(group) >= placement.Quorum })
+			// Any group may hold the base of a write that the client has to finish.
+			broken := func(group *pb.Group) bool { return cluster.Up(group) < placement.Quorum }
+			roomy := func(group *pb.Group) bool {
+				return !slices.ContainsFunc(group.Members, func(id uint32) bool { return cluster.Store(id).GetFull() })
+			}
+			return outage || slices.ContainsFunc(cluster.Groups, broken) || !slices.ContainsFunc(cluster.Groups, roomy)
 		})
 	})
 	ctx, done := l.poll(l.ctx)

@@ -21,6 +21,10 @@ const (
 	// usual time. Each move doubles that, so overload cannot keep it moving.
 	minPatience = 400 * time.Millisecond
 	maxPatience = 30 * time.Second
+	// Patience beyond probeLimit is only for stores that answer a small call within
+	// that time. A write that was lost in a partition must be sent again soon after
+	// it ends, or a recall of the lease could fence the client meanwhile.
+	probeLimit = 2 * time.Second
 
 	// A third copy may finish in the background within these bounds. Past them it
 	// is dropped, and the stores repair it once the version is committed.
@@ -121,8 +125,11 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience
 	if group == nil {
 		return nil, errors.New("the cluster has no replica group yet")
 	}
+	if err := p.probe(ctx, v, group.Members, placement.Quorum, patience); err != nil {
+		return nil, err
+	}
 	if group.Id != plan.Base.GetGroup() {
-		if err := p.flatten(ctx, w); err != nil {
+		if err := p.flatten(ctx, v, w, patience); err != nil {
 			return nil, err
 		}
 		plan = *w
@@ -141,12 +148,47 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience
 	return staged, out.run(ctx, v, group, patience)
 }
 
+// probe fails unless enough of the stores can be reached to deserve such patience.
+func (p *Pool) probe(ctx context.Context, v *view, stores []uint32, enough int, patience time.Duration) error {
+	if patience <= probeLimit {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeLimit)
+	defer cancel()
+	answers := make(chan error, len(stores))
+	for _, store := range stores {
+		p.calls.Go(func() {
+			_, err := wire.StoreStatus.Call(ctx, p.node, v.Store(store).GetAddress(), &pb.Empty{})
+			if !errors.Is(ctx.Err(), context.Canceled) {
+				p.judge(store, err == nil)
+			}
+			answers <- err
+		})
+	}
+	for range stores {
+		if <-answers == nil {
+			if enough--; enough == 0 {
+				return nil
+			}
+		}
+	}
+	return errors.New("too few stores can be reached")
+}
+
 // flatten makes a write independent of its base.
-func (p *Pool) flatten(ctx context.Context, w *Write) error {
+func (p *Pool) flatten(ctx context.Context, v *view, w *Write, patience time.Duration) error {
 	if w.Keep == 0 {
 		return nil
 	}
+	if err := p.probe(ctx, v, p.sources(v, w.Base), 1, patience); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(patience, probeLimit))
+	defer cancel()
 	base, err := p.Read(ctx, w.Base, 0, w.Keep, w.Keep)
+	if err != nil && ctx.Err() != nil {
+		return errStuck
+	}
 	if err != nil {
 		return fmt.Errorf("reading the base of a write: %w", err)
 	}

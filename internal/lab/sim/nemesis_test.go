@@ -121,7 +121,8 @@ func (f *fault) clientSpan() time.Duration {
 }
 
 // last records a fault that is in place, and waits it out. The mounts in
-// hindered may be kept by it from being heard, or from flushing.
+// hindered may be kept by it from being heard, or from flushing. Servers that are
+// down or full hinder nobody in this sense: the cluster knows, and must not fence.
 func (f *fault) last(ctx context.Context, span time.Duration, target any, hindered ...*mount) {
 	// A client may need a lost call's timeout to notice that the fault is over.
 	const aftermath = 3 * time.Second
@@ -135,29 +136,20 @@ func (f *fault) last(ctx context.Context, span time.Duration, target any, hinder
 	f.note("FAULT OVER %s: %v", f.kind, target)
 }
 
-// lastOn is last for a fault of one server. An outage of the metas excuses no fence.
-func (f *fault) lastOn(ctx context.Context, span time.Duration, server *Server) {
-	if slices.Contains(f.Metas, server) {
-		f.last(ctx, span, server.Name)
-	} else {
-		f.last(ctx, span, server.Name, f.mounts...)
-	}
-}
-
 func (f *fault) someServer() *Server { return pick(f.random, pick(f.random, f.Metas, f.Stores)...) }
 func (f *fault) someLoss() float64   { return pick(f.random, 1, 1, 0.5, 0.05) }
 
 func (f *fault) kill(ctx context.Context) {
 	server := f.someServer()
 	server.Kill()
-	f.lastOn(ctx, f.span(), server)
+	f.last(ctx, f.span(), server.Name)
 	server.Start()
 }
 
 func (f *fault) cutPower(ctx context.Context) {
 	server := f.someServer()
 	server.CutPower(f.someLoss())
-	f.lastOn(ctx, f.span(), server)
+	f.last(ctx, f.span(), server.Name)
 	server.Start()
 }
 
@@ -175,7 +167,7 @@ func (f *fault) stopInSync(ctx context.Context) {
 			}
 		})
 		server.Start()
-		f.lastOn(ctx, f.span()/2, server)
+		f.last(ctx, f.span()/2, server.Name)
 		f.traps.Delete(server)
 	}
 	server.Start()
@@ -196,7 +188,7 @@ func (f *fault) blackout(ctx context.Context) {
 func (f *fault) pauseServer(ctx context.Context) {
 	server := f.someServer()
 	f.Net.Pause(server.Name)
-	f.lastOn(ctx, f.span(), server)
+	f.last(ctx, f.span(), server.Name)
 	f.Net.Resume(server.Name)
 }
 
@@ -248,7 +240,7 @@ func (f *fault) badNetwork(ctx context.Context) {
 func (f *fault) slowDown(ctx context.Context) {
 	server := f.someServer()
 	f.slowDisk.Store(server)
-	f.lastOn(ctx, f.span(), server)
+	f.last(ctx, f.span(), server.Name, f.mounts...)
 	f.slowDisk.Store(nil)
 }
 
@@ -258,7 +250,7 @@ func (f *fault) fill(ctx context.Context) {
 	for _, store := range stores {
 		store.Disk().SetCapacity(1)
 	}
-	f.last(ctx, f.span(), Names(stores), f.mounts...)
+	f.last(ctx, f.span(), Names(stores))
 	for _, store := range f.Stores {
 		store.Disk().SetCapacity(DiskCapacity)
 	}
@@ -274,7 +266,7 @@ func (f *fault) destroy(ctx context.Context, server *Server, damage func()) {
 		return
 	}
 	damage()
-	f.lastOn(ctx, f.span(), server)
+	f.last(ctx, f.span(), server.Name)
 	server.Start()
 	limited, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()

@@ -110,7 +110,7 @@ var (
 // check runs one seed. The second of two runs collects garbage much more often,
 // so that equal traces don't come from equal luck.
 func (o options) check(ctx context.Context, binary string, seed uint64) (string, error) {
-	output, err := o.once(ctx, binary, seed, "GOGC=200")
+	output, err := o.once(ctx, binary, seed, "GOGC=400")
 	if err != nil || !o.twice {
 		return output, err
 	}

@@ -42,6 +42,10 @@ var edits = []edit{
 	{"runtime/sema.go", "func internal_sync_nanotime() int64 {", "@if b := getg().bubble; b != nil { return b.now };"},
 	{"sync/pool.go", "func poolCleanup() {", "@if true { return };"},
 
+	// Growing the stacks of short-lived goroutines took a sixth of the time.
+	{"runtime/stack.go", "var startingStackSize uint32 = fixedStack", "var startingStackSize uint32 = 16 << 10"},
+	{"runtime/stack.go", "func gcComputeStartingStackSize() {", "@if true { return };"},
+
 	// Time may pass while a goroutine waits for a mutex, so that a disk can be slow.
 	{"runtime/runtime2.go", "var isIdleInSynctest = [len(waitReasonStrings)]bool{",
 		"@waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,"},
