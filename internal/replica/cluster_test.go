@@ -125,7 +125,7 @@ func (c *cluster) config(m int) (Config, []*ledger) {
 	}
 	config := Config{
 		Node: wire.NewNode(c.net.Node(c.names[m])), FS: c.disks[m], Dir: "/data/meta",
-		Self: c.names[m], Members: c.names, Log: log, KeepLogBytes: 2 << 10,
+		Self: c.names[m], Members: c.names, Log: log, KeepLogBytes: 2 << 10, tableBytes: 1 << 10,
 	}
 	var ledgers []*ledger
 	for g := range c.groups {

@@ -71,6 +71,8 @@ type Config struct {
 	// KeepLogBytes is how much applied log a group keeps for members that lag,
 	// to spare them a state transfer. The default is 4 MiB.
 	KeepLogBytes uint64
+
+	tableBytes uint64 // In place of maxTableBytes, so that a test can fill several.
 }
 
 const maxMembers = 7

@@ -96,11 +96,14 @@ func TestEndedContextProposesNothing(t *testing.T) {
 	})
 }
 
-// onLogSync runs a function in each sync of a member's Raft log.
+// onLogSync runs a function in each sync of a running member's Raft log. When it
+// opens or closes, Pebble syncs with a mutex held, and a sleep there could stop
+// the bubble's clock for good.
 func (c *cluster) onLogSync(sync func(m int) error) {
 	c.adjust = func(m int, config *Config) {
 		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && strings.HasSuffix(op.Path, ".log") {
+			syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+			if syncs && strings.HasSuffix(op.Path, ".log") && c.node(m) != nil {
 				return sync(m)
 			}
 			return nil

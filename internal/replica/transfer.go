@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ import (
 const (
 	maxTransfers  = 2 // Outgoing, at a time.
 	chunkBytes    = 1 << 20
-	tableBytes    = 64 << 20
+	maxTableBytes = 64 << 20
 	chunkAttempts = 4
 	// chunkTimeout is for a first attempt, and doubles with each.
 	chunkTimeout = 2 * time.Second
@@ -195,7 +196,7 @@ func (g *Group) writeChunk(chunk *pb.StateChunk) (err error) {
 			return err
 		}
 	}
-	if in.table != nil && (chunk.Last || in.table.Raw().EstimatedSize() > tableBytes) {
+	if in.table != nil && (chunk.Last || in.table.Raw().EstimatedSize() > cmp.Or(g.host.config.tableBytes, maxTableBytes)) {
 		err, in.table = in.table.Close(), nil
 	}
 	return err
