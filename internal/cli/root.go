@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -27,8 +28,9 @@ const (
 func Main(args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	// The first signal asks for a clean stop; a second one then kills.
-	context.AfterFunc(ctx, stop)
+	// The first signal asks for a clean stop; a later one kills. Not at once,
+	// because timeout(1) and others signal a process and then its group as well.
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
 
 	root := newRoot()
 	root.SetArgs(args)
