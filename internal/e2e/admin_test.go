@@ -4,16 +4,19 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/lab/local"
@@ -92,27 +95,73 @@ func TestLoadAloneTroublesNeitherStatusNorFsck(t *testing.T) {
 	succeeds(t, "fsck", "--dir", cluster.Dir)
 }
 
-func TestAFencedClientThatLostNothingCarriesOn(t *testing.T) {
+func TestAnOperatorFencesAndResetsAClient(t *testing.T) {
 	t.Parallel()
-	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
-	list := func() (clients []admin.Client) {
-		check(t, json.Unmarshal([]byte(succeeds(t, "clients", "list", "--json", "--dir", cluster.Dir)), &clients))
-		return clients
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3})
+	clients := func(args ...string) []string { return append([]string{"clients", "--dir", cluster.Dir}, args...) }
+	writer, err := client.Connect(t.Context(), client.Config{Metas: cluster.MetaAddresses(), Name: "render-17"})
+	check(t, err)
+	defer writer.Close(t.Context())
+	session := strconv.FormatUint(writer.Session(), 10)
+	if text := succeeds(t, clients("list")...); !strings.Contains(text, "render-17") {
+		t.Errorf("the clients are:\n%s", text)
 	}
-	clients := list()
-	if len(clients) != 1 || !strings.Contains(clients[0].Name, cluster.MountPath(0)) {
-		t.Fatalf("the clients are %+v", clients)
-	}
-	session := strconv.FormatUint(clients[0].Session, 10)
-	fails(t, "not stuck", "clients", "reset", session, "--dir", cluster.Dir)
-	fails(t, "no session", "clients", "fence", "123456789", "--dir", cluster.Dir)
+	fails(t, "not stuck", clients("reset", session)...)
+	fails(t, "no session", clients("fence", "123456789")...)
 
-	succeeds(t, "clients", "fence", session, "--dir", cluster.Dir)
+	// With the stores paused the write cannot be committed, so the fence loses it.
+	file, err := writer.FS().Open(t.Context(), "/frame", os.O_CREATE|os.O_WRONLY, 0o644)
+	check(t, err)
+	for _, store := range cluster.Nodes(local.Store) {
+		check(t, cluster.Pause(store))
+	}
+	_, err = file.WriteAt(t.Context(), []byte("unsaved"), 0)
+	check(t, err)
+	succeeds(t, clients("fence", session)...)
 	labtest.Eventually(t, patience, func() error {
-		if now := list(); len(now) != 1 || now[0].Session == clients[0].Session {
-			return fmt.Errorf("the clients are %+v", now)
+		var list []admin.Client
+		check(t, json.Unmarshal([]byte(succeeds(t, clients("list", "--json")...)), &list))
+		if len(list) != 1 || !list[0].Stuck {
+			return fmt.Errorf("the clients are %+v", list)
 		}
 		return nil
 	})
-	saveShot(t, cluster.MountPath(0), "shot").verify(t, cluster.MountPath(0))
+	if err := writer.FS().Mkdir(t.Context(), "/done", 0o755); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("a change after a lost write got %v", err)
+	}
+
+	succeeds(t, clients("reset", session)...)
+	labtest.Eventually(t, patience, func() error { return writer.FS().Mkdir(t.Context(), "/done", 0o755) })
+	if err := file.Close(t.Context()); !errors.Is(err, syscall.EIO) {
+		t.Errorf("closing the file that lost a write got %v", err)
+	}
+}
+
+func TestAnOperatorForcesTheRecoveryThatStatusOffers(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Stores: 3, Shards: 1, Mounts: 1})
+	shot := saveShot(t, cluster.MountPath(0), "shot")
+	awaitHealth(t, "--dir", cluster.Dir)
+	check(t, cluster.Down())
+	// The third meta is gone for good, and the others cannot know what only it held.
+	for _, node := range cluster.Nodes(local.Meta)[:2] {
+		check(t, cluster.Start(node))
+	}
+	address := cluster.Address(meta0)
+	labtest.Eventually(t, patience, func() error {
+		if text, _, _ := run(t, "status", "--dir", cluster.Dir); !strings.Contains(text, "realmfs force-recovery "+address) {
+			return fmt.Errorf("status says:\n%s", text)
+		}
+		return nil
+	})
+	if text := succeeds(t, "force-recovery", address); !strings.Contains(text, cluster.MetaAddresses()[2]) || status(t, "--dir", cluster.Dir).Snapshots != nil {
+		t.Fatalf("a dry run should name the node that it would abandon, and change nothing:\n%s", text)
+	}
+
+	succeeds(t, "force-recovery", address, "--accept-data-loss")
+	for _, node := range cluster.Nodes(local.Store, local.Mount) {
+		check(t, cluster.Start(node))
+	}
+	check(t, cluster.AwaitMount(t.Context(), 0))
+	shot.verify(t, cluster.MountPath(0))
 }

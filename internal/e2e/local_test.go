@@ -178,6 +178,7 @@ func TestCtrlCStopsTheCluster(t *testing.T) {
 
 	check(t, syscall.Kill(-cmd.Process.Pid, syscall.SIGINT))
 	awaitText(t, output, "is down")
+	check(t, cmd.Wait())
 	wantAllGone(t, dir, before)
 }
 

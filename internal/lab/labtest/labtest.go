@@ -30,6 +30,8 @@ func Main(m *testing.M) {
 		os.Exit(1)
 	}
 	defer os.RemoveAll(binDir)
+	// Under the race detector, every command would otherwise sleep a second at exit.
+	_ = os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE"))
 	m.Run()
 }
 

@@ -22,6 +22,8 @@ const (
 	// callCost is about a goroutine's stack. bulkCallCost stands for a read's reply.
 	callCost     = 8 << 10
 	bulkCallCost = 256 << 10
+	// frameLimit is how long a request may take to arrive once it has begun to.
+	frameLimit = 30 * time.Second
 	// spareWorkers keep their grown stacks from call to call.
 	spareWorkers = 32
 )
@@ -39,7 +41,9 @@ type server struct {
 func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	// Accepted sockets inherit the listener's options.
-	listener, err := (&net.ListenConfig{KeepAliveConfig: keepAlive, Control: tuneSocket}).Listen(ctx, "tcp", address)
+	config := net.ListenConfig{KeepAliveConfig: keepAlive, Control: tuneSocket}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(ctx, "tcp", address)
 	if err != nil {
 		cancel()
 		return nil, err
@@ -116,7 +120,7 @@ func (s *server) receive(c *caller, h header) error {
 	if h.bulk > 0 {
 		request.Bulk = [][]byte{bulk}
 	}
-	if err := c.read(request.Message, bulk); err != nil {
+	if err := c.readPromptly(request.Message, bulk); err != nil {
 		used.Add(-cost)
 		return err
 	}
@@ -133,6 +137,15 @@ func (s *server) receive(c *caller, h header) error {
 		used.Add(-cost)
 	})
 	return nil
+}
+
+// readPromptly keeps callers that stall in mid-frame from using up the budget.
+func (c *caller) readPromptly(message, bulk []byte) error {
+	if c.reader.Buffered() < len(message)+len(bulk) {
+		_ = c.socket.SetReadDeadline(time.Now().Add(frameLimit)) // Fails only on a closed socket.
+		defer func() { _ = c.socket.SetReadDeadline(time.Time{}) }()
+	}
+	return c.read(message, bulk)
 }
 
 func (c *caller) finish(call uint64) {

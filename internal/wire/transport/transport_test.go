@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/wire"
@@ -147,6 +148,45 @@ func TestAPeerThatTakesNothingIsGivenUp(t *testing.T) {
 	if _, err := n.Call(ctx, address, wire.Request{Bulk: [][]byte{make([]byte, wire.MaxBulk)}}); err == nil || ctx.Err() != nil {
 		t.Fatalf("got %v", err)
 	}
+}
+
+func TestACallerThatTakesNothingIsGivenUp(t *testing.T) {
+	t.Parallel()
+	address, ended := freeAddress(t), make(chan struct{})
+	listen(t, address, func(ctx context.Context, request wire.Request) wire.Reply {
+		if request.Method == 1 {
+			<-ctx.Done()
+			close(ended)
+		}
+		return wire.Reply{Bulk: make([]byte, wire.MaxBulk)}
+	})
+	socket, err := net.Dial("tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	socket.Write(header{call: 2}.encode(header{call: 1, method: 1}.encode([]byte(greeting))))
+	select {
+	case <-ended:
+	case <-time.After(5 * deadAfter):
+		t.Fatal("the connection is still open")
+	}
+}
+
+func TestACallerThatStallsInMidFrameGivesItsBudgetBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours, theirs := net.Pipe()
+		s := &server{ctx: t.Context(), handler: echo}
+		go s.serve(theirs)
+		readGreeting(ours)
+		ours.Write(header{message: 1000}.encode([]byte(greeting)))
+		synctest.Wait()
+		held := s.used[wire.Control].Load()
+		time.Sleep(frameLimit + time.Second)
+		if left := s.used[wire.Control].Load(); held == 0 || left != 0 {
+			t.Errorf("it held %d, and still holds %d", held, left)
+		}
+	})
 }
 
 func TestADeadPeerFailsFastAndIsReachedOnceItIsBack(t *testing.T) {
