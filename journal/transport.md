@@ -34,10 +34,18 @@ and the memory more than the times:
 | Largest meta, store, mount in the main job, MiB | 58, 70, 435 | 38, 53, 357 |
 | The program, MB | 43 | 33 |
 
-OUTLIER
+We did not find the cause of the 2,290 ms run. To see whether it was the transport, we ran four
+more pairs of the main job in a network namespace of their own, at a load average of 80 to 93.
+TCP had no timeout in any of them, and this time the one long stall fell to gRPC:
+
+| | gRPC | frames |
+|---|---|---|
+| p50 save, ms | 23, 27, 31, 29 | 14, 26, 15, 21 |
+| p99 save, ms | 606, 189, 160, 106 | 39, 128, 40, 96 |
+| Server CPU a save, ms | 56, 50, 49, 47 | 39, 34, 39, 36 |
 
 **Why frames.** Less CPU in every pair of runs, less memory, and a large dependency gone. It is
-about 650 lines against 450, because we had already had to work around gRPC twice:
+about 670 lines against 450, because we had already had to work around gRPC twice:
 
 - It may go on reading a request's bytes after a cancelled call has returned, so every write
   to a store was copied first. Frames copy only the unsent rest of a call that is cancelled
