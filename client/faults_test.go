@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -255,6 +256,12 @@ func TestAnOpenOrphanSurvivesAChangeOfLeader(t *testing.T) {
 		f := w.open(w.a, "f", os.O_RDONLY) // and the poll in flight lacks this file.
 		w.ok(w.b.FS().Unlink(w.ctx, "f"))
 		w.ok(second(wire.Stat.Ask(w.ctx, w.Router, 1, &pb.StatRequest{Header: &pb.Header{Shard: 1}, Ino: client.Root.Ino})))
+		intercept(w, wire.Attend, func(request *pb.AttendRequest, _ simnet.Call) simnet.Fate {
+			if !slices.Contains(request.Open, f.Node().Ino) {
+				t.Errorf("a report lacks the open file: %v", request)
+			}
+			return simnet.Fate{}
+		})
 		for _, meta := range w.Metas {
 			if meta.Name == w.Router.Leader(1) {
 				meta.Kill()

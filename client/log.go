@@ -49,9 +49,10 @@ type change struct {
 	authors []*File
 	sealed  bool
 
-	jobs     map[uint64]*job // By object index.
-	running  int
-	deferred bool // Some patch waits for its base to be committed.
+	jobs        map[uint64]*job // By object index.
+	running     int
+	deferred    bool // Some patch waits for its base to be committed.
+	headerWaits bool // See stageEarly.
 }
 
 // entry is an element of the log: changes to contents with lease releases, or an

@@ -41,6 +41,35 @@ func TestASaveStreamsAheadAndCostsTwoCommits(t *testing.T) {
 	})
 }
 
+func TestASmallFrameWithItsHeaderIsStagedOnce(t *testing.T) {
+	run(t, func(w *world) {
+		f := w.open(w.a, "frame", create)
+		w.write(f, 0, noise(1, mib))
+		time.Sleep(time.Millisecond)
+		w.write(f, 0, []byte("header"))
+		w.ok(f.Close(w.ctx))
+		w.equal("versions staged", w.a.Counters().StagedObjects, 1)
+	})
+}
+
+func TestAnAnswerThatOvertakesOurOwnCommitCostsNoWrite(t *testing.T) {
+	run(t, func(w *world) {
+		f, reply := w.open(w.a, "f", create), make(chan struct{})
+		w.write(f, 0, []byte("one"))
+		intercept(w, wire.Commit, func(*pb.CommitRequest, simnet.Call) simnet.Fate { return simnet.Fate{HoldReply: reply} })
+		syncing := background(func() error { return f.Sync(w.ctx) })
+		time.Sleep(10 * time.Millisecond)
+		w.write(f, 3, []byte("two"))
+		stating := background(func() error { return second(f.Stat(w.ctx, client.Latest)) })
+		time.Sleep(10 * time.Millisecond)
+		close(reply)
+		w.ok(syncing())
+		w.ok(stating())
+		w.ok(f.Close(w.ctx))
+		w.holds(w.b, "f", []byte("onetwo"))
+	})
+}
+
 func TestRandomWritesMatchAPlainBuffer(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -117,14 +146,17 @@ func TestP2EverySnapshotHoldsAPrefixOfTheWrites(t *testing.T) {
 				if _, err := files[random.IntN(3)].Append(w.ctx, []byte{byte(i)}); err != nil {
 					return err
 				}
-				time.Sleep(time.Duration(random.IntN(30)) * time.Millisecond)
+				time.Sleep(time.Duration(random.IntN(12)) * time.Millisecond)
 			}
 			return nil
 		})
 		lengths := map[int]bool{}
-		for i := range 25 {
+		const snapshots = 40
+		for i := range snapshots {
+			w.mkdir(w.b, fmt.Sprint(".snap/s", i))
+		}
+		for i := range snapshots {
 			snapshot := fmt.Sprint(".snap/s", i)
-			w.mkdir(w.b, snapshot)
 			var seen []byte
 			for _, path := range paths {
 				data, err := w.b.FS().ReadFile(w.ctx, snapshot+"/"+path)
@@ -369,19 +401,18 @@ func TestASnapshotPushesItsContextAndMayFlushFirst(t *testing.T) {
 func TestPitfallAbandonedVersionsGoWhileTheSessionLives(t *testing.T) {
 	run(t, func(w *world) {
 		x, y := w.twoShards()
-		// While this one is uncommitted, no commit can settle what is staged later.
-		slow, f := w.open(w.a, y+"/slow", create), w.open(w.a, x+"/f", create)
-		w.write(f, 0, []byte("first in the log"))
-		w.write(slow, 0, noise(1, mib))
+		f, g := w.open(w.a, x+"/f", create), w.open(w.a, y+"/g", create)
+		w.write(f, 0, []byte("first in the log, but staged last"))
+		w.write(g, 0, noise(1, mib))
 		time.Sleep(10 * time.Millisecond)
-		w.write(f, 0, noise(2, mib))
-		time.Sleep(10 * time.Millisecond)
-		w.ok(f.Truncate(w.ctx, 0))
+		// The commit of f cannot settle its first try, since that of g, with a lower
+		// number, is still to come. Nothing else is ever committed on its shard.
+		intercept(w, wire.Write, func(request *pb.WriteRequest, _ simnet.Call) simnet.Fate {
+			return simnet.Fate{DropReply: request.Version.Number == 2}
+		})
 		w.ok(f.Close(w.ctx))
-		w.write(slow, 0, noise(3, mib))
-		time.Sleep(10 * time.Millisecond)
-		w.write(slow, 0, noise(4, mib))
-		w.ok(slow.Close(w.ctx))
+		w.ok(g.Close(w.ctx))
+		w.equal("moved writes", w.a.Counters().MovedWrites, 1)
 		session := w.a.Session()
 		w.tidy()
 		w.equal("session", w.a.Session(), session)

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	maxStaging = 64
+	maxStaging  = 64
+	headerGrace = 5 * time.Millisecond
 
 	// Every close waits for all that was written before it, so writers are held
 	// to a window of unstaged bytes that drains in about drainTime.
@@ -60,6 +61,29 @@ func (ch *change) floor() uint64 {
 		floor = min(floor, j.floor)
 	}
 	return floor
+}
+
+// stageEarly stages an object that has just been filled. The first of a file waits
+// for a moment, or until the stream has filled another: a write back into its
+// header is likely, and patching a version still on its way takes a second sync.
+func (c *Client) stageEarly(s *session, ch *change, index uint64) {
+	header := func() {
+		if patch := ch.Patches[0]; patch != nil && patch.Ripe() && !ch.sealed && !s.ended {
+			c.startJob(s, ch, 0)
+		}
+	}
+	if index > 0 {
+		header()
+		c.startJob(s, ch, index)
+	} else if !ch.headerWaits {
+		ch.headerWaits = true
+		time.AfterFunc(headerGrace, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			ch.headerWaits = false
+			header()
+		})
+	}
 }
 
 // stageRest stages what is left of a sealed change. A patch that builds on an

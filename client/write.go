@@ -134,7 +134,7 @@ func (c *Client) record(s *session, f *File, offset uint64, data []byte, pieces 
 	c.charge(s, ch.Cost-cost)
 	for index := offset / realm.ObjectSize; index*realm.ObjectSize < end; index++ {
 		if ch.Patches[index].Ripe() {
-			c.startJob(s, ch, index)
+			c.stageEarly(s, ch, index)
 		}
 	}
 }
