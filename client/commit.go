@@ -168,6 +168,12 @@ func (c *Client) committed(s *session, e *entry, step *pb.Changes, outcome *pb.O
 				c.stageRest(s, later)
 			}
 		}
+		for _, staged := range step.Files[i].Objects {
+			// Once released, such a version would look as if it could still be committed.
+			if staged.Object.Version.Number >= step.Settled {
+				c.noteAbandoned(s, ch.span.Shard)
+			}
+		}
 		crosses = crosses || ch.span.Shard != e.shard
 		told(n)
 	}

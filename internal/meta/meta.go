@@ -29,7 +29,9 @@ type Config struct {
 	Advertise string   // Listen, if empty.
 	Metas     []string // The advertised names of all meta nodes, this one's included.
 	Shards    int
-	Log       *slog.Logger
+	// KeepLogBytes is that of replica.Config.
+	KeepLogBytes uint64
+	Log          *slog.Logger
 }
 
 // Run serves until the context ends, or the node cannot go on.
@@ -49,6 +51,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	host, err := replica.Open(replica.Config{
 		Node: node, FS: config.FS, Dir: config.Dir, Self: self, Members: config.Metas, Machines: machines, Log: log,
+		KeepLogBytes: config.KeepLogBytes,
 	})
 	if err != nil {
 		return err

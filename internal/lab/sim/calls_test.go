@@ -137,7 +137,7 @@ func (w *worker) someBytes() []byte {
 
 func (w *worker) planWrite() call {
 	return w.onHandle(func(h *handle, n *node) call {
-		write := client.Write{Data: w.someBytes(), Offset: int64(w.someOffset(len(n.data))), Append: w.oneIn(6)}
+		write := client.Write{Data: w.someBytes(), Offset: int64(w.someOffset(len(n.data))), Append: w.oneIn(6), More: w.oneIn(10)}
 		offset := int(write.Offset)
 		if write.Append {
 			offset = len(n.data)

@@ -20,7 +20,9 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,12 +43,16 @@ type Options struct {
 	Metas, Shards, Stores int
 	// CacheBytes and DirtyBytes are passed to each client.
 	CacheBytes, DirtyBytes int64
+	// KeepLogBytes is passed to each meta. With little, a short absence needs a state transfer.
+	KeepLogBytes uint64
 	// Log receives the logs of all nodes. Nil discards them.
 	Log io.Writer
 	// Syncing runs in the middle of each sync of a server's disk. It must not
 	// sleep except under command seeds: pebble may hold a mutex, and while anyone
 	// waits for a mutex an ordinary bubble's clock stands still.
 	Syncing func(*Server)
+	// Reading, likewise, runs before each read.
+	Reading func()
 }
 
 // Cluster is a running cluster. Nodes are called meta0, store0 and so on, and a
@@ -98,7 +104,7 @@ func Start(t testing.TB, options Options) *Cluster {
 func (c *Cluster) runMeta(ctx context.Context, name string, network wire.Network, disk *simdisk.Disk) error {
 	return meta.Run(ctx, meta.Config{
 		Network: network, FS: disk, Dir: "/data", Listen: name, Advertise: name,
-		Metas: Names(c.Metas), Shards: cmp.Or(c.options.Shards, 3), Log: c.logger(name),
+		Metas: Names(c.Metas), Shards: cmp.Or(c.options.Shards, 3), Log: c.logger(name), KeepLogBytes: c.options.KeepLogBytes,
 	})
 }
 
@@ -183,12 +189,15 @@ type Server struct {
 	cluster *Cluster
 	run     func(context.Context, string, wire.Network, *simdisk.Disk) error
 
+	rotten atomic.Bool
+
 	// Guarded by Cluster.mu.
 	disk *simdisk.Disk
 	stop context.CancelFunc // Nil unless it is running.
 }
 
-// Start starts the server unless it is running. The test fails if it then stops by itself.
+// Start starts the server unless it is running. The test fails if it then stops by
+// itself, except after Corrupt: then it is started again, as a service manager would.
 func (s *Server) Start() {
 	c := s.cluster
 	c.mu.Lock()
@@ -198,13 +207,19 @@ func (s *Server) Start() {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	network, disk := c.Net.Node(s.Name), s.disk
+	disk.Reading = c.options.Reading
 	s.stop, disk.Syncing = stop, func() {
 		if c.options.Syncing != nil && ctx.Err() == nil {
 			c.options.Syncing(s)
 		}
 	}
 	c.running.Go(func() {
-		if err := s.run(ctx, s.Name, network, disk); ctx.Err() == nil {
+		err := s.run(ctx, s.Name, network, disk)
+		for ctx.Err() == nil && s.rotten.Load() && wire.Sleep(ctx, time.Second) == nil {
+			c.logger(s.Name).Warn("starting again", "error", err)
+			err = s.run(ctx, s.Name, network, disk)
+		}
+		if ctx.Err() == nil {
 			c.t.Errorf("%s stopped by itself: %v", s.Name, err)
 		}
 	})
@@ -241,6 +256,14 @@ func (s *Server) Disk() *simdisk.Disk {
 	s.cluster.mu.Lock()
 	defer s.cluster.mu.Unlock()
 	return s.disk
+}
+
+// Corrupt flips a bit in some file whose path contains a text, and returns the path.
+func (s *Server) Corrupt(within string) string {
+	s.cluster.mu.Lock()
+	defer s.cluster.mu.Unlock()
+	s.rotten.Store(true)
+	return s.disk.Corrupt(s.cluster.random, func(path string) bool { return strings.Contains(path, within) })
 }
 
 // SwapDisk kills the server and gives it another disk: a new one, or a backup.

@@ -88,6 +88,13 @@ func newFarm(t *trial) *farm {
 	options := Options{
 		Metas: pick(random, 3, 3, 3, 3, 5), Shards: pick(random, 1, 2, 3, 3), Stores: pick(random, 3, 4, 4, 5),
 		CacheBytes: pick[int64](random, 0, 2<<20), DirtyBytes: pick[int64](random, 0, 2<<20),
+		KeepLogBytes: pick[uint64](random, 0, 2<<10, 16<<10),
+		Reading: func() {
+			// Pebble retries a compaction of damaged data without a pause, which must not stop the clock.
+			if *seeded && rand.IntN(8) == 0 {
+				time.Sleep(rand.N(syncTime))
+			}
+		},
 		Syncing: func(s *Server) {
 			if *seeded {
 				time.Sleep(rand.N(syncTime))

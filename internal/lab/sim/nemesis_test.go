@@ -56,7 +56,7 @@ var serverFaults = []faultKind{
 	{"full disks", (*fault).fill},
 	{"empty disk", (*fault).emptyDisk},
 	{"old disk", (*fault).oldDisk},
-	{"corrupt a store's bytes", (*fault).corrupt},
+	{"corrupt bytes", (*fault).corrupt},
 }
 
 func newNemesis(f *farm) *nemesis { return &nemesis{farm: f, backups: map[*Server]*simdisk.Disk{}} }
@@ -66,7 +66,7 @@ func newNemesis(f *farm) *nemesis { return &nemesis{farm: f, backups: map[*Serve
 func (n *nemesis) run(ctx context.Context) {
 	all := slices.Clone(clientFaults)
 	if !n.gentle {
-		all = slices.Concat(all, serverFaults, serverFaults)
+		all = slices.Concat(all, serverFaults, serverFaults, []faultKind{{"lose a store until it is replaced", (*fault).loseStore}})
 	}
 	var kinds []faultKind
 	for range 2 + n.random.IntN(6) {
@@ -306,13 +306,34 @@ func (f *fault) oldDisk(ctx context.Context) {
 	f.destroy(ctx, server, func() { server.SwapDisk(backup) })
 }
 
+// corrupt often restarts the server too, since much is read only at the start.
 func (f *fault) corrupt(ctx context.Context) {
-	store := pick(f.random, f.Stores...)
-	f.destroy(ctx, store, func() {
+	server := pick(f.random, f.someServer(), pick(f.random, f.Stores...))
+	f.destroy(ctx, server, func() {
+		if f.random.IntN(2) == 0 {
+			server.Kill()
+		}
 		for range 1 + f.random.IntN(8) {
-			f.note("flipped a bit in %q", store.Disk().Corrupt(f.random, func(path string) bool { return strings.Contains(path, "seg") }))
+			f.note("flipped a bit in %q", server.Corrupt(pick(f.random, "", "segments", ".log", ".sst")))
 		}
 	})
+}
+
+// loseStore ends at about the time when the store's groups get other members.
+func (f *fault) loseStore(ctx context.Context) {
+	store := pick(f.random, f.Stores...)
+	if f.random.IntN(2) == 0 {
+		store.CutPower(f.someLoss())
+	} else {
+		f.Net.Pause(store.Name)
+	}
+	f.last(ctx, 59*time.Second+upTo(f.random, 4*time.Second), store.Name)
+	f.Net.Resume(store.Name)
+	store.Start()
+	f.midBurst(ctx)
+	next := pick(f.random, serverFaults...) // It meets the groups on their way back.
+	f.kind = next.name
+	next.inject(f, ctx)
 }
 
 func (f *fault) pauseClient(ctx context.Context) {

@@ -103,8 +103,9 @@ func build(ctx context.Context, dir string) (binary string, err error) {
 }
 
 var (
-	traceLine = regexp.MustCompile(`(?m)^trace [0-9a-f]+$`)
-	countLine = regexp.MustCompile(`(?m)^count (\d+) (.+)$`)
+	traceLine = regexp.MustCompile(`\ntrace [0-9a-f]+\n`)
+	logLine   = regexp.MustCompile(`^(time=| *\d+\.\d{6} )`)
+	countLine = regexp.MustCompile(`^count (\d+) (.+)`)
 )
 
 // check runs one seed. The second of two runs collects garbage much more often,
@@ -116,13 +117,14 @@ func (o options) check(ctx context.Context, binary string, seed uint64) (string,
 	}
 	again, err := o.once(ctx, binary, seed, "GOGC=40")
 	if first, second := traceLine.FindString(output), traceLine.FindString(again); err == nil && first != second {
-		err = fmt.Errorf("the runs differ: %s, then %s", first, second)
+		err = fmt.Errorf("the runs differ: %q, then %q", first, second)
 	}
 	return again, err
 }
 
+// once always asks for the log, since logging takes locks and so changes the schedule.
 func (o options) once(ctx context.Context, binary string, seed uint64, collector string) (string, error) {
-	command := exec.CommandContext(ctx, binary, "-test.run=^"+o.test+"$", "-test.timeout=2m", "-seeded", "-log="+strconv.FormatBool(o.verbose))
+	command := exec.CommandContext(ctx, binary, "-test.run=^"+o.test+"$", "-test.timeout=1m", "-seeded", "-log")
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", collector, fmt.Sprint("REALMFS_SEED=", seed))
 	output, err := command.CombinedOutput()
 	if err == nil && !traceLine.Match(output) {
@@ -142,11 +144,16 @@ type tally struct {
 func (t *tally) add(o options, seed uint64, output string, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, match := range countLine.FindAllStringSubmatch(output, -1) {
-		n, _ := strconv.Atoi(match[1]) // The pattern admits only digits.
-		t.counts[match[2]] += n
+	var rest strings.Builder
+	for line := range strings.Lines(output) {
+		if match := countLine.FindStringSubmatch(line); match != nil {
+			n, _ := strconv.Atoi(match[1]) // The pattern admits only digits.
+			t.counts[match[2]] += n
+		} else {
+			rest.WriteString(line)
+		}
 	}
-	output = countLine.ReplaceAllString(output, "")
+	output = rest.String()
 	if o.verbose {
 		fmt.Println(strings.TrimSpace(output))
 	}
@@ -155,6 +162,6 @@ func (t *tally) add(o options, seed uint64, output string, err error) {
 		return
 	}
 	t.failed = append(t.failed, seed)
-	lines := strings.FieldsFunc(output, func(r rune) bool { return r == '\n' })
+	lines := slices.DeleteFunc(strings.FieldsFunc(output, func(r rune) bool { return r == '\n' }), logLine.MatchString)
 	fmt.Printf("seed %d: %v\n\t%s\n", seed, err, strings.Join(lines[:min(len(lines), 8)], "\n\t"))
 }

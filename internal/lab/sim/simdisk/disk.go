@@ -27,6 +27,8 @@ type Disk struct {
 	// Syncing, if set before the disk is used, runs in the middle of each sync. It
 	// may take time, or cut the power.
 	Syncing func()
+	// Reading, likewise, runs before each read.
+	Reading func()
 
 	mu       sync.Mutex
 	root     *node

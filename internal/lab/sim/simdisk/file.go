@@ -28,6 +28,9 @@ func (f *file) Read(p []byte) (int, error) {
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	if f.disk.Reading != nil {
+		f.disk.Reading()
+	}
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
 	if f.closed {
