@@ -27,6 +27,7 @@ func rounds() []round {
 		{"storm", 11, 10 * time.Second, (*play).storm},
 		{"blackout", 2, 4 * time.Second, (*play).blackout},
 		{"hard-case", 2, 10 * time.Second, (*play).hardCase},
+		{"flapping", 1, 10 * time.Second, (*play).flapping},
 		{"full", 1, 8 * time.Second, (*play).full},
 		{"clients", 2, 55 * time.Second, (*play).clients},
 		{"long-storm", 1, 45 * time.Second, (*play).longStorm},
@@ -204,6 +205,17 @@ func (p *play) clients() {
 	p.barrage(calm+10*time.Second, time.Second, victims[:1], faults)
 	p.once(calm+18*time.Second, victims[:1], []fault{nearlyTooLong})
 	p.once(calm, victims[1:2], longMountFaults())
+}
+
+// flapping cuts one link between metas after another, too briefly for elections.
+// So shards keep falling behind the timeline while they go on committing.
+func (p *play) flapping() {
+	metas := p.Nodes(local.Meta)
+	defer p.begin("flapping links between the metas", "", metas...)()
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end) && p.ctx.Err() == nil; sleep(p.ctx, 250*time.Millisecond) {
+		shuffled(p.random, metas)
+		blow{rig: p.rig, ctx: p.ctx, length: 50 * time.Millisecond}.cut(links(metas[:1], metas[1:2]))
+	}
 }
 
 // full fills the disks of all the stores.

@@ -57,8 +57,6 @@ const (
 	healLimit = 2 * time.Minute
 	// freeLimit is how long it gets to free everything that has been deleted.
 	freeLimit = time.Minute
-	// sameMachine is the skew between processes that read one clock.
-	sameMachine = time.Millisecond
 )
 
 // Check says why faults cannot be injected here, if they cannot.
@@ -142,7 +140,7 @@ func Run(ctx context.Context, config Config) (*history.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	report, err := history.Judge(events, history.Options{Skew: sameMachine})
+	report, err := history.Judge(events, history.Options{})
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 type snapshot struct {
 	dir, name string
 	as        string // What dir was called when the snapshot was taken.
+	readOn    *mount // Another mount, which was asked to read it first.
 }
 
 func (s snapshot) path() string { return path.Join(s.dir, snapDir, s.name) }
@@ -49,7 +50,7 @@ func (c *client) list(dir string) (found []snapshot) {
 	c.observe(e, func() error {
 		names, err := c.readDir(path.Join(dir, snapDir))
 		for _, name := range names {
-			e.Names, found = append(e.Names, plainName(name)), append(found, snapshot{dir, name, dir})
+			e.Names, found = append(e.Names, plainName(name)), append(found, snapshot{dir: dir, name: name, as: dir})
 		}
 		return err
 	})
@@ -67,7 +68,7 @@ func takeSnapshot(ctx context.Context, c *client, random *rand.Rand) {
 	} else if luck < 20 {
 		lifetime = about(random, 15*time.Second)
 	}
-	defer c.load.snapshots.add(s, lifetime)
+	defer func() { c.load.snapshots.add(s, lifetime) }()
 	if !ok {
 		return
 	}
@@ -75,6 +76,7 @@ func takeSnapshot(ctx context.Context, c *client, random *rand.Rand) {
 		if other := c.load.mounts[i]; other != c.mount {
 			select {
 			case other.fresh <- s:
+				s.readOn = other
 				return
 			default:
 			}
@@ -99,8 +101,13 @@ func reviewAny(ctx context.Context, c *client, random *rand.Rand) {
 	rest(ctx, about(random, 8*pace))
 }
 
+// deleteSnapshot first reads it once more, on another mount than the first time.
 func deleteSnapshot(ctx context.Context, c *client, random *rand.Rand) {
 	s, ok := c.load.snapshots.take()
+	if ok && s.readOn == c.mount {
+		c.load.snapshots.add(s, 0)
+		ok = false
+	}
 	if !ok {
 		rest(ctx, about(random, 2*pace))
 		return
