@@ -85,7 +85,7 @@ func Run(ctx context.Context, target Target, config Config) (*Result, error) {
 	if r.clients == 0 {
 		return nil, errors.New("there is no client to measure")
 	}
-	if s.oneSaver {
+	if s.traits&oneSaver != 0 {
 		r.savers = 1
 	}
 	go func() {
@@ -104,6 +104,10 @@ func Run(ctx context.Context, target Target, config Config) (*Result, error) {
 }
 
 func (r *run) play(s scenario) error {
+	if rest := r.config.idle(); s.traits&idleFirst != 0 {
+		rest.Duration = min(rest.Duration, 2*time.Second)
+		r.measure("idle", rest)
+	}
 	if err := r.build(); err != nil {
 		return fmt.Errorf("making the shots: %w", err)
 	}
@@ -115,7 +119,7 @@ func (r *run) play(s scenario) error {
 	if warm := r.config; warm.Warmup > 0 {
 		warm.Duration = warm.Warmup
 		r.measure("warm-up", warm)
-		r.result.Phases = nil
+		r.result.Phases = r.result.Phases[:len(r.result.Phases)-1]
 	}
 	return errors.Join(s.play(r, r.config), r.ctx.Err())
 }

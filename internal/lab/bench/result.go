@@ -83,7 +83,8 @@ func (p *Phase) Servers() (sum Usage) {
 }
 
 // WriteTable prints the result for people. The last line is for scripts too:
-// "p99 save: 12.345 ms", of the scenario's headline operation in its last phase.
+// "p99 save: 12.345 ms", of the scenario's headline operation. Of several phases
+// it takes the worst, leaving out the first, which is there for comparison.
 func (r *Result) WriteTable(out io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s on %s, %d clients, fsync before close: %t\n", r.Config.Scenario, r.Label, r.Clients, r.Config.Fsync)
@@ -101,11 +102,14 @@ func (r *Result) WriteTable(out io.Writer) error {
 		text.WriteString("with one client, answers are checked by the client that saved them\n")
 	}
 	fmt.Fprintf(&text, "%d answers checked, %d wrong; %d operations failed\n", r.Checked, r.Wrong, r.Failed)
-	for _, phase := range slices.Backward(r.Phases) {
-		if stats, ok := phase.Ops[r.Headline]; ok {
-			fmt.Fprintf(&text, "p99 %s: %.3f ms\n", r.Headline, stats.P99)
-			break
+	worst := 0.0
+	for i, phase := range r.Phases {
+		if i > 0 || len(r.Phases) == 1 {
+			worst = max(worst, phase.Ops[r.Headline].P99)
 		}
+	}
+	if worst > 0 {
+		fmt.Fprintf(&text, "p99 %s: %.3f ms\n", r.Headline, worst)
 	}
 	_, err := io.WriteString(out, text.String())
 	return err
@@ -129,7 +133,7 @@ func (p *Phase) writeTable(text *strings.Builder, first *Phase) {
 		fmt.Fprintf(text, "  %s: %.2f s of CPU, %.0f MiB to disk, largest process %.0f MiB\n",
 			role, u.CPUSeconds, float64(u.DiskBytes)/mib, float64(u.PeakBytes)/mib)
 	}
-	if saves, servers := p.Ops[opSave], p.Servers(); saves.Count > 0 && len(p.Usage) > 0 {
+	if saves, servers := p.Ops[opSave], p.Servers(); saves.Count > 0 && len(p.Usage) > 0 && p.Ops[opStream].Count == 0 {
 		fmt.Fprintf(text, "  servers: %.2f ms of CPU a save, %.2f s a GiB; %.2f bytes to disk a byte saved\n",
 			servers.CPUSeconds*1000/float64(saves.Count), servers.CPUSeconds*gib/float64(saves.Bytes),
 			float64(servers.DiskBytes)/float64(saves.Bytes))

@@ -15,37 +15,44 @@ import (
 type scenario struct {
 	name, summary string
 	headline      string
-	oneSaver      bool
+	traits        trait
 	preset        func(*Config)
 	play          func(*run, Config) error
 }
 
+type trait int
+
+const (
+	oneSaver  trait = 1 << iota // Only the first client saves.
+	idleFirst                   // Measure an idle phase before any file is made.
+)
+
 func scenarios() []scenario {
 	const save, snap = opSave, opSnapshot
 	return []scenario{
-		{"main", "the render farm: saves, asset reads, publishes, snapshots and reviews", save, false, nil, steady},
-		{"small-files", "new 64 KiB files, saturated; server CPU per file", save, false, smallFiles(32), steady},
-		{"one-directory", "the same, all in one directory", save, false, smallFiles(1), steady},
-		{"large-frames", "new frames of 8 to 64 MiB, saturated; server CPU per GiB", save, false, largeFrames, steady},
-		{"memory", "each role's largest process, idle and then saturated", save, false, func(c *Config) { c.Saturate, c.Warmup = true, 0 }, memory},
-		{"snapshot-latency", "snapshot requests, idle and under load", snap, false, frequentSnapshots, snapshotLatency},
-		{"hot-asset", "open and read one hot asset, beside the main job", opRead, false, func(c *Config) { c.Assets, c.Reads = 1, 1000 }, steady},
-		{"cold-read", "another client reads --count frames from a snapshot, in order", opSnapshotRead, true, quiet(500), coldRead},
-		{"churn", "saves with no snapshots, then with 30 made and deleted a second", save, false, func(c *Config) { c.Snapshots = 30 }, churn},
-		{"clone-storm", "overwrite --count small files, snapshot, and overwrite them again", save, false, stormDefaults, cloneStorm},
-		{"many-snapshots", "1, a tenth of --count and --count live snapshots; a tenth on one directory", save, false, counted(20000), manySnapshots},
-		{"big-tree", "snapshot requests on ten files, then on --count", snap, false, quiet(1_000_000), bigTree},
-		{"paused-writer", "snapshots before and while a mount with unconfirmed writes is paused", snap, true, frequentSnapshots, pausedWriter},
-		{"trim", "saves while --count snapshots, each with as many clones, are deleted", save, false, counted(1000), trim},
-		{"tree-removal", "saves while a deep tree of --count files under snapshots is removed", save, false, counted(100_000), treeRemoval},
-		{"neighbour", "saves on a client, then while it streams a file of --count MiB", save, true, counted(8192), neighbour},
-		{"store-killed", "saves before, while and after a store is dead", save, false, peak, fault(aStore, kill)},
-		{"store-paused", "the same with a store paused", save, false, peak, fault(aStore, pause)},
-		{"store-slowed", "the same with a store that runs 10 ms in every 100", save, false, peak, fault(aStore, slow)},
-		{"leader-killed", "the same with the leader of --group killed", save, false, peak, fault(theLeader, kill)},
-		{"leader-paused", "the same with the leader of --group paused", save, false, peak, fault(theLeader, pause)},
-		{"soak", "the main job for --count phases: do latency, memory and disk level off?", save, false, func(c *Config) { c.Count, c.Duration = 10, 3*time.Minute }, soak},
-		{"floor", "what a save's FUSE calls, round trips and fsyncs cost alone, then saves one by one", save, true, floorDefaults, floor},
+		{"main", "the render farm: saves, asset reads, publishes, snapshots and reviews", save, 0, nil, steady},
+		{"small-files", "new 64 KiB files, saturated; server CPU per file", save, 0, smallFiles(32), steady},
+		{"one-directory", "the same, all in one directory", save, 0, smallFiles(1), steady},
+		{"large-frames", "new frames of 8 to 64 MiB, saturated; server CPU per GiB", save, 0, largeFrames, steady},
+		{"memory", "each role's largest process, idle (start a fresh cluster) and then saturated", save, idleFirst, func(c *Config) { c.Saturate, c.Warmup = true, 0 }, steady},
+		{"snapshot-latency", "snapshot requests, idle and under load", snap, 0, frequentSnapshots, snapshotLatency},
+		{"hot-asset", "open and read one hot asset, beside the main job", opRead, 0, func(c *Config) { c.Assets, c.Reads = 1, 1000 }, steady},
+		{"cold-read", "another client reads --count frames from a snapshot, in order", opSnapshotRead, oneSaver, quiet(500), coldRead},
+		{"churn", "saves with no snapshots, then with 30 made and deleted a second", save, 0, func(c *Config) { c.Snapshots = 30 }, churn},
+		{"clone-storm", "overwrite --count small files, snapshot, and overwrite them again", save, 0, stormDefaults, cloneStorm},
+		{"many-snapshots", "1, a tenth of --count and --count live snapshots; a tenth on one directory", save, 0, counted(20000), manySnapshots},
+		{"big-tree", "snapshot requests on ten files, then on --count", snap, 0, quiet(1_000_000), bigTree},
+		{"paused-writer", "snapshots before and while a mount with unconfirmed writes is paused", snap, oneSaver, frequentSnapshots, pausedWriter},
+		{"trim", "saves while --count snapshots, each with as many clones, are deleted", save, 0, counted(1000), trim},
+		{"tree-removal", "saves while a deep tree of --count files under snapshots is removed", save, 0, counted(100_000), treeRemoval},
+		{"neighbour", "saves on a client, then while it streams a file of --count MiB", save, oneSaver, counted(8192), neighbour},
+		{"store-killed", "saves before, while and after a store is dead", save, 0, peak, fault(aStore, kill)},
+		{"store-paused", "the same with a store paused", save, 0, peak, fault(aStore, pause)},
+		{"store-slowed", "the same with a store that runs 10 ms in every 100", save, 0, peak, fault(aStore, slow)},
+		{"leader-killed", "the same with the leader of --group killed", save, 0, peak, fault(theLeader, kill)},
+		{"leader-paused", "the same with the leader of --group paused", save, 0, peak, fault(theLeader, pause)},
+		{"soak", "the main job for --count phases: do latency, memory and disk level off?", save, 0, func(c *Config) { c.Count, c.Duration = 10, 3*time.Minute }, soak},
+		{"floor", "what a save's FUSE calls, round trips and fsyncs cost alone, then saves one by one", save, oneSaver, floorDefaults, floor},
 	}
 }
 
@@ -127,14 +134,6 @@ func peak(c *Config) { c.Rate, c.Workers, c.Size, c.Duration = 700, 256, 256<<10
 
 func steady(r *run, c Config) error {
 	r.measure(c.Scenario, c)
-	return nil
-}
-
-func memory(r *run, c Config) error {
-	rest := c.idle()
-	rest.Duration = min(c.Duration, 2*time.Second)
-	r.measure("idle", rest)
-	r.measure("loaded", c)
 	return nil
 }
 
@@ -275,13 +274,21 @@ func trim(r *run, c Config) error {
 	return nil
 }
 
-// awaitTrim waits until the backlog is no more than it was at the end of the last
-// phase, since a load that overwrites never lets it reach nothing.
+// awaitTrim waits until the backlog is under twice what it was at the end of the
+// last phase, since a load that overwrites never lets it reach nothing. Releases
+// wait a few seconds for readers, which dominates the time at a small scale.
 func (r *run) awaitTrim() error {
 	usual := r.result.Phases[len(r.result.Phases)-1].Status
+	lowest, since := uint64(math.MaxUint64), time.Now()
 	for usual != nil && sleep(r.ctx, 500*time.Millisecond) {
-		if status, err := r.Status(r.ctx); err != nil || status.TrimBacklog <= usual.TrimBacklog*5/4 {
+		status, err := r.Status(r.ctx)
+		switch {
+		case err != nil || status.TrimBacklog <= 2*usual.TrimBacklog:
 			return err
+		case status.TrimBacklog < lowest:
+			lowest, since = status.TrimBacklog, time.Now()
+		case time.Since(since) > stuckAfter:
+			return fmt.Errorf("trimming does not keep up: the backlog stays above %d", lowest)
 		}
 	}
 	return nil
