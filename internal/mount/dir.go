@@ -68,7 +68,7 @@ func (l *listing) fetch(r *request, dir client.Ref, attrs bool) error {
 	if len(l.entries) == 0 {
 		l.add(".", dir.Node, syscall.S_IFDIR)
 		l.add("..", page.Parent, syscall.S_IFDIR)
-		r.refresh(r.node, page.Dir)
+		r.refreshAttr(r.node, page.Dir)
 	}
 	for _, e := range page.Entries {
 		l.add(e.Name, e.Node, e.Type)

@@ -12,7 +12,7 @@ import (
 
 const (
 	// openFlags are those that the client heeds.
-	openFlags = syscall.O_ACCMODE | syscall.O_TRUNC | syscall.O_SYNC | syscall.O_DSYNC
+	openFlags = syscall.O_ACCMODE | syscall.O_TRUNC
 	// The kernel cuts a direct write() after so many pages of the caller's memory
 	// that the piece is longer than this, and does not say whether it did.
 	wholeWrite = maxRequest - 4096
@@ -45,11 +45,10 @@ func (r *request) open(flags int) (*client.File, error) {
 	if len(names) == 0 {
 		return r.client.OpenNode(r.ctx, client.Ref{Node: r.node.id}, options)
 	}
-	reads := flags&syscall.O_ACCMODE != syscall.O_WRONLY && flags&syscall.O_TRUNC == 0
 	options.Check = func(attr client.Attr) error {
 		if attr.Node != r.node.id {
 			return syscall.ESTALE
-		} else if reads && r.table.hasWrongSize(r.thread, r.node, attr.Size) {
+		} else if readsOldContents(flags) && r.table.hasWrongSize(r.thread, r.node, attr.Size) {
 			return &wrongWay{}
 		}
 		return nil
@@ -61,11 +60,21 @@ func (r *request) open(flags int) (*client.File, error) {
 	return file, err
 }
 
+func readsOldContents(flags int) bool {
+	return flags&syscall.O_ACCMODE != syscall.O_WRONLY && flags&syscall.O_TRUNC == 0
+}
+
 // opened hands a file to the kernel.
 func (r *request) opened(file *client.File, flags, fuseFlags uint32, out *fuse.OpenOut) error {
 	attr, err := file.Stat(r.ctx, client.Recent)
 	if err == nil {
-		r.refresh(r.node, attr)
+		if readsOldContents(int(flags)) {
+			r.refresh(r.node, attr)
+		} else {
+			// A purge would write out mapped pages that a truncation must discard.
+			r.refreshAttr(r.node, attr)
+			r.table.wrote(r.node, 0)
+		}
 		if fuseFlags&fuse.OPEN_KILL_SUIDGID != 0 && !file.Created() {
 			err = r.dropPrivileges()
 		}
@@ -153,13 +162,19 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		}
 	}
 	mapped := in.WriteFlags&fuse.WRITE_CACHE != 0
-	_, err := f.files.get(in.Fh).Write(r.ctx, client.Write{
+	// The kernel sends no fsync after a direct write, so any piece may be the last.
+	synchronous := !mapped && in.Flags&syscall.O_DSYNC != 0
+	file := f.files.get(in.Fh)
+	_, err := file.Write(r.ctx, client.Write{
 		Data:   data,
 		Offset: int64(in.Offset),
 		Append: !mapped && in.Flags&syscall.O_APPEND != 0, // The kernel's idea of the end may be old.
-		More:   !mapped && len(data) > wholeWrite,
+		More:   !mapped && !synchronous && len(data) > wholeWrite,
 		Caller: uint64(r.thread),
 	})
+	if err == nil && synchronous {
+		err = file.Sync(r.ctx)
+	}
 	if err != nil {
 		return 0, r.status(err)
 	}

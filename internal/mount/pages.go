@@ -3,6 +3,8 @@ package mount
 import (
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/realmfs/realmfs/client"
 )
 
@@ -18,30 +20,38 @@ type pages struct {
 // attr. It does so before the answer to an open or a lock: the flag that asks
 // the kernel to do it afterwards would let a second open slip in between.
 func (f *fileSystem) refresh(n *node, attr client.Attr) {
-	oldAttr, oldPages := f.table.outdated(n, attr)
-	if oldPages {
+	f.refreshAttr(n, attr)
+	if f.table.hasOldPages(n, attr) {
 		f.server.InodeNotify(n.number, 0, 0)
 		f.table.purged(n, attr)
-	} else if oldAttr {
+	}
+}
+
+func (f *fileSystem) refreshAttr(n *node, attr client.Attr) {
+	if f.table.hasOldAttr(n, attr) {
 		f.forgetAttr(n)
 	}
 }
 
 func (f *fileSystem) forgetAttr(n *node) { f.server.InodeNotify(n.number, -1, 0) }
 
-func (t *table) outdated(n *node, attr client.Attr) (oldAttr, oldPages bool) {
+func (t *table) hasOldAttr(n *node, attr client.Attr) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now, latest := time.Now(), kernelAttr(attr)
-	if n.attr != latest {
-		n.attr, n.unsureUntil = latest, now.Add(client.MaxAge)
-	}
+	now := time.Now()
+	t.tell(n, attr, now, new(fuse.Attr))
+	return now.Before(n.unsureUntil)
+}
+
+func (t *table) hasOldPages(n *node, attr client.Attr) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	want := pagesOf(attr)
-	if !n.pages.used || attr.IsDir() {
+	if !n.pages.used {
 		n.pages = want
-		return now.Before(n.unsureUntil), false
+		return false
 	}
-	return now.Before(n.unsureUntil), n.pages != want || !want.pure
+	return n.pages != want || !want.pure
 }
 
 func pagesOf(attr client.Attr) pages {
@@ -58,7 +68,7 @@ func (t *table) purged(n *node, attr client.Attr) {
 func (t *table) wrote(n *node, end uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	n.pages.pure, n.unsureUntil = false, time.Now().Add(client.MaxAge)
+	n.pages, n.unsureUntil = pages{used: true}, time.Now().Add(client.MaxAge)
 	n.attr.Size = max(n.attr.Size, end)
 }
 

@@ -23,6 +23,8 @@ var fileScenarios = []scenario{
 	{"open sees the latest close", testOpenSeesLatestClose},
 	{"readers see writes on their own mount", testOwnWrites},
 	{"mmap", testMmap},
+	{"truncating discards mapped stores", testTruncateMapped},
+	{"O_SYNC confirms a write of any size", testSyncWrites},
 	{"appends from two clients", testAppends},
 	{"two clients write one file", testTwoWriters},
 	{"rereading moves no data", testHotAsset},
@@ -107,6 +109,28 @@ func testMmap(t *testing.T, d dirs) {
 	copy(memory[size-4:], "last")
 	check(t, file.Close())
 	wantFile(t, d.b+"/cache", want[:5]+"direct"+want[11:size-4]+"last")
+}
+
+func testTruncateMapped(t *testing.T, d dirs) {
+	write(t, d.a+"/cache", random(8192))
+	file := open(t, d.a+"/cache", os.O_RDWR)
+	memory, err := unix.Mmap(int(file.Fd()), 0, 8192, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	check(t, err)
+	copy(memory[5000:], "mapped")
+	file.Stat() // New attributes make the kernel write its pages, so get that over with.
+	copy(memory[5000:], "dirty")
+	write(t, d.a+"/cache", "short")
+	check(t, errors.Join(unix.Munmap(memory), file.Close()))
+	wantFile(t, d.b+"/cache", "short")
+}
+
+func testSyncWrites(t *testing.T, d dirs) {
+	file := open(t, d.a+"/journal", os.O_CREATE|os.O_WRONLY|os.O_SYNC)
+	for _, size := range []int{10, 1<<20 - 100, 1 << 20, 2 << 20, 2<<20 + 10} {
+		want := random(size)
+		writeAt(t, file, 0, want)
+		wantFile(t, d.b+"/journal", want)
+	}
 }
 
 func testAppends(t *testing.T, d dirs) {

@@ -72,6 +72,7 @@ func TestMounts(t *testing.T) {
 	for _, s := range slices.Concat(pathScenarios, fileScenarios, lockScenarios, snapshotScenarios) {
 		play(s)
 	}
+	t.Run("a caller can be killed during an outage", func(t *testing.T) { testKillDuringOutage(t, cluster) })
 	t.Run("all space comes back", func(t *testing.T) {
 		check(t, empty(cluster.MountPath(1)))
 		labtest.Eventually(t, time.Minute, func() error {

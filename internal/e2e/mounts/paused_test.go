@@ -2,6 +2,7 @@ package mounts
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -132,5 +133,26 @@ func TestPausedWriters(t *testing.T) {
 		wantFile(t, mount+"/shot/long", "early taken")
 		wantFile(t, mount+"/shot/.snap/during/short", "early")
 		wantFile(t, mount+"/shot/.snap/during/long", "early")
+	}
+}
+
+func testKillDuringOutage(t *testing.T, cluster *local.Cluster) {
+	for _, meta := range cluster.Nodes(local.Meta) {
+		check(t, cluster.Pause(meta))
+		defer cluster.Resume(meta)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	waiting := exec.Command("timeout", "--foreground", "0.3", "ls", cluster.MountPath(0))
+	check(t, waiting.Start())
+	ended := make(chan error, 1)
+	go func() { ended <- waiting.Wait() }()
+	select {
+	case <-ended:
+		if code := waiting.ProcessState.ExitCode(); code != 124 {
+			t.Fatalf("ls did not wait for the servers: exit code %d", code)
+		}
+	case <-ctx.Done():
+		t.Fatal("SIGTERM did not end ls")
 	}
 }
