@@ -51,6 +51,7 @@ else needs fusermount3, and gets a mount that is theirs alone.`,
 	flags.Var((*byteCount)(&connect.CacheBytes), "cache", "memory for cached file data, besides the kernel's (default 128M)")
 	flags.Var((*byteCount)(&connect.DirtyBytes), "dirty", "memory for writes that are not yet committed (default 64M)")
 	flags.StringSliceVarP(&config.Options, "options", "o", nil, "mount `OPTIONS`, such as suid and dev, which are off by default")
+	flags.BoolVar(&config.StrictPaths, "strict-paths", false, "cache no names, so that stat and cd never lag; much slower")
 	flags.DurationVar(&patience, "connect-timeout", time.Minute, "give up if the cluster has not answered after this long")
 	flags.BoolVar(&config.Trace, "trace", false, "log every request of the kernel")
 	daemon.register(cmd)

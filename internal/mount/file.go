@@ -48,7 +48,7 @@ func (r *request) open(flags int) (*client.File, error) {
 	options.Check = func(attr client.Attr) error {
 		if attr.Node != r.node.id {
 			return syscall.ESTALE
-		} else if readsOldContents(flags) && r.table.hasWrongSize(r.thread, r.node, attr.Size) {
+		} else if r.table.misjudged(r.thread, r.node, attr, readsOldContents(flags)) {
 			return &wrongWay{}
 		}
 		return nil

@@ -34,8 +34,11 @@ type Config struct {
 	// Options are further mount options, such as "suid". Without any, the mount
 	// is nosuid and nodev. Root's mounts are always open to other users.
 	Options []string
-	Trace   bool // Log every request of the kernel.
-	Log     *slog.Logger
+	// StrictPaths keeps the kernel from caching names, so that even stat, chdir
+	// and O_PATH see the latest. Each step of each path then asks a shard.
+	StrictPaths bool
+	Trace       bool // Log every request of the kernel.
+	Log         *slog.Logger
 }
 
 // fileSystem answers the kernel. What it leaves out gets ENOSYS, and the kernel
@@ -69,7 +72,7 @@ func Run(ctx context.Context, config Config) error {
 		ctx:           serving,
 		client:        config.Client,
 		log:           config.Log,
-		table:         newTable(canInspectCallers()),
+		table:         newTable(!config.StrictPaths, canInspectCallers()),
 	}
 	if f.server, err = fuse.NewServer(f, dir, options(config)); err != nil {
 		return fmt.Errorf("cannot mount %s (that takes /dev/fuse, and root or fusermount3): %w", dir, err)

@@ -72,13 +72,14 @@ func (t *table) wrote(n *node, end uint64) {
 	n.attr.Size = max(n.attr.Size, end)
 }
 
-// hasWrongSize reports whether it would help to turn the thread back. The kernel
-// can be made to doubt a size, but sendfile and copy_file_range use it even so.
-// Only a lookup sets it right.
-func (t *table) hasWrongSize(caller thread, n *node, size uint64) bool {
+// misjudged reports whether an open should be turned back for the sake of the
+// lookup that follows. The kernel may have checked old permissions. And though it
+// can be made to doubt a size, sendfile and copy_file_range use it even so.
+func (t *table) misjudged(caller thread, n *node, attr client.Attr, reads bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return n.attr.Size != size && !t.retrying.has(caller, time.Now())
+	wrong := n.attr.Mode != attr.Mode || n.attr.Uid != attr.UID || n.attr.Gid != attr.GID || reads && n.attr.Size != attr.Size
+	return wrong && !t.retrying.has(caller, time.Now())
 }
 
 func (t *table) countOpens(n *node, more int) {

@@ -101,7 +101,7 @@ type place struct {
 
 // table mirrors the kernel's inodes and dentries. It does no I/O.
 type table struct {
-	cacheDirs bool
+	cacheNames, cacheDirs bool
 	// Stale edges that the kernel still follows. If there is no room, they expire.
 	evictions chan *edge
 
@@ -113,14 +113,15 @@ type table struct {
 	retrying deadlines[thread]
 }
 
-func newTable(cacheDirs bool) *table {
+func newTable(cacheNames, cacheDirs bool) *table {
 	root := &node{nodeKey: nodeKey{id: client.Root}, number: fuse.FUSE_ROOT_ID, lookups: 1}
 	return &table{
-		cacheDirs: cacheDirs,
-		evictions: make(chan *edge, 256),
-		last:      root.number,
-		byNumber:  map[uint64]*node{root.number: root},
-		byKey:     map[nodeKey]*node{root.nodeKey: root},
+		cacheNames: cacheNames,
+		cacheDirs:  cacheDirs,
+		evictions:  make(chan *edge, 256),
+		last:       root.number,
+		byNumber:   map[uint64]*node{root.number: root},
+		byKey:      map[nodeKey]*node{root.nodeKey: root},
 	}
 }
 
@@ -214,7 +215,7 @@ func (t *table) mayCache(caller thread, e *edge, now time.Time) bool {
 	case kind == syscall.S_IFLNK:
 		// A walk through a link leaves no trace in the request that follows.
 		return false
-	case kind == syscall.S_IFDIR && !t.cacheDirs:
+	case !t.cacheNames, kind == syscall.S_IFDIR && !t.cacheDirs:
 		return false
 	case t.retrying.has(caller, now), t.hot.has(place{e.parent, e.name}, now), now.Before(e.child.hotUntil):
 		// What is not cached cannot go stale, and so cannot fail a retry.
@@ -269,117 +270,6 @@ func (t *table) dentry(dir *node, name string) *edge {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return dir.dentries[name]
-}
-
-// suspects returns the edges on which a thread may have come to the nodes without
-// asking. Above a name that it did ask for, its path was checked then.
-func (t *table) suspects(caller thread, nodes ...*node) []*edge {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	now := time.Now()
-	var found []*edge
-	var climb func(*node)
-	seen := make([]*node, 0, 16) // Stale edges can form a loop.
-	climb = func(n *node) {
-		if slices.Contains(seen, n) {
-			return
-		}
-		seen = append(seen, n)
-		for _, e := range n.edges {
-			if !e.isSuspect(now) || t.isPardoned(caller, e, now) {
-				continue
-			}
-			if e.busy == 0 {
-				found = append(found, e)
-			}
-			climb(e.parent)
-		}
-	}
-	for _, n := range nodes {
-		climb(n)
-	}
-	return found
-}
-
-// isPardoned reports whether the thread is known not to rely on the edge. While
-// the kernel still follows the edge, that is known only during a retry.
-func (t *table) isPardoned(caller thread, e *edge, now time.Time) bool {
-	if !slices.Contains(e.cleared, caller) {
-		return false
-	}
-	if !now.Before(e.expires) {
-		return true
-	}
-	if e.stale {
-		// The retry did not pass it, so it began below, at a descriptor or the
-		// working directory. The thread's next call may begin above.
-		select {
-		case t.evictions <- e:
-		default:
-		}
-	}
-	return t.retrying.has(caller, now)
-}
-
-// condemn marks the edges as stale, and returns those that this mount has not
-// changed itself meanwhile: a request that overlaps such a change may come first.
-func (t *table) condemn(edges []*edge) []*edge {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	now := time.Now()
-	edges = slices.DeleteFunc(edges, func(e *edge) bool { return e.busy > 0 || !slices.Contains(e.child.edges, e) })
-	for _, e := range edges {
-		e.stale = true
-		t.heat(e, now)
-	}
-	return edges
-}
-
-// turnBack notes that a thread gets ESTALE, and will walk its path again.
-func (t *table) turnBack(caller thread, stale []*edge) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.retrying.set(caller, time.Now(), retryTime)
-	for _, e := range stale {
-		e.clear(caller)
-	}
-}
-
-// arrive notes that a thread's call by path is over.
-func (t *table) arrive(caller thread) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	delete(t.retrying.until, caller)
-}
-
-// swallows reports whether ESTALE for a lookup would not restart the thread's
-// walk. If the kernel asks in order to check a dentry that it holds, an error
-// only makes it drop that dentry and ask again.
-func (t *table) swallows(caller thread, held *edge) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if held == nil || held.child.lookups == 0 {
-		return false
-	}
-	if slices.Contains(held.swallowed, caller) {
-		t.drop(held, time.Now())
-		return false
-	}
-	held.swallowed = append(held.swallowed, caller)
-	return true
-}
-
-// isFollowed reports whether the kernel still follows the edge without asking.
-func (t *table) isFollowed(e *edge) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return e.isHeld() && time.Now().Before(e.expires)
-}
-
-func (t *table) evicted(e *edge) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.drop(e, time.Now())
 }
 
 // change is a rename or a removal that this mount has under way. The kernel

@@ -64,7 +64,7 @@ func TestMounts(t *testing.T) {
 		})
 	}
 	var playing sync.WaitGroup
-	for _, s := range slices.Concat(scripts(t), slowScenarios) {
+	for _, s := range slices.Concat(scripts(t, cluster), slowScenarios) {
 		playing.Go(func() { play(s) })
 	}
 	playing.Wait()
@@ -116,7 +116,7 @@ var prelude string
 
 var needs = regexp.MustCompile(`(?m)^# Needs: (.*)$`)
 
-func scripts(t *testing.T) (all []scenario) {
+func scripts(t *testing.T, cluster *local.Cluster) (all []scenario) {
 	paths, err := filepath.Glob("testdata/*.sh")
 	check(t, err)
 	for _, path := range paths {
@@ -131,20 +131,21 @@ func scripts(t *testing.T) (all []scenario) {
 					}
 				}
 			}
-			shell(t, d, script)
+			shell(t, d, strings.Join(cluster.MetaAddresses(), ","), script)
 		}})
 	}
 	return all
 }
 
-func shell(t *testing.T, d dirs, script string) {
+func shell(t *testing.T, d dirs, metas, script string) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	scratch := labtest.Dir(t)
 	cmd := exec.CommandContext(ctx, "bash", "-c", "eval \"$PRELUDE\"; "+script)
 	cmd.Env = []string{
-		"A=" + d.a, "B=" + d.b, "T=" + scratch, "HOME=" + scratch, "PRELUDE=" + prelude, "LC_ALL=C",
+		"A=" + d.a, "B=" + d.b, "T=" + scratch, "METAS=" + metas,
+		"HOME=" + scratch, "PRELUDE=" + prelude, "LC_ALL=C",
 		"PATH=" + filepath.Dir(labtest.Binary(t)) + ":" + os.Getenv("PATH"),
 	}
 	cmd.Dir, cmd.WaitDelay = scratch, time.Second

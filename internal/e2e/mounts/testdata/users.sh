@@ -11,6 +11,12 @@ fails "$refused" as 1002 chmod 666 "$B/tmp/mine"
 fails "$refused" as 1001 chown 1002 "$B/tmp/mine"
 fails "$denied" as 1001 touch "$B/elsewhere"
 
+# A right that is taken away is gone at once.
+echo public >"$A/note"
+is public as 1002 cat "$B/note"
+chmod 600 "$A/note"
+fails "$denied" as 1002 cat "$B/note"
+
 # A setgid directory passes on its group, and to directories the bit.
 fails "$denied" as 1001 ls "$B/team"
 as 1001:500 mkdir "$B/team/sub"
