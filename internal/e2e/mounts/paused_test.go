@@ -24,6 +24,9 @@ const writerVariable = "REALMFS_TEST_WRITER"
 // runWriter takes "sync", "close" or text to write, and answers with the error.
 func runWriter() {
 	file, err := os.Create(os.Getenv(writerVariable))
+	if err != nil {
+		panic(err)
+	}
 	for orders := bufio.NewScanner(os.Stdin); orders.Scan(); fmt.Println(err) {
 		switch orders.Text() {
 		case "sync":
