@@ -1,0 +1,47 @@
+# Timing a save fairly, and checking the answer
+
+## From when is a save timed?
+
+A loop that starts a save when the last one ends reports a five-second stall as one slow save. So
+saves fall due on a schedule. Three ways to keep one were considered; only the last was built.
+
+- A schedule for each worker. A save then queues behind its own worker's last one even when the
+  system has room. That adds more to the slower of two systems, and would flatter the faster.
+- One schedule, timed from the due time exactly. Go's timers wake late by 0.5 ms at p50 and 1.2 ms
+  at p99 on a quiet machine, and by 3 ms on a busy one. A whole 1 MiB save to a local disk takes
+  1.5 ms, so we would be measuring the timer.
+- One schedule and a pool of workers. A free worker takes the next save, makes its data and sleeps.
+  The time is the save's own, plus however long it was overdue when a worker came for it. The rest
+  is reported apart, as `generator-lag`.
+
+Workers also do the checking. When all 64 are busy, that lengthens the queue: the error is against
+the system, never in its favour. All samples are kept, so percentiles are exact.
+
+## What may a reader see?
+
+Data is a hash of a random key and the offset, so the checker keeps a key for each version and no
+bytes. Each change has a tick for when it began and one for when it was confirmed, and a snapshot
+has two for its request. With no change between them, the file must match to the byte and be
+listed or not as expected. Otherwise each 4 KiB block must come from a version that overlaps. A
+snapshot thus costs the checker two numbers, whatever the size of the tree.
+
+Reading all of every snapshot would outweigh the saves. A review reads the two frames that changed
+nearest to the request, which are the likeliest to be on the wrong side of it. The tests run the
+checker on a file system with planted flaws.
+
+## Wrong guesses
+
+- The first run on CephFS gave 39 wrong answers, and we suspected the checker. But a ten-line loop
+  (patch and fsync an open file on one mount, open and read it on another) got stale bytes 197
+  times in 200 from ceph-fuse 16.2.15. The comparison counts them and goes on.
+- We assumed that every call returns. On CephFS a read of such a file sometimes waits until the
+  writer next touches it, which at the end of a phase is never; one run hung for ten minutes. Now
+  the held files are reopened after 10 s without progress, which counts as a failure, and a call
+  that takes three minutes ends the run.
+- Idle memory was first measured after the shots had been filled, and showed 60 MiB for a mount.
+  Before any file is made it is 26 MiB.
+
+## A check on the instrument
+
+Saturated with 64 KiB files, CephFS gave 1,553 a second at 5.1 ms of server CPU each. An earlier
+measurement with other tools gave 1,600 and 4.9 ms.
