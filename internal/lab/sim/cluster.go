@@ -259,11 +259,15 @@ func (s *Server) Disk() *simdisk.Disk {
 }
 
 // Corrupt flips a bit in some file whose path contains a text, and returns the path.
+// It spares the tables of a meta's state: reading rot there is meant to end the
+// process with a panic, and here that would be the test's process.
 func (s *Server) Corrupt(within string) string {
 	s.cluster.mu.Lock()
 	defer s.cluster.mu.Unlock()
 	s.rotten.Store(true)
-	return s.disk.Corrupt(s.cluster.random, func(path string) bool { return strings.Contains(path, within) })
+	return s.disk.Corrupt(s.cluster.random, func(path string) bool {
+		return strings.Contains(path, within) && (!strings.Contains(path, "/raft/state/") || !strings.HasSuffix(path, ".sst"))
+	})
 }
 
 // SwapDisk kills the server and gives it another disk: a new one, or a backup.

@@ -122,6 +122,10 @@ func (f *farm) build(ctx context.Context) error {
 	for i := range 3 {
 		name := fmt.Sprint("mount", i)
 		f.mounts = append(f.mounts, &mount{name: name, client: f.Connect(name)})
+		if f.calm.Loss > 0 || f.calm.Late > 0 && f.calm.LateBy > time.Second {
+			// A commit that is lost holds up the log, and a release in it, until it is sent again.
+			f.mounts[i].hinder(3 * wire.LongPoll)
+		}
 	}
 	if err := f.shared.build(ctx, f.supervisors[0].client.FS()); err != nil {
 		return err
