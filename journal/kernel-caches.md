@@ -1,0 +1,58 @@
+# Letting the kernel cache names, and still opening the right file
+
+## The problem
+
+Render tools stat the same paths thousands of times, and that should not reach a server. Yet the moment
+that another client's rename has returned, even of a directory far up the path, the next open must be
+right. FUSE makes these pull against each other: the kernel walks a path through its cached names in
+silence and sends only the last step, and a lookup does not say whether it is for a stat or an open.
+
+## Options
+
+| | stat | open, read 64 KiB, close | save 64 KiB by rename |
+|---|---|---|---|
+| Cache no names (now `--strict-paths`) | 5.2 to 5.4 ms | 6.0 to 6.5 ms | 23 to 24 ms |
+| Cache for 1 s, and check the path when it matters | 2 to 3 µs | 0.80 to 0.85 ms | 6.9 to 8.9 ms |
+
+Medians of three alternating runs, five names deep, on 32 cores at a load of about 60: trust the ratios.
+
+Two more were only reasoned about. If shards told clients to drop names, a rename would wait for every
+client, paused ones too. If a rename waited out the kernel's timeout, publishing would crawl.
+
+## Choice
+
+The mount remembers which names the kernel may have followed without asking. A request carries them to the
+shard, which checks them in the round trip that it needed anyway. If one is stale, we answer ESTALE, and the
+kernel walks the path again, asking for each name. It does that once, so the whole difficulty is to make the
+second try succeed. `internal/mount/check.go` has the rules. Every lookup goes to a shard, so the kernel is
+the only cache of names and two seconds cannot add up.
+
+We took each rule out in turn and ran the tests in `internal/e2e/mounts`:
+
+| Without | What happens |
+|---|---|
+| the check | 37 of 38 first calls after a directory is swapped use the old one. |
+| not caching during a retry, nor names that have just changed | ESTALE reaches a reader after 19 opens of a file that is being replaced. |
+| knowing when the kernel swallows ESTALE | When it checks a name that it holds, an error only makes it ask again. We took that for the retry, and opened the old file. |
+| looking at the caller's system call | mkdir, link and symlink don't retry after their last lookup: 9 of 38 calls gave ESTALE. |
+| evicting a stale name after a retry that began below it | A thread that was let through by descriptor then opened the old file by path. |
+| never caching symbolic links | `latest/asset` gave v1 after `latest` had become v2. The walk leaves no trace. |
+| turning back an open that finds a new size | sendfile copied 10 bytes of 5,000. It uses the kernel's size even after an invalidation. |
+
+Reading `/proc/PID/syscall` is ugly. It happens only once a path has proved stale, and it chooses between two
+ways of causing a retry. A mount that is not allowed to read it caches no directories instead.
+
+## Wrong guesses
+
+- We gave each directory one kernel inode. The kernel then fails lookups by itself; see "ESTALE after a
+  directory changed parents" in [bugs.md](bugs.md).
+- We thought that FOPEN_KEEP_CACHE was the way to drop old pages. The kernel acts on it after the answer, so a
+  second open could read them in between. The mount purges first, and always says "keep".
+- We expected a GETATTR of the directory and a GETXATTR for each write. A save by rename is LOOKUP, CREATE, the
+  WRITEs, FLUSH, LOOKUP and RENAME, with RELEASE in the background. Only a truncating open adds one GETXATTR.
+
+## What is left
+
+`chdir` and `O_PATH` send no request at all, so nothing can be checked; docs/semantics.md lists such cases.
+The kernel looks a name up before it creates it or renames onto it, which costs a save two reads at the shard.
+A thread that takes over a second between passing a name and sending its request escapes the check.
