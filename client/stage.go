@@ -19,9 +19,9 @@ const (
 
 	// Every close waits for all that was written before it, so writers are held
 	// to a window of unstaged bytes that drains in about drainTime.
-	drainTime     = 25 * time.Millisecond
-	minWindow     = 4 << 20
-	initialWindow = 16 << 20
+	drainTime     = 8 * time.Millisecond
+	minWindow     = 3 << 20
+	initialWindow = 8 << 20
 	maxWindow     = 32 << 20
 )
 

@@ -170,12 +170,15 @@ func (f *File) prepare(ctx context.Context, mayHold bool) (*session, error) {
 }
 
 func (c *Client) hasRoom(s *session, f *File, mayHold bool) bool {
-	// A continuation must not wait for a commit, which waits for it. Holds that
-	// overlap could put off a cut for ever, so new ones do wait.
-	if c.holds[f] == nil && (c.backlog.dirty >= c.config.DirtyBytes || mayHold && s.open.cutWanted) {
+	// Holds that overlap could put off a cut for ever, so new ones wait for it.
+	full := c.backlog.dirty >= c.config.DirtyBytes || s.open.cutWanted && (mayHold || s.open.cost >= maxStretchCost)
+	// A continuation must not wait for a commit, which waits for it.
+	if full && c.holds[f] == nil {
 		return false
 	}
-	return c.backlog.unstaged < c.backlog.window
+	// The window holds back the files that fill it, not a frame beside them.
+	return c.backlog.unstaged < c.backlog.window ||
+		!slices.ContainsFunc(f.inode.changes, func(ch *change) bool { return ch.running > 0 })
 }
 
 // Truncate sets the file's size. Like a write, it is committed later.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -72,7 +73,12 @@ func serveMount(ctx context.Context, connect client.Config, config mount.Config,
 	if config.Client, err = client.Connect(connecting, connect); err != nil {
 		return err
 	}
+	serving, served := context.WithCancel(ctx)
+	var steering sync.WaitGroup
+	steering.Go(func() { limitGarbage(serving) })
 	err = mount.Run(ctx, config)
+	served()
+	steering.Wait()
 	closing, stop := context.WithTimeout(context.WithoutCancel(ctx), lastFlush)
 	defer stop()
 	if closeErr := config.Client.Close(closing); closeErr != nil {
