@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -236,7 +237,7 @@ func (w *worker) syncOthers(ctx context.Context) error {
 			}
 		}
 	}
-	clear(w.dirty)
+	maps.DeleteFunc(w.dirty, func(_ id, writer *client.Client) bool { return writer != w.client })
 	return nil
 }
 

@@ -38,6 +38,19 @@ var edits = []edit{
 	{"runtime/rand.go", "func rand() uint64 {", "@if true { return seededRand() };"},
 	{"runtime/rand.go", "globalRand.state.Init(*seed)", "clear(seed[:]); @"},
 
+	// A map with pointers for keys is in the order of their addresses, which vary.
+	{"context/context.go", "children map[canceler]struct{} //", "born int; children map[canceler]int //"},
+	{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},
+	{"context/context.go", "p.children[child] = struct{}{}", "p.born++; p.children[child] = p.born"},
+	{"context/context.go", "for child := range c.children {", `var inOrder []canceler
+		for child := range c.children {
+			i := len(inOrder)
+			for inOrder = append(inOrder, child); i > 0 && c.children[inOrder[i-1]] > c.children[child]; i-- {
+				inOrder[i-1], inOrder[i] = child, inOrder[i-1]
+			}
+		}
+		for _, child := range inOrder {`},
+
 	// A mutex is fair by the real clock, and a pool is emptied by the collector.
 	{"runtime/sema.go", "func internal_sync_nanotime() int64 {", "@if b := getg().bubble; b != nil { return b.now };"},
 	{"sync/pool.go", "func poolCleanup() {", "@if true { return };"},
