@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -73,7 +74,12 @@ func testLockWait(t *testing.T, d dirs) {
 	check(t, lockRange(a, unix.F_SETLK, unix.F_WRLCK, 0, 0))
 	const held = 300 * time.Millisecond
 	began := time.Now()
-	defer time.AfterFunc(held, func() { lockRange(a, unix.F_SETLK, unix.F_UNLCK, 0, 0) }).Stop()
+	var unlocking sync.WaitGroup
+	defer unlocking.Wait()
+	unlocking.Go(func() {
+		time.Sleep(held)
+		lockRange(a, unix.F_SETLK, unix.F_UNLCK, 0, 0)
+	})
 	signalled(t, func() error { return lockRange(b, unix.F_SETLKW, unix.F_WRLCK, 0, 0) })
 	if time.Since(began) < held {
 		t.Fatal("two clients held one lock")

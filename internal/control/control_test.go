@@ -1,0 +1,63 @@
+package control
+
+import (
+	"errors"
+	"math"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+// crowded has more snapshots than a reply holds, each as large as can be.
+type crowded struct{}
+
+func largest(sequence uint64) client.Snapshot {
+	return client.Snapshot{
+		Name: strings.Repeat("\xff", realm.MaxName), Sequence: sequence, Dir: math.MaxUint64,
+		Created: time.Unix(0, math.MaxInt64), UID: math.MaxUint32,
+	}
+}
+
+func (crowded) CreateSnapshot(string, client.SnapshotOptions) (client.Snapshot, error) {
+	return largest(1), nil
+}
+
+func (crowded) Snapshots() (all []client.Snapshot, _ error) {
+	for i := range uint64(2 * pageSize) {
+		all = append(all, largest(math.MaxInt64+i))
+	}
+	return all, nil
+}
+
+func (crowded) Counters() client.Counters { return client.Counters{} }
+
+// Any user can send any bytes to a mount that belongs to root.
+func FuzzEveryMessageGetsAReplyOrEINVAL(f *testing.F) {
+	for _, message := range []string{
+		`{"Operation":"list"}`, `{"Operation":"create","Name":"eA=="}`, `{"Operation":"counters"}`,
+		`{"Operation":"create","Flush":-1}`, `{"Operation":"format"}`, `{"Name":7}`, `null`, "\x00", "",
+	} {
+		f.Add([]byte(message))
+	}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		answer := []byte(strings.Repeat("?", bufferSize))
+		if err := Serve(message, answer, crowded{}); errors.Is(err, syscall.EINVAL) {
+			return
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		var out reply
+		if err := decode(answer, &out); err != nil {
+			t.Fatal(err)
+		}
+		for _, s := range out.Snapshots {
+			if s.unpack().Name != largest(0).Name {
+				t.Fatalf("a name came back as %q", s.Name)
+			}
+		}
+	})
+}
