@@ -247,6 +247,26 @@ func TestAFullClusterRefusesWritesBeforeAcceptingThem(t *testing.T) {
 	})
 }
 
+func TestAFastWriterHearsOfAFullDiskBeforeItsNextHeartbeat(t *testing.T) {
+	run(t, func(w *world) {
+		for _, store := range w.Stores {
+			store.Disk().SetCapacity(8 << 20)
+		}
+		time.Sleep(2 * time.Second)
+		ctx, cancel := context.WithTimeout(w.ctx, time.Minute)
+		defer cancel()
+		f, data := w.open(w.a, "f", create), noise(1, 512<<10)
+		for offset := int64(0); ; offset += realm.ObjectSize {
+			if _, err := f.WriteAt(ctx, data, offset); err != nil {
+				w.fails(err, syscall.ENOSPC)
+				break
+			}
+			w.ok(f.Sync(ctx))
+		}
+		w.ok(f.Close(ctx))
+	})
+}
+
 func TestAnOpenOrphanSurvivesAChangeOfLeader(t *testing.T) {
 	run(t, func(w *world) {
 		w.save(w.b, "f", []byte("still here"))

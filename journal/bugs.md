@@ -26,3 +26,36 @@ directory that changes parents on a busy mount" failed at its third step without
 **Cause.** Each open purged the kernel's old pages, and a purge writes out the dirty ones. Those of
 another descriptor's mapping arrived after the truncation.
 **Fix.** Only an open that can read the old contents purges. Test: "truncating discards mapped stores".
+
+## A fast writer hung on a small disk that filled up
+
+**Symptom.** With stores on 180 MiB disks, a loop of 2 MiB saves blocked in fsync for good, where
+it should have got ENOSPC from write.
+**Cause.** A store says that it is full while it still has a margin for writes under way, but the
+client heard that only with its next heartbeat. In that second it accepted more than the margin,
+and a write that has been accepted can only wait for space.
+**Fix.** Each acknowledgement says whether the store is full, and the client believes it at once.
+The margin on a small disk rose from an eighth to a quarter, up to 64 MiB, to hold a client's whole
+window. Test: `TestAFastWriterHearsOfAFullDiskBeforeItsNextHeartbeat`.
+
+## A patched object kept three times its size alive
+
+**Symptom.** After 1,848 patches, a 256 KiB object took 788 KiB.
+**Cause.** The rule that rewrites a wasteful version guessed each blob's length from the last byte
+in use. Later patches had covered the ends of earlier ones, so the guess was far too low.
+**Fix.** An extent records its blob's length. Test: `TestPatchingKeepsAnObjectCompact`.
+
+## A quarter of a small store's disk held nothing
+
+**Symptom.** A 16 MiB store refused writes with 11.4 MiB stored.
+**Cause.** A segment was sealed when the next batch would not fit, which wasted the rest of its
+preallocated space.
+**Fix.** The last batch may run over a segment's size. Test: `TestFullComesEarlyAndGoes`.
+
+## A store on a brimful disk never freed anything
+
+**Symptom.** Another process filled a store's disk. Every file was then deleted, and the store held
+0 bytes, but its segments stayed.
+**Cause.** The store gave up its ballast so that the index could be written, and compaction took that
+space first. No segment may be removed until the index is durable.
+**Fix.** Segments never take the last 4 MiB of a disk. Test: `TestCompactionLeavesTheLastSpaceToTheIndex`.

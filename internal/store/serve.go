@@ -135,7 +135,7 @@ func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte
 	if err != nil {
 		return nil, nil, s.failure(w.Base, err)
 	}
-	return &pb.WriteReply{Store: s.id, Incarnation: s.incarnation}, nil, nil
+	return &pb.WriteReply{Store: s.id, Incarnation: s.incarnation, Full: s.engine.Full()}, nil, nil
 }
 
 func (s *store) stage(w *engine.Write) error {

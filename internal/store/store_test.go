@@ -287,9 +287,13 @@ func TestFullIsReportedAtOnceAndEndsByItself(t *testing.T) {
 		}
 		time.Sleep(2 * minReportGap)
 		wantFull(true)
-		versions = append(versions, r.write(r.prepare(nil, 1000), 1))
-		var err error
-		for range 3 {
+		underWay := r.prepare(nil, 1000)
+		reply, err := r.send(underWay, 1)
+		if err != nil || !reply.Full {
+			r.t.Fatal(reply, err)
+		}
+		versions = append(versions, underWay.Version)
+		for range 5 {
 			w := r.prepare(nil, realm.ObjectSize)
 			_, err = r.send(w, 1)
 			versions = append(versions, w.Version)

@@ -7,6 +7,7 @@ package stores
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -25,6 +26,8 @@ const (
 	// suspectFor is how long a store is avoided after it failed us. The map takes
 	// over if it stays away.
 	suspectFor = 3 * time.Second
+	// filledFor is how long a store's word that it is full counts without the map's.
+	filledFor = 1500 * time.Millisecond
 )
 
 // Pool is safe for concurrent use.
@@ -51,6 +54,9 @@ type Pool struct {
 type view struct {
 	*placement.Map
 	ranked []*pb.Group // In this client's own lasting order.
+	// filled holds the stores that have said that they are full, and when. The
+	// map says so too, but only a heartbeat later.
+	filled map[uint32]time.Time
 	full   bool
 }
 
@@ -85,16 +91,38 @@ func (p *Pool) Update(change *pb.MapChange) {
 		next.ranked = slices.SortedFunc(slices.Values(next.Groups), func(a, b *pb.Group) int {
 			return cmp.Compare(p.scatter(uint64(a.Id)), p.scatter(uint64(b.Id)))
 		})
-		next.full = len(next.Groups) > 0 && !slices.ContainsFunc(next.Groups, next.hasRoom)
 	}
-	p.current.Store(&next)
+	next.filled = maps.Clone(next.filled)
+	maps.DeleteFunc(next.filled, func(_ uint32, since time.Time) bool { return time.Since(since) > filledFor })
+	p.publish(&next)
+}
+
+// noteFull takes a store's own word that it is full.
+func (p *Pool) noteFull(store uint32) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	next := *p.current.Load()
+	if _, known := next.filled[store]; !known {
+		filled := map[uint32]time.Time{store: time.Now()}
+		maps.Copy(filled, next.filled)
+		next.filled = filled
+		p.publish(&next)
+	}
+}
+
+func (p *Pool) publish(next *view) {
+	next.full = len(next.Groups) > 0 && !slices.ContainsFunc(next.Groups, next.hasRoom)
+	p.current.Store(next)
 }
 
 // scatter maps a number to one that looks random, and differs between clients.
 func (p *Pool) scatter(n uint64) uint64 { return rand.NewPCG(p.seed, n).Uint64() }
 
 func (v *view) hasRoom(group *pb.Group) bool {
-	return !slices.ContainsFunc(group.GetMembers(), func(id uint32) bool { return v.Store(id).GetFull() })
+	return !slices.ContainsFunc(group.GetMembers(), func(id uint32) bool {
+		_, filled := v.filled[id]
+		return filled || v.Store(id).GetFull()
+	})
 }
 
 // fitness ranks groups for a write.

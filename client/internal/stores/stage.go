@@ -273,6 +273,9 @@ func (s *sending) call(ctx context.Context, store uint32, address string) error 
 	if ctx.Err() == nil && !wire.Is(err, pb.Failure_LACKS) && !final(err) {
 		s.pool.judge(store, err == nil)
 	}
+	if reply.GetFull() || wire.Is(err, pb.Failure_NO_SPACE) {
+		s.pool.noteFull(store)
+	}
 	if err == nil {
 		s.staged.mu.Lock()
 		defer s.staged.mu.Unlock()

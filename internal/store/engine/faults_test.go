@@ -350,3 +350,21 @@ func TestDiskFilledBySomebodyElse(t *testing.T) {
 		r.check()
 	})
 }
+
+func TestCompactionLeavesTheLastSpaceToTheIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		r := newRig(t, disk, "", 0)
+		r.create(200 << 10)
+		r.drop(r.create(realm.ObjectSize))
+		time.Sleep(settleFor)
+		disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: ballastSize, TotalBytes: 200 << 20})
+		_, before := r.files(segmentsDir)
+		if _, err := r.tend(t.Context()); !errors.Is(err, ErrNoSpace) {
+			t.Fatalf("got %v", err)
+		}
+		if _, after := r.files(segmentsDir); after != before {
+			t.Fatalf("segments grew from %d to %d bytes", before, after)
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -180,7 +181,11 @@ func (e *Engine) makeRoom(size int64) error {
 		return nil
 	}
 	// Grow by doubling: a store with little data should take little disk.
-	target := max(l.end+size, min(l.size+min(max(l.size, 256<<10), 8<<20), limit))
+	most := l.size + e.space.forSegments()
+	target := max(l.end+size, min(l.size+min(max(l.size, 256<<10), 8<<20), limit, most))
+	if target > most {
+		return syscall.ENOSPC
+	}
 	if err := l.file.Preallocate(l.size, target-l.size); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}

@@ -49,12 +49,22 @@ func (s *space) free() int64 {
 func segmentSizeFor(capacity int64) int64 { return roundUp(min(max(capacity/64, 256<<10), 64<<20)) }
 
 func (s *space) reserve() int64 { return segmentSizeFor(s.capacity) + min(s.capacity/16, 8<<20) }
-func (s *space) margin() int64  { return min(s.capacity/8, 1<<30) }
+
+// margin must take what clients have accepted and not yet sent: tens of MiB each.
+func (s *space) margin() int64 { return min(max(s.capacity/8, min(s.capacity/4, 64<<20)), 1<<30) }
 
 func (s *space) segmentSize() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return segmentSizeFor(s.capacity)
+}
+
+// forSegments returns how much more of the disk segments may take. Even compaction
+// leaves the index a share, since it frees nothing until the index is written.
+func (s *space) forSegments() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.available - min(s.capacity/32, 4<<20)
 }
 
 func (s *space) admit(size int64) bool {
@@ -124,7 +134,7 @@ func (e *Engine) measureSpace() {
 	s := &e.space
 	s.mu.Lock()
 	s.index = int64(index)
-	lay := !s.ballast && s.available > s.reserve()+s.margin() && time.Since(s.ranOutAt) > ranOutFor
+	lay := !s.ballast && s.available > s.reserve()+ballastSize && time.Since(s.ranOutAt) > ranOutFor
 	s.ballast = s.ballast || lay
 	s.mu.Unlock()
 	if !lay {

@@ -132,6 +132,7 @@ type WriteReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Full          bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"` // As in StoreStatus. A fast writer cannot wait for the map to say so.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +179,13 @@ func (x *WriteReply) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *WriteReply) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
 }
 
 // Read answers with exactly that version, or fails with LACKS. The bulk is
@@ -739,11 +747,12 @@ const file_store_proto_rawDesc = "" +
 	"\fmap_position\x18\b \x01(\x04R\vmapPosition\x1a8\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\rR\x06length\"D\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\"X\n" +
 	"\n" +
 	"WriteReply\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"i\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
+	"\x04full\x18\x03 \x01(\bR\x04full\"i\n" +
 	"\vReadRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
