@@ -58,9 +58,10 @@ A damaged version is marked and kept until it is replaced. Its other blocks stil
 ## A full disk
 
 A store says that it is full while it has a margin left for writes under way, and refuses writes
-while it has a reserve left for compaction. If something else fills the disk, a segment can still be
-removed only after the index is written, so the store gives up a 1 MiB ballast file for that.
-Compaction then has to wait until some segment dies whole, or other space is freed.
+while it has a reserve left for compaction. If something else fills the disk, freeing space still takes
+space, so the store gives up a ballast file. A fixed 1 MiB was enough to write the index, but not to
+compact: with every other file deleted, nothing came back. The ballast now grows with the store, to a
+little over one segment. If it is taken too, the store waits and says so.
 
 ## Not tried
 

@@ -358,7 +358,7 @@ func TestCompactionLeavesTheLastSpaceToTheIndex(t *testing.T) {
 		r.create(200 << 10)
 		r.drop(r.create(realm.ObjectSize))
 		time.Sleep(settleFor)
-		disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: ballastSize, TotalBytes: 200 << 20})
+		disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: minBallast, TotalBytes: 200 << 20})
 		_, before := r.files(segmentsDir)
 		if _, err := r.tend(t.Context()); !errors.Is(err, ErrNoSpace) {
 			t.Fatalf("got %v", err)

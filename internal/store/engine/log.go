@@ -157,7 +157,7 @@ func roundUp[N int | int64](n N) N { return (n + pageSize - 1) &^ (pageSize - 1)
 // writeFailed stops the engine, unless the disk is only full.
 func (e *Engine) writeFailed(err error) error {
 	if outOfSpace(err) && e.err() == nil {
-		e.space.ranOut()
+		e.ranOut()
 		return ErrNoSpace
 	}
 	e.fail(fmt.Errorf("writing a segment: %w", err))

@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// ballastSize is held on the disk, and given up when somebody else fills it:
-	// no segment can be removed until the index has been written.
-	ballastSize = 1 << 20
+	// The ballast is a file that is given up when somebody else fills the disk,
+	// since freeing space takes space: to write the index, and to compact the first
+	// segment. It grows with the store, from this.
+	minBallast = 1 << 20
 	// unknownDisk is taken for the size of a disk that does not tell.
 	unknownDisk = 1 << 40
 	// ranOutFor is how long ENOSPC counts for more than what the disk says is free.
@@ -35,7 +36,7 @@ type space struct {
 	promised  int64 // To writes in the queue.
 	full      bool
 	ranOutAt  time.Time
-	ballast   bool
+	ballast   int64
 }
 
 func (s *space) free() int64 {
@@ -48,7 +49,8 @@ func (s *space) free() int64 {
 // A small disk gets small segments, or it could not afford to compact one.
 func segmentSizeFor(capacity int64) int64 { return roundUp(min(max(capacity/64, 256<<10), 64<<20)) }
 
-func (s *space) reserve() int64 { return segmentSizeFor(s.capacity) + min(s.capacity/16, 8<<20) }
+func (s *space) forIndex() int64 { return min(s.capacity/32, 4<<20) }
+func (s *space) reserve() int64  { return segmentSizeFor(s.capacity) + min(s.capacity/16, 8<<20) }
 
 // margin must take what clients have accepted and not yet sent: tens of MiB each.
 func (s *space) margin() int64 { return min(max(s.capacity/8, min(s.capacity/4, 64<<20)), 1<<30) }
@@ -64,7 +66,7 @@ func (s *space) segmentSize() int64 {
 func (s *space) forSegments() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.available - min(s.capacity/32, 4<<20)
+	return s.available - s.forIndex()
 }
 
 func (s *space) admit(size int64) bool {
@@ -89,12 +91,6 @@ func (s *space) took(size int64) {
 	defer s.mu.Unlock()
 	s.segments += size
 	s.available -= size
-}
-
-func (s *space) ranOut() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.ranOutAt = time.Now()
 }
 
 func (s *space) stats() Stats {
@@ -127,24 +123,40 @@ func (e *Engine) measureDisk() {
 	}
 }
 
-// measureSpace also measures the index, and lays the ballast if there is room.
+// measureSpace also measures the index, and sees to the ballast.
 func (e *Engine) measureSpace() {
 	e.measureDisk()
 	index := e.db.Metrics().DiskSpaceUsage()
 	s := &e.space
 	s.mu.Lock()
 	s.index = int64(index)
-	lay := !s.ballast && s.available > s.reserve()+ballastSize && time.Since(s.ranOutAt) > ranOutFor
-	s.ballast = s.ballast || lay
+	had := s.ballast
+	want := minBallast + min(s.segments/8, segmentSizeFor(s.capacity)+s.forIndex())&^(minBallast-1)
+	grow := want > had && s.available > s.reserve()+want && time.Since(s.ranOutAt) > ranOutFor
+	shrink := want <= had/2
+	if grow || shrink {
+		s.ballast = want
+	}
 	s.mu.Unlock()
-	if !lay {
+	if shrink {
+		_ = e.config.FS.Remove(e.path(ballastFile))
+	}
+	if !grow && !shrink {
 		return
 	}
-	// Without it the store still works, and waits for others to make room.
-	if file, err := e.config.FS.Create(e.path(ballastFile), vfs.WriteCategoryUnspecified); err == nil {
-		_ = file.Preallocate(0, ballastSize)
+	// Without it the store still works, and may have to wait for others to make room.
+	if file, err := e.config.FS.OpenReadWrite(e.path(ballastFile), vfs.WriteCategoryUnspecified); err == nil {
+		_ = file.Preallocate(0, want)
 		_ = file.Close()
 	}
+}
+
+// ranOut gives up the ballast, and reports whether there was any.
+func (e *Engine) ranOut() bool {
+	e.space.mu.Lock()
+	e.space.ranOutAt, e.space.ballast = time.Now(), 0
+	e.space.mu.Unlock()
+	return e.config.FS.Remove(e.path(ballastFile)) == nil
 }
 
 func outOfSpace(err error) bool {
@@ -153,15 +165,15 @@ func outOfSpace(err error) bool {
 
 // patiently repeats an action for as long as the disk is too full for it.
 func (e *Engine) patiently(action func() error) error {
-	for {
+	for tries := 1; ; tries++ {
 		err := action()
 		if !outOfSpace(err) {
 			return err
 		}
-		e.space.mu.Lock()
-		e.space.ranOutAt, e.space.ballast = time.Now(), false
-		e.space.mu.Unlock()
-		if e.config.FS.Remove(e.path(ballastFile)) != nil && wire.Sleep(e.stopped, 200*time.Millisecond) != nil {
+		if tries%300 == 10 {
+			e.config.Log.Warn("the index waits for space: free a few MiB on this disk", "dir", e.config.Dir)
+		}
+		if !e.ranOut() && wire.Sleep(e.stopped, 200*time.Millisecond) != nil {
 			return err
 		}
 	}
