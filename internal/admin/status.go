@@ -175,11 +175,11 @@ func (s *survey) findMetas(ctx context.Context) (members []string, answers []ans
 	fanOut(s.target.Metas, func(i int, address string) { given[i] = s.askMeta(ctx, address) })
 	first := slices.IndexFunc(given, func(a answer[pb.MetaStatus]) bool { return a.err == nil })
 	if first < 0 {
-		failures := []error{errors.New("no meta node answers:")}
+		var failures []error
 		for _, a := range given {
 			failures = append(failures, a.err)
 		}
-		return nil, nil, errors.Join(failures...)
+		return nil, nil, fmt.Errorf("no meta node answers:\n%w", errors.Join(failures...))
 	}
 	s.node.SetCluster(given[first].reply.Cluster)
 	members = given[first].reply.Members
