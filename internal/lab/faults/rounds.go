@@ -124,7 +124,7 @@ func (p *play) lane(run func(*rand.Rand)) {
 // meta that leads.
 func (p *play) strike(random *rand.Rand, nodes []local.Node, do fault) {
 	b := blow{rig: p.rig, ctx: p.ctx, random: fork(random), role: string(nodes[0].Kind)}
-	b.length = 100*time.Millisecond + time.Duration(b.random.Int64N(int64(pick(b.random, []time.Duration{1, 3, 6})*time.Second)))
+	b.length = 100*time.Millisecond + time.Duration(b.random.Int64N(int64(pick(b.random, []time.Duration{time.Second, 3 * time.Second, 6 * time.Second}))))
 	nodes = shuffled(b.random, slices.Clone(nodes))
 	var leader local.Node
 	if group := b.random.IntN(2 * (p.Layout.Shards + 1)); nodes[0].Kind == local.Meta && group <= p.Layout.Shards {

@@ -256,7 +256,8 @@ func (w *worker) planRename() call {
 // planSetAttr changes one thing, since a size and a mode are two steps of the log.
 func (w *worker) planSetAttr() call {
 	s := pick(w.random, w.spots(func(n *node) bool { return !n.is(syscall.S_IFLNK) })...)
-	n, value, what := w.model.nodes.edit(s.id), 1+w.random.Uint32N(0o777), ""
+	var what string
+	n, value := w.model.nodes.edit(s.id), 1+w.random.Uint32N(0o777)
 	var change client.AttrChange
 	switch kind := w.random.IntN(4); {
 	case kind == 0 && regular(n):
