@@ -165,10 +165,14 @@ func (c *Client) finish(q query) {
 	}
 }
 
-// checkNode refuses a number that no shard of this cluster can have made.
+// checkNode refuses a number that no shard of this cluster can have made. It
+// asks about a shard that is news, so the caller does not hold Client.mu.
 func (c *Client) checkNode(node Node) error {
-	if shard := node.shard(); shard == realm.Timeline || uint32(shard) > c.router.Cluster.Shards {
+	switch err := c.router.Find(c.ctx, node.shard()); {
+	case node.shard() == realm.Timeline || wire.Is(err, pb.Failure_MALFORMED):
 		return syscall.ESTALE
+	case err != nil:
+		return errClosed
 	}
 	return nil
 }

@@ -155,7 +155,7 @@ func (c *Client) beat() (reopen bool) {
 
 // heartbeat also brings in the cluster map.
 func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatReply, error) {
-	request.MapPosition = uint64(c.stores.Map().Position)
+	request.MapPosition, request.RosterVersion = uint64(c.stores.Map().Position), c.router.Cluster().Version
 	reply, err := ask(ctx, c, wire.Heartbeat, realm.Timeline, request)
 	if err != nil {
 		return nil, err
@@ -165,6 +165,7 @@ func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*
 		c.heard(change.Position)
 	}
 	c.stores.Update(reply.Map)
+	c.router.Learn(reply.Roster)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.space = Space{FreeBytes: reply.FreeBytes, CapacityBytes: reply.CapacityBytes}

@@ -15,6 +15,7 @@ import (
 	"github.com/realmfs/realmfs/internal/replica"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // scene is a cluster that answers what a test has set: three metas, one shard,
@@ -23,6 +24,7 @@ type scene struct {
 	mu       sync.Mutex
 	nodes    map[string]*wire.Node
 	paused   map[string]bool
+	roster   *pb.Cluster
 	metas    []*pb.MetaStatus
 	timeline *pb.TimelineStatus
 	shard    *pb.ShardStatus
@@ -79,9 +81,14 @@ func newScene() *scene {
 	s := &scene{nodes: map[string]*wire.Node{}, paused: map[string]bool{}, shard: &pb.ShardStatus{}, named: []uint64{1, 2}}
 	s.held = [][]uint64{{1, 2}, {1, 2}, {1, 2}, nil}
 	s.timeline = &pb.TimelineStatus{Settled: true, Map: &pb.MapChange{Position: 9, Groups: []*pb.Group{{Id: 1, Members: []uint32{1, 2, 3}, Since: 8}}}}
+	s.roster, _ = roster.Found(metas, 1, 0)
+	s.roster.Id = 1
 	for i, address := range metas {
 		group := &pb.MetaStatus_Group{Role: []string{"leader", "follower", "follower"}[i], Commit: 50, Applied: 50}
-		s.metas = append(s.metas, &pb.MetaStatus{Members: metas, Groups: []*pb.MetaStatus_Group{group, proto.CloneOf(group)}})
+		s.metas = append(s.metas, &pb.MetaStatus{
+			Address: address, Roster: s.roster, Tenure: roster.Tenure(s.roster, address), Groups: []*pb.MetaStatus_Group{group, proto.CloneOf(group)},
+		})
+		s.metas[i].Groups[1].Group = 1
 		s.nodes[address] = s.newMeta(i)
 	}
 	for i := range s.held {
@@ -95,7 +102,8 @@ func newScene() *scene {
 
 func (s *scene) newMeta(i int) *wire.Node {
 	node := wire.NewNode(s)
-	serve(node, wire.Hello, func(*pb.Empty) *pb.Cluster { return &pb.Cluster{Id: 1, Metas: metas, Shards: 1} })
+	serve(node, wire.Hello, func(*pb.Empty) *pb.Cluster { return s.roster })
+	serve(node, wire.Roster, func(*pb.Empty) *pb.Cluster { return s.roster })
 	serve(node, wire.Leader, func(*pb.Header) *pb.Empty { return &pb.Empty{} })
 	serve(node, replica.Status, func(*pb.Empty) *pb.MetaStatus { return s.metas[i] })
 	serve(node, wire.TimelineStatus, func(*pb.Empty) *pb.TimelineStatus { return s.timeline })

@@ -102,6 +102,11 @@ func Fsck(ctx context.Context, network wire.Network, metas []string, options Fsc
 	if err != nil {
 		return nil, err
 	}
+	latest, err := ask(ctx, router, wire.Roster, realm.Timeline, &pb.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	router.Learn(latest)
 	f := &fsck{
 		router: router, stores: map[uint32]string{}, report: FsckReport{Problems: []string{}},
 		silent: map[uint32]bool{}, listed: map[uint32]uint64{}, suspects: map[uint32]map[finding]bool{},
@@ -125,7 +130,7 @@ func (f *fsck) firstPass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for shard := range f.router.Cluster.GetShards() {
+	for shard := range f.router.Cluster().Shards {
 		if err := f.audit(ctx, view.header(shard+1)); err != nil {
 			return fmt.Errorf("auditing shard %d: %w", shard+1, err)
 		}
@@ -288,7 +293,7 @@ func (f *fsck) strays(ctx context.Context, store *pb.Store, group *pb.Group) (fo
 
 func (f *fsck) named(ctx context.Context, view view, group uint32) (map[version]bool, error) {
 	named := map[version]bool{}
-	for shard := range f.router.Cluster.GetShards() {
+	for shard := range f.router.Cluster().Shards {
 		request := &pb.NamedRequest{Header: view.header(shard + 1), Group: group}
 		for more := true; more; {
 			reply, err := ask(ctx, f.router, wire.Named, realm.Shard(shard+1), request)
@@ -344,7 +349,7 @@ func (f *fsck) judge(ctx context.Context, view view, unnamed map[version][]uint3
 		for page := range slices.Chunk(versions, wire.MaxVersionsPerPage) {
 			// A version of a shard that does not exist can never be named.
 			verdicts := slices.Repeat([]pb.JudgeReply_Verdict{pb.JudgeReply_RELEASED}, len(page))
-			if shard >= 1 && shard <= f.router.Cluster.GetShards() {
+			if shard >= 1 && shard <= f.router.Cluster().Shards {
 				reply, err := ask(ctx, f.router, wire.Judge, realm.Shard(shard), &pb.JudgeRequest{Header: view.header(shard), Versions: page})
 				if err != nil {
 					return nil, 0, err

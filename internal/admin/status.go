@@ -14,6 +14,7 @@ import (
 	"github.com/realmfs/realmfs/internal/replica"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // Under load some replica is always a moment behind. One that catches up within
@@ -74,14 +75,17 @@ const (
 
 // MetaReport is the state of one meta node.
 type MetaReport struct {
-	Name    string `json:"name"`
-	Address string `json:"address"`
-	State   State  `json:"state"`
+	Name     string `json:"name"`
+	Address  string `json:"address"`
+	State    State  `json:"state"`
+	Crew     int    `json:"crew"` // -1 if it has no seat.
+	Draining bool   `json:"draining"`
 }
 
 // GroupReport is the state of one Raft group.
 type GroupReport struct {
 	Group  realm.Shard `json:"group"`
+	Crew   int         `json:"crew"`
 	Leader string      `json:"leader"` // An address, or empty.
 	Term   uint64      `json:"term"`
 	Commit uint64      `json:"commit"`
@@ -122,6 +126,7 @@ type survey struct {
 	Report
 	target Target
 	node   *wire.Node
+	roster *pb.Cluster
 }
 
 // Status asks every node how it is doing. It fails only if no meta node answers.
@@ -169,7 +174,7 @@ func (s *survey) askMeta(ctx context.Context, address string) (a answer[pb.MetaS
 	return a
 }
 
-// findMetas asks the given meta nodes, and then the members of which they tell.
+// findMetas asks the given meta nodes, and then all on the newest roster.
 func (s *survey) findMetas(ctx context.Context) (members []string, answers []answer[pb.MetaStatus], err error) {
 	given := make([]answer[pb.MetaStatus], len(s.target.Metas))
 	fanOut(s.target.Metas, func(i int, address string) { given[i] = s.askMeta(ctx, address) })
@@ -182,17 +187,52 @@ func (s *survey) findMetas(ctx context.Context) (members []string, answers []ans
 		return nil, nil, fmt.Errorf("no meta node answers:\n%w", errors.Join(failures...))
 	}
 	s.node.SetCluster(given[first].reply.Cluster)
-	members = given[first].reply.Members
-	answers = make([]answer[pb.MetaStatus], len(members))
-	fanOut(members, func(i int, address string) {
-		// Those that answered are asked again, since waiting for the rest took time.
-		if j := slices.Index(s.target.Metas, address); j >= 0 && given[j].err != nil {
-			answers[i] = given[j]
-		} else {
-			answers[i] = s.askMeta(ctx, address)
-		}
-	})
+	for answers = given; s.learnRoster(answers); {
+		members = s.roster.Metas
+		answers = make([]answer[pb.MetaStatus], len(members))
+		fanOut(members, func(i int, address string) {
+			// Those that answered are asked again, since waiting for the rest took time.
+			if j := slices.Index(s.target.Metas, address); j >= 0 && given[j].err != nil {
+				answers[i] = given[j]
+			} else {
+				answers[i] = s.askMeta(ctx, address)
+			}
+		})
+	}
+	if s.roster == nil {
+		return nil, nil, errors.New("none of the meta nodes that answer has joined a cluster yet")
+	}
 	return members, answers, nil
+}
+
+// learnRoster reports whether the answers brought a newer one.
+func (s *survey) learnRoster(answers []answer[pb.MetaStatus]) (newer bool) {
+	for _, a := range answers {
+		if theirs := a.reply.GetRoster(); theirs.GetVersion() > s.roster.GetVersion() && roster.Check(theirs) == nil {
+			s.roster, newer = theirs, true
+		}
+	}
+	return newer
+}
+
+// findLeaders fills in the groups, and returns those that have no leader.
+func (s *survey) findLeaders(members []string, answers []answer[pb.MetaStatus]) (leaderless []string) {
+	for group := range realm.Shard(s.roster.Shards + 1) {
+		s.Groups = append(s.Groups, GroupReport{Group: group, Crew: slices.Index(s.roster.Crews, roster.CrewOf(s.roster, group))})
+	}
+	for i, a := range answers {
+		for _, group := range a.reply.GetGroups() {
+			if g := int(group.Group); g < len(s.Groups) && group.Role == "leader" && group.Term >= s.Groups[g].Term {
+				s.Groups[g].Leader, s.Groups[g].Term, s.Groups[g].Commit = members[i], group.Term, group.Commit
+			}
+		}
+	}
+	for _, group := range s.Groups {
+		if group.Leader == "" {
+			leaderless = append(leaderless, GroupName(group.Group))
+		}
+	}
+	return leaderless
 }
 
 func (s *survey) askMetas(ctx context.Context) error {
@@ -200,23 +240,10 @@ func (s *survey) askMetas(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for i, a := range answers {
-		for g, group := range a.reply.GetGroups() {
-			if g == len(s.Groups) {
-				s.Groups = append(s.Groups, GroupReport{Group: realm.Shard(g)})
-			}
-			if group.GetRole() == "leader" && group.GetTerm() >= s.Groups[g].Term {
-				s.Groups[g] = GroupReport{realm.Shard(g), members[i], group.GetTerm(), group.GetCommit()}
-			}
-		}
+	if s.roster.Open < s.roster.Shards {
+		s.Ill("shard %d is being added", s.roster.Shards)
 	}
-	var leaderless []string
-	for _, group := range s.Groups {
-		if group.Leader == "" {
-			leaderless = append(leaderless, GroupName(group.Group))
-		}
-	}
-	if len(leaderless) > 0 {
+	if leaderless := s.findLeaders(members, answers); len(leaderless) > 0 {
 		s.Ill("there is no leader of %s", strings.Join(leaderless, ", "))
 	} else {
 		fanOut(members, func(i int, address string) {
@@ -225,9 +252,18 @@ func (s *survey) askMetas(ctx context.Context) error {
 	}
 	for i, address := range members {
 		meta := MetaReport{Name: s.name(address, "meta "+address), Address: address, State: Up}
+		crew, _ := roster.Seat(s.roster, address)
+		meta.Crew, meta.Draining = slices.Index(s.roster.Crews, crew), slices.Contains(s.roster.Draining, address)
+		if meta.Draining && crew != nil {
+			s.Ill("%s is being drained, which needs a spare and the rest of crew %d up", meta.Name, meta.Crew)
+		}
 		if a := answers[i]; a.err != nil {
 			meta.State = Silent
-			s.Ill("%s: %v", meta.Name, a.err)
+			if crew != nil {
+				s.Ill("%s: %v", meta.Name, a.err)
+			} else if !meta.Draining {
+				s.Ill("%s, a spare: %v. If it is gone for good, run 'realmfs metas remove %s'", meta.Name, a.err, address)
+			}
 		} else if why := s.metaBehind(a.reply); why != "" {
 			meta.State = CatchingUp
 			s.Ill("%s %s", meta.Name, why)
@@ -240,10 +276,18 @@ func (s *survey) askMetas(ctx context.Context) error {
 // metaBehind returns what keeps a meta node from having applied all that the
 // leaders had committed when they were asked, or "".
 func (s *survey) metaBehind(status *pb.MetaStatus) string {
+	crew, _ := roster.Seat(s.roster, status.Address)
+	if status.Tenure != roster.Tenure(s.roster, status.Address) || len(status.Groups) < len(crew.GetGroups()) {
+		return "has yet to hear of a change to its seat"
+	}
 	if status.Recovering {
 		return "is recovering, and awaits " + cmp.Or(status.Awaits, "the leaders' logs")
 	}
-	for g, group := range status.Groups[:min(len(status.Groups), len(s.Groups))] {
+	for _, group := range status.Groups {
+		g := int(group.Group)
+		if g >= len(s.Groups) {
+			continue
+		}
 		if group.GetAwaits() != "" {
 			return "awaits " + group.GetAwaits()
 		}

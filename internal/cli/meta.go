@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -16,36 +17,44 @@ import (
 
 func newMeta() *cobra.Command {
 	var flags serverFlags
-	var shards int
+	var config meta.Config
 	cmd := &cobra.Command{
 		Use:   "meta",
-		Short: "Run a metadata server: a replica of the timeline and of each shard",
-		Long: `Run a metadata server, which keeps a replica of the timeline and of each shard.
+		Short: "Run a metadata server: replicas of the timeline and of shards",
+		Long: `Run a metadata server, which keeps replicas of the timeline and of shards.
 
-Run three, or five in production, on separate machines. Give them all the same
---metas and --shards, neither of which can change later. A new cluster forms once
-they have all started. Traffic is neither encrypted nor authenticated, so listen
-only on a network that you trust.`,
+Run three, or five in production, on separate machines. More form several crews,
+which share out the shards, and those left over are spares. Give all the founders
+the same --metas, --shards and --seats; a new cluster forms once they have started.
+Later nodes take --join: see 'realmfs metas' and 'realmfs shards'. Traffic is neither
+encrypted nor authenticated, so listen only on a network that you trust.`,
 		Example: `  realmfs meta --data /var/lib/realmfs/meta --listen :7100 --advertise meta1:7100 \
       --metas meta1:7100,meta2:7100,meta3:7100`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if !slices.Contains(flags.metas, flags.advertise) {
-				return fmt.Errorf("--metas must list every meta node, and lacks this one, %s", flags.advertise)
+			if !config.Join && !slices.Contains(flags.metas, flags.advertise) {
+				return fmt.Errorf("--metas must list every meta node, and lacks this one, %s; to add it to a running cluster, give --join", flags.advertise)
 			}
-			if shards < 1 || shards > realm.MaxShards {
+			if config.Shards < 1 || config.Shards > realm.MaxShards {
 				return fmt.Errorf("--shards must be from 1 to %d", realm.MaxShards)
 			}
 			network := transport.New()
 			defer network.Close()
 			return flags.run(cmd, func(log *slog.Logger) error {
-				return meta.Run(cmd.Context(), meta.Config{
-					Network: network, FS: vfs.Default, Dir: flags.data, Log: log,
-					Listen: flags.listen, Advertise: flags.advertise, Metas: flags.metas, Shards: shards,
-				})
+				config.Network, config.FS, config.Dir, config.Log = network, vfs.Default, flags.data, log
+				config.Listen, config.Advertise, config.Metas = flags.listen, flags.advertise, flags.metas
+				err := meta.Run(cmd.Context(), config)
+				if errors.Is(err, meta.ErrRemoved) {
+					log.Info("stopping", "reason", err)
+					return nil
+				}
+				return err
 			})
 		},
 	}
 	flags.register(cmd, "the advertised `HOST:PORT,...` of all the meta nodes, this one too")
-	cmd.Flags().IntVar(&shards, "shards", local.DefaultShards, "how many shards the metadata is spread over")
+	cmd.Flags().IntVar(&config.Shards, "shards", local.DefaultShards, "how many shards the metadata is spread over at first")
+	cmd.Flags().IntVar(&config.Seats, "seats", 0, "how many meta nodes hold each shard (default 3, or all of exactly five)")
+	cmd.Flags().BoolVar(&config.Join, "join", false, "join a running cluster as a spare; --metas are then any of its nodes")
+	cmd.Flags().DurationVar(&config.ReplaceAfter, "replace-after", meta.DefaultReplaceAfter, "give a spare the seat of a node that is silent for this long")
 	return cmd
 }

@@ -71,7 +71,7 @@ func newRoot() *cobra.Command {
 
 	add(groupNode, "The processes of a cluster:", newMeta(), newStore(), newMount())
 
-	add(groupAdmin, "Looking after a cluster:", newStatus(), newFsck(), newClients(), newForceRecovery())
+	add(groupAdmin, "Looking after a cluster:", newStatus(), newFsck(), newClients(), newShards(), newMetas(), newForceRecovery())
 
 	add(groupLab, "Measuring and testing:", newBench(), newTorture())
 

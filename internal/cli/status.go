@@ -94,9 +94,9 @@ func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all boo
 	say("To trim\t%s%d", least, r.TrimBacklog)
 	say("Repair\t%s%d copies to go, %d done, %d found damaged", least, r.MissingCopies, r.Repaired, r.Damaged)
 
-	say("\nMETA\tADDRESS\tSTATE\tLEADS")
+	say("\nMETA\tADDRESS\tSTATE\tCREW\tLEADS")
 	for _, meta := range r.Metas {
-		say("%s\t%s\t%s\t%s", meta.Name, meta.Address, meta.State, leads(meta.Address, r.Groups))
+		say("%s\t%s\t%s\t%s\t%s", meta.Name, meta.Address, meta.State, seat(meta), leads(meta.Address, r.Groups))
 	}
 	printStores(say, r.Stores, limit)
 	if cluster != nil && cluster.Layout.Mounts > 0 {
@@ -106,6 +106,18 @@ func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all boo
 		}
 	}
 	return table.Flush()
+}
+
+func seat(meta admin.MetaReport) string {
+	switch {
+	case meta.Crew < 0 && meta.Draining:
+		return "drained"
+	case meta.Crew < 0:
+		return "spare"
+	case meta.Draining:
+		return fmt.Sprint(meta.Crew, ", draining")
+	}
+	return fmt.Sprint(meta.Crew)
 }
 
 func leads(address string, groups []admin.GroupReport) string {

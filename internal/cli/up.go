@@ -55,6 +55,7 @@ they have. The counts given the first time are remembered.`,
 	flags.StringVar(&options.Dir, "dir", defaultDir(), "keep the data, logs and mounts in `DIR`")
 	flags.IntVar(&options.Metas, "metas", local.DefaultMetas, "meta processes")
 	flags.IntVar(&options.Shards, "shards", local.DefaultShards, "metadata shards")
+	flags.IntVar(&options.Seats, "seats", 0, "how many metas hold each shard (default 3, or all of exactly five)")
 	flags.IntVar(&options.Stores, "stores", local.DefaultStores, "store processes")
 	flags.IntVar(&options.Mounts, "mounts", local.DefaultMounts, "mounts, each a separate client")
 	flags.Var((*byteCount)(&options.StoreCapacity), "store-capacity", "let each store use only this much of the disk, such as 500M")

@@ -92,7 +92,7 @@ func TestMalformedMessagesCrashNothingAndLoseNothing(t *testing.T) {
 					// Some wait for a position that never comes.
 					ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 					defer cancel()
-					network.Call(ctx, cluster.Address(server), wire.Request{Method: method, Cluster: router.Cluster.Id, Message: message})
+					network.Call(ctx, cluster.Address(server), wire.Request{Method: method, Cluster: router.Cluster().Id, Message: message})
 					return nil
 				})
 			}

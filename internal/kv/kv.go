@@ -86,6 +86,9 @@ func PutUint(state *pebble.Batch, key Key, n uint64) { Set(state, key, Key(nil).
 // Delete removes a key.
 func Delete(state *pebble.Batch, key Key) { must(state.Delete(key, nil)) }
 
+// DeleteUnder removes the keys that start with a prefix.
+func DeleteUnder(state *pebble.Batch, prefix Key) { must(state.DeleteRange(prefix, prefix.End(), nil)) }
+
 // Encode appends a message to head.
 func Encode(head []byte, message proto.Message) []byte {
 	value, err := proto.MarshalOptions{}.MarshalAppend(head, message)

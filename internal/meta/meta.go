@@ -1,5 +1,6 @@
-// Package meta is the process that hosts a replica of the timeline and of every
-// shard. It only puts the parts together.
+// Package meta is the process that hosts replicas of the timeline and of the
+// shards: those of its crew, or none while it is a spare. It puts the parts
+// together, and keeps the timeline told of how it is doing.
 package meta
 
 import (
@@ -9,6 +10,9 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,83 +22,183 @@ import (
 	"github.com/realmfs/realmfs/internal/timeline"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
-// Config describes one meta node. All of a cluster's have the same Metas and Shards.
+// DefaultReplaceAfter leaves a machine the time to reboot.
+const DefaultReplaceAfter = 5 * time.Minute
+
+// Config describes one meta node. All the founders of a cluster have the same
+// Metas, Shards and Seats.
 type Config struct {
 	Network   wire.Network
 	FS        vfs.FS
 	Dir       string
 	Listen    string
 	Advertise string   // Listen, if empty.
-	Metas     []string // The advertised names of all meta nodes, this one's included.
+	Metas     []string // The advertised names of all founders, this one's included.
 	Shards    int
+	Seats     int // In each crew; 0 lets package roster choose.
+	// Join is for a node that is no founder. Metas are then any that are running.
+	Join bool
+	// ReplaceAfter is how long a node may be silent before a spare takes its seat.
+	ReplaceAfter time.Duration
 	// KeepLogBytes is that of replica.Config.
 	KeepLogBytes uint64
 	Log          *slog.Logger
 }
 
+// ErrRemoved ends Run when an operator has taken the node off the roster.
+var ErrRemoved = errors.New("this node has been removed from the cluster")
+
 // Run serves until the context ends, or the node cannot go on.
-func Run(ctx context.Context, config Config) (err error) {
-	self, log := cmp.Or(config.Advertise, config.Listen), cmp.Or(config.Log, slog.Default())
-	if config.Shards < 1 || config.Shards > realm.MaxShards {
-		return fmt.Errorf("a cluster has 1 to %d shards, not %d", realm.MaxShards, config.Shards)
+func Run(ctx context.Context, config Config) error {
+	config.Advertise, config.Log = cmp.Or(config.Advertise, config.Listen), cmp.Or(config.Log, slog.Default())
+	founding, err := config.founding()
+	if err != nil {
+		return err
 	}
-	if !slices.Contains(config.Metas, self) {
-		return fmt.Errorf("this node's advertised name, %s, is not among the meta nodes %v", self, config.Metas)
+	for listed := false; ; {
+		n := &node{Config: config, listed: listed}
+		if err := n.serve(ctx, founding); !errors.Is(err, replica.ErrReseated) {
+			return err
+		}
+		listed = n.listed
 	}
-	node := wire.NewNode(config.Network)
-	line := timeline.NewMachine(config.Shards)
-	machines := []replica.Machine{line}
-	for id := range config.Shards {
-		machines = append(machines, shard.NewMachine(realm.Shard(id+1)))
+}
+
+func (c *Config) founding() (*pb.Cluster, error) {
+	switch {
+	case len(c.Metas) == 0:
+		return nil, errors.New("no meta address was given")
+	case c.Join:
+		return nil, nil
+	case c.Shards < 1:
+		return nil, fmt.Errorf("a cluster has 1 to %d shards, not %d", realm.MaxShards, c.Shards)
+	case !slices.Contains(c.Metas, c.Advertise):
+		return nil, fmt.Errorf("this node's advertised name, %s, is not among the meta nodes %v", c.Advertise, c.Metas)
 	}
-	host, err := replica.Open(replica.Config{
-		Node: node, FS: config.FS, Dir: config.Dir, Self: self, Members: config.Metas, Machines: machines, Log: log,
-		KeepLogBytes: config.KeepLogBytes,
+	return roster.Found(c.Metas, c.Shards, c.Seats)
+}
+
+// node is the process during one stay in a seat, or as a spare.
+type node struct {
+	Config
+	host   *replica.Host
+	router *wire.Router
+	listed bool        // It has seen itself on the roster since the process began.
+	afar   atomic.Bool // Another crew's group may have no leader.
+}
+
+func (n *node) serve(ctx context.Context, founding *pb.Cluster) (err error) {
+	endpoint := wire.NewNode(n.Network)
+	n.router = wire.NewRouter(endpoint, n.Metas, &pb.Cluster{})
+	line := timeline.Serve(n.router, n.Log, timeline.Config{
+		Stored: func() *pb.Cluster { return n.host.Roster() }, ReplaceAfter: cmp.Or(n.ReplaceAfter, DefaultReplaceAfter),
+	})
+	shards := shard.Serve(n.router, n.outage, n.Log)
+	n.host, err = replica.Open(replica.Config{
+		Node: endpoint, FS: n.FS, Dir: n.Dir, Self: n.Advertise, Founding: founding, Latest: n.router.Refresh,
+		KeepLogBytes: n.KeepLogBytes, Log: n.Log,
+		Machine: func(group *replica.Group) replica.Machine {
+			if group.ID() == realm.Timeline {
+				return line.Attach(group)
+			}
+			return shards.Attach(group)
+		},
 	})
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, host.Close()) }()
-
-	router := wire.NewRouter(node, &pb.Cluster{Metas: config.Metas, Shards: uint32(config.Shards)})
-	timeline.Serve(line, host.Group(realm.Timeline), router, log)
-	var shards []*shard.Service
-	outage := func() bool { return leaderless(host, config.Shards) }
-	for id, machine := range machines[1:] {
-		shards = append(shards, shard.NewService(machine.(*shard.Machine), host.Group(realm.Shard(id+1)), router, outage, log))
-	}
-	shard.Serve(node, shards)
-	serveDiscovery(node, host, router.Cluster)
-
-	stop, err := node.Listen(config.Listen)
+	defer func() { err = errors.Join(err, n.host.Close()) }()
+	n.router.Learn(n.host.Roster())
+	n.serveDiscovery(endpoint)
+	stop, err := endpoint.Listen(n.Listen)
 	if err != nil {
 		return err
 	}
 	defer stop()
-	return host.Run(ctx)
+
+	ctx, cancel := context.WithCancel(ctx)
+	var reports sync.WaitGroup
+	var failure error
+	reports.Go(func() { failure = n.keepReporting(ctx); cancel() })
+	err = n.host.Run(ctx)
+	cancel()
+	reports.Wait()
+	return cmp.Or(err, failure)
 }
 
-func serveDiscovery(node *wire.Node, host *replica.Host, cluster *pb.Cluster) {
-	wire.Hello.Handle(node, func(ctx context.Context, _ *pb.Empty) (*pb.Cluster, error) {
-		id, err := host.Cluster(ctx)
-		return &pb.Cluster{Id: id, Metas: cluster.Metas, Shards: cluster.Shards}, err
+func (n *node) serveDiscovery(endpoint *wire.Node) {
+	wire.Hello.Handle(endpoint, func(ctx context.Context, _ *pb.Empty) (*pb.Cluster, error) {
+		_, err := n.host.Cluster(ctx)
+		return n.host.Roster(), err
 	})
-	wire.Leader.Handle(node, func(_ context.Context, header *pb.Header) (*pb.Empty, error) {
-		if header.Shard > cluster.Shards {
-			return nil, wire.Malformed("there is no shard %d", header.Shard)
+	wire.Leader.Handle(endpoint, func(_ context.Context, header *pb.Header) (*pb.Empty, error) {
+		group := n.host.Group(realm.Shard(header.Shard))
+		if group == nil {
+			return nil, wire.NotLeader("")
 		}
-		return &pb.Empty{}, host.Group(realm.Shard(header.Shard)).Leading()
+		return &pb.Empty{}, group.Leading()
 	})
 }
 
-// leaderless reports whether this node knows of no leader for some group.
-func leaderless(host *replica.Host, shards int) bool {
-	for group := range realm.Shard(shards + 1) {
-		if e, ok := errors.AsType[*wire.Error](host.Group(group).Leading()); ok && e.Leader == "" {
-			return true
+// keepReporting also passes rosters between the router and the disk.
+func (n *node) keepReporting(ctx context.Context) error {
+	for ctx.Err() == nil {
+		began, before := time.Now(), n.host.Roster()
+		n.router.Learn(before)
+		listed := slices.Contains(before.Metas, n.Advertise)
+		if n.listed && !listed {
+			return ErrRemoved
 		}
+		n.listed = listed
+		recovering, err := n.report(ctx)
+		if err != nil && !wire.Passing(err) && !listed && ctx.Err() == nil {
+			return fmt.Errorf("joining the cluster: %w", err)
+		}
+		// A failure stops the host.
+		_ = n.host.Learn(ctx, n.router.Cluster())
+		pause := wire.HeartbeatEvery - time.Since(began)
+		if now := n.host.Roster(); now.Version != before.Version || recovering && err == nil {
+			pause /= 10 // Somebody may be waiting for the next report.
+		}
+		_ = wire.Sleep(ctx, pause)
 	}
-	return false
+	return nil
+}
+
+func (n *node) report(ctx context.Context) (recovering bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, wire.HeartbeatEvery)
+	defer cancel()
+	reply, err := wire.ReportMeta.AskAfresh(ctx, n.router, realm.Timeline, func() *pb.MetaReport {
+		status, err := n.host.Status(ctx, nil)
+		recovering = err != nil || status.Recovering
+		report := &pb.MetaReport{Address: n.Advertise, Tenure: status.GetTenure(), Recovering: recovering, Join: !n.listed}
+		if known := n.router.Cluster(); known.Id != 0 {
+			report.RosterVersion = known.Version
+		}
+		for _, group := range status.GetGroups() {
+			if group.Role == "leader" {
+				report.Leads = append(report.Leads, group.Group)
+			}
+		}
+		return report
+	})
+	n.router.Learn(reply.GetRoster())
+	n.afar.Store(len(n.router.Cluster().Crews) > 1 && (err != nil || reply.Outage))
+	return recovering, err
+}
+
+// outage reports whether some group may have no leader.
+func (n *node) outage() bool {
+	crew, _ := roster.Seat(n.host.Roster(), n.Advertise)
+	return n.afar.Load() || slices.ContainsFunc(crew.GetGroups(), func(id uint32) bool {
+		group := n.host.Group(realm.Shard(id))
+		if group == nil {
+			return false
+		}
+		e, ok := errors.AsType[*wire.Error](group.Leading())
+		return ok && e.Leader == ""
+	})
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
@@ -34,10 +33,8 @@ func realLeaders(bench *testing.B, groups int) []*Group {
 	var hosts []*Host
 	for _, self := range members {
 		network := transport.New()
-		config := Config{Node: wire.NewNode(network), FS: vfs.Default, Dir: bench.TempDir(), Self: self, Members: members, Log: slog.New(slog.DiscardHandler)}
-		for g := range groups {
-			config.Machines = append(config.Machines, &ledger{group: realm.Shard(g)})
-		}
+		config := Config{Node: wire.NewNode(network), FS: vfs.Default, Dir: bench.TempDir(), Self: self, Log: slog.New(slog.DiscardHandler)}
+		config.Founding, config.Machine = founding(bench, groups, members...), func(g *Group) Machine { return &ledger{group: g.id} }
 		h, err := Open(config)
 		if err != nil {
 			bench.Fatal(err)

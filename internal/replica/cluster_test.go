@@ -20,6 +20,7 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // ledger is a machine that keeps every command, under its place in the order.
@@ -118,6 +119,17 @@ func (c *cluster) node(m int) *node {
 	return c.nodes[m]
 }
 
+const maxGroups = 16
+
+func founding(t testing.TB, groups int, names ...string) *pb.Cluster {
+	t.Helper()
+	first, err := roster.Found(names, groups-1, len(names))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return first
+}
+
 func (c *cluster) config(m int) (Config, []*ledger) {
 	log := slog.New(slog.DiscardHandler)
 	if os.Getenv("REALMFS_TEST_LOG") != "" {
@@ -125,12 +137,15 @@ func (c *cluster) config(m int) (Config, []*ledger) {
 	}
 	config := Config{
 		Node: wire.NewNode(c.net.Node(c.names[m])), FS: c.disks[m], Dir: "/data/meta",
-		Self: c.names[m], Members: c.names, Log: log, KeepLogBytes: 2 << 10, tableBytes: 1 << 10,
+		Self: c.names[m], Founding: founding(c.t, c.groups, c.names...), Log: log, KeepLogBytes: 2 << 10, tableBytes: 1 << 10,
 	}
 	var ledgers []*ledger
-	for g := range c.groups {
+	for g := range maxGroups {
 		ledgers = append(ledgers, &ledger{group: realm.Shard(g)})
-		config.Machines = append(config.Machines, ledgers[g])
+	}
+	config.Machine = func(g *Group) Machine {
+		g.OnLead(func(ctx context.Context, term uint64) { c.noteLeader(g.host, g.id, term); <-ctx.Done() })
+		return ledgers[g.id]
 	}
 	if c.adjust != nil {
 		c.adjust(m, &config)
@@ -145,9 +160,6 @@ func (c *cluster) start(members ...int) {
 		h, err := Open(config)
 		if err != nil {
 			c.t.Fatalf("starting %s: %v", c.names[m], err)
-		}
-		for _, g := range h.groups {
-			g.OnLead(func(ctx context.Context, term uint64) { c.noteLeader(h, g.id, term); <-ctx.Done() })
 		}
 		stopListening, err := config.Node.Listen(config.Self)
 		if err != nil {
@@ -216,7 +228,7 @@ func (c *cluster) cut(side, other []int) {
 func (c *cluster) status(m int) *pb.MetaStatus {
 	c.t.Helper()
 	n := c.node(m)
-	status, err := n.status(context.Background(), nil)
+	status, err := n.Status(context.Background(), nil)
 	if err != nil {
 		<-n.ended
 		c.t.Fatalf("%s has stopped: %v", c.names[m], n.err)

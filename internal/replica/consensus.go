@@ -30,6 +30,8 @@ type consensus struct {
 	role    raft.StateType
 	touched bool
 
+	preferred member // Who should lead.
+
 	// While recovering, the member takes its log to reach floor when it votes,
 	// and does not campaign.
 	recovering bool
@@ -111,8 +113,6 @@ func (g *Group) step(m *raftpb.Message) {
 	g.touch()
 }
 
-func (g *Group) preferred() member { return member(int(g.id) % len(g.host.config.Members)) }
-
 func (g *Group) behind() bool { return g.recovering && g.log.last().before(g.floor) }
 
 func (g *Group) campaign() {
@@ -129,7 +129,7 @@ func (g *Group) resume(peer member) {
 			g.readIndex(nil)
 		}
 	case g.role == raft.StatePreCandidate,
-		g.role == raft.StateFollower && g.leader.Load() == 0 && g.preferred() == g.host.self:
+		g.role == raft.StateFollower && g.leader.Load() == 0 && g.preferred == g.host.self:
 		g.campaign()
 	}
 }
@@ -173,7 +173,7 @@ func (g *Group) tick() {
 }
 
 // balance hands the group back to its preferred leader, or to anyone if this
-// member's disk has fallen far behind.
+// member is being drained or its disk has fallen far behind.
 func (g *Group) balance() {
 	h, r := g.host, g.reign
 	if r == nil {
@@ -185,10 +185,10 @@ func (g *Group) balance() {
 		if progress.State != tracker.StateReplicate || progress.Match < r.lastCommit {
 			return
 		}
-		if m == g.preferred() {
+		if m == g.preferred {
 			streak = r.keptUp + 1
 		}
-		if h.writer.overloaded() || m == g.preferred() && streak >= handBackTicks {
+		if h.writer.overloaded() || h.draining || m == g.preferred && streak >= handBackTicks {
 			heir = m.raftID()
 		}
 	})

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,14 +34,17 @@ type disk struct {
 	condemned    atomic.Bool
 }
 
-func openDisk(config Config, self member, fail func(error)) (*disk, error) {
+func openDisk(config Config, fail func(error)) (*disk, error) {
 	d := &disk{fs: config.FS, dir: config.FS.PathJoin(config.Dir, dataDir), fail: fail, identityTurn: make(chan struct{}, 1)}
 	d.identityTurn <- struct{}{}
 	if err := makeDir(d.fs, d.dir); err != nil {
 		return nil, err
 	}
-	want := &pb.MetaIdentity{Members: config.Members, Member: uint32(self), Groups: uint32(len(config.Machines)), Blank: true}
+	want := &pb.MetaIdentity{Roster: cmp.Or(config.Founding, &pb.Cluster{}), Address: config.Self}
 	if err := d.loadIdentity(want); err != nil {
+		return nil, err
+	}
+	if err := d.takeSeat(config.Log); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(d.fs.RemoveAll(d.path(incomingDir)), makeDir(d.fs, d.path(incomingDir))); err != nil {

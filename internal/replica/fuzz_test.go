@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 func addSeed(f *testing.F, message proto.Message) {
@@ -60,7 +61,7 @@ func FuzzBatch(f *testing.F) {
 	hostile(f, func(c *cluster, to *Host, batch *pb.RaftBatch) {
 		c.inLoop(int(to.self), func(*Group) {
 			l := to.linkTo(cc)
-			batch.Cluster, batch.From, batch.Run, batch.Echo, batch.Number = to.identity().Cluster, cc, l.run, to.challenge, 0
+			batch.Cluster, batch.Tenure, batch.Run, batch.Echo, batch.Number = to.identity().Cluster, l.tenure, l.run, to.challenge, 0
 		})
 		_, _ = to.receiveBatch(c.t.Context(), batch)
 	})
@@ -72,27 +73,27 @@ func FuzzChunk(f *testing.F) {
 	addSeed(f, &pb.StateChunk{Keys: [][]byte{keys[0], Prefix(1)}, Values: [][]byte{encodePair(1, 2), {1}}})
 	addSeed(f, &pb.StateChunk{Keys: keys, Number: 3})
 	hostile(f, func(c *cluster, to *Host, chunk *pb.StateChunk) {
-		chunk.Cluster, chunk.From, chunk.Term = to.identity().Cluster, cc, c.status(int(to.self)).Groups[0].Term
+		chunk.Cluster, chunk.Tenure, chunk.Term = to.identity().Cluster, roster.Tenure(to.Roster(), "C"), c.status(int(to.self)).Groups[0].Term
 		_, _ = to.receiveChunk(c.t.Context(), chunk)
 	})
 }
 
 func FuzzPoll(f *testing.F) {
 	addSeed(f, &pb.PollRequest{})
-	for _, asker := range []uint32{cc, 9} {
-		addSeed(f, &pb.PollRequest{Asker: &pb.MetaIdentity{Members: []string{"A", "B", "C"}, Member: asker, Groups: 1}, Forced: true})
+	for _, asker := range []uint64{3, 9} {
+		addSeed(f, &pb.PollRequest{Asker: &pb.MetaIdentity{Roster: founding(f, 1, "A", "B", "C"), Address: "C", Tenure: asker}, Forced: true})
 	}
 	hostile(f, func(c *cluster, to *Host, request *pb.PollRequest) { _, _ = to.answerPoll(c.t.Context(), request) })
 }
 
 func FuzzIdentity(f *testing.F) {
-	addSeed(f, &pb.MetaIdentity{Cluster: 1, Members: []string{"A"}, Groups: 2})
-	addSeed(f, &pb.MetaIdentity{Member: 3})
+	addSeed(f, &pb.MetaIdentity{Cluster: 1, Roster: founding(f, 2, "A")})
+	addSeed(f, &pb.MetaIdentity{Roster: &pb.Cluster{Version: 3}})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_, _ = decodeIdentity(body)
 		data := append(binary.BigEndian.AppendUint32(nil, formatVersion), body...)
 		data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
-		if id, err := decodeIdentity(data); err == nil && int(id.Member) >= len(id.Members) {
+		if id, err := decodeIdentity(data); err == nil && id.Roster.Version != 0 && roster.Check(id.Roster) != nil {
 			t.Errorf("accepted %v", id)
 		}
 		data[len(data)/2] ^= 1

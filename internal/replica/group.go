@@ -35,13 +35,13 @@ type Group struct {
 	consensus // Belongs to the loop.
 }
 
-func loadGroup(h *Host, id realm.Shard, machine Machine) (*Group, error) {
+func loadGroup(h *Host, id realm.Shard) (*Group, error) {
 	term, index, err := readPair(h.disk.state, appliedKey(id))
 	if err != nil {
 		return nil, err
 	}
 	g := &Group{
-		host: h, id: id, machine: machine, applied: index,
+		host: h, id: id, applied: index,
 		changed:   make(chan struct{}),
 		applies:   make(chan applyJob, 1),
 		installs:  make(chan install),
@@ -49,14 +49,18 @@ func loadGroup(h *Host, id realm.Shard, machine Machine) (*Group, error) {
 	}
 	g.recovering = true
 	g.log = groupLog{group: id, writer: &h.writer}
-	for m := range h.config.Members {
+	for m := range h.seats {
 		g.log.voters = append(g.log.voters, member(m).raftID())
 	}
 	if err := g.log.load(entryID{term, index}); err != nil {
 		return nil, err
 	}
-	return g, machine.Load(h.disk.state)
+	g.machine = h.config.Machine(g)
+	return g, g.machine.Load(h.disk.state)
 }
+
+// ID returns the group's number.
+func (g *Group) ID() realm.Shard { return g.id }
 
 // request is a call of Propose or Barrier on its way through the loop.
 type request struct {
@@ -151,12 +155,12 @@ func (g *Group) Leading() error {
 
 func (g *Group) leaderAddress() string {
 	if id := g.leader.Load(); id != 0 {
-		return g.host.config.Members[memberOf(id)]
+		return g.host.address(memberOf(id))
 	}
 	return ""
 }
 
-// OnLead sets, before Run, what is called in a goroutine once this member leads
+// OnLead sets, from Config.Machine, what is called in a goroutine once this member leads
 // and has applied all of earlier terms. The context ends as it stops leading,
 // before it can take a proposal in another term. Calls never overlap.
 func (g *Group) OnLead(lead func(ctx context.Context, term uint64)) { g.onLead = lead }

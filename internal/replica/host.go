@@ -12,6 +12,7 @@
 //     the Raft log is truncated only below that.
 //   - No member trusts the disk that it starts on (R15): see recovery.go. Nobody
 //     counts what an earlier run of a member promised: see link.go.
+//   - A node that has lost its seat counts no more, even unawares: see seat.go.
 //
 // A command for which Propose has returned survives any crashes, and the loss
 // or rollback of one member's disk at a time.
@@ -23,7 +24,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +34,7 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // Served by every meta node.
@@ -58,16 +59,21 @@ type Machine interface {
 	Apply(state *pebble.Batch, index uint64, command []byte) any
 }
 
-// Config describes one member. All members give the same Members, in the same
-// order, and as many Machines.
+// Config describes one meta node.
 type Config struct {
-	Node     *wire.Node
-	FS       vfs.FS
-	Dir      string
-	Self     string
-	Members  []string
-	Machines []Machine // By group.
-	Log      *slog.Logger
+	Node *wire.Node
+	FS   vfs.FS
+	Dir  string
+	Self string
+	// Founding is the first roster, the same at every founder, or nil at a node
+	// that joins later. Once the roster has changed, the stored one counts.
+	Founding *pb.Cluster
+	// Latest asks the timeline for the roster. A crew is founded only on its word.
+	Latest func(context.Context) (*pb.Cluster, error)
+	// Machine makes what a group replicates, and may call the group's OnLead. It
+	// is called as the node comes to host the group, and must not wait.
+	Machine func(*Group) Machine
+	Log     *slog.Logger
 	// KeepLogBytes is how much applied log a group keeps for members that lag,
 	// to spare them a state transfer. The default is 4 MiB.
 	KeepLogBytes uint64
@@ -75,38 +81,26 @@ type Config struct {
 	tableBytes uint64 // In place of maxTableBytes, so that a test can fill several.
 }
 
-const maxMembers = 7
-
-func (c *Config) check() error {
-	n := len(c.Members)
-	switch {
-	case n%2 == 0 || n > maxMembers:
-		return fmt.Errorf("a cluster needs 1, 3, 5 or 7 meta nodes, not %d", n)
-	case len(slices.Compact(slices.Sorted(slices.Values(c.Members)))) != n:
-		return fmt.Errorf("the list of meta nodes %v names one twice", c.Members)
-	case !slices.Contains(c.Members, c.Self):
-		return fmt.Errorf("this node's address, %s, is not among the meta nodes %v", c.Self, c.Members)
-	case len(c.Machines) == 0 || len(c.Machines) > realm.MaxShards+1:
-		return fmt.Errorf("a cluster needs 1 to %d Raft groups, not %d", realm.MaxShards+1, len(c.Machines))
-	}
-	return nil
-}
-
-// member is a place in the member list.
+// member is a place in the crew.
 type member uint32
 
 func (m member) raftID() uint64 { return uint64(m) + 1 }
 func (m member) bit() uint64    { return 1 << m }
 func memberOf(id uint64) member { return member(id - 1) }
 
-// Host is one member's replicas of all groups.
+// Host is one node's replicas of its crew's groups. A spare's has none.
 type Host struct {
 	config Config
 	log    *slog.Logger
 	self   member
+	seats  int
 	run    uint64 // Names this start of the member.
 	disk   *disk
-	groups []*Group
+
+	// These follow the stored roster. Only the loop replaces them.
+	crew     atomic.Pointer[pb.Crew]
+	byID     atomic.Pointer[map[realm.Shard]*Group]
+	reformed atomic.Uint64 // The roster's version.
 
 	life      context.Context // Ends when the host stops, with the reason.
 	stop      context.CancelCauseFunc
@@ -119,7 +113,10 @@ type Host struct {
 	trusted atomic.Uint64
 
 	// The rest belongs to the loop.
-	links       []*link // To the other members.
+	groups      []*Group // In the crew's order.
+	links       []*link  // To the other members.
+	running     bool
+	draining    bool
 	writer      logWriter
 	touched     []*Group // May have work that settle has yet to see.
 	ticks       uint64
@@ -138,9 +135,6 @@ var errStopped = errors.New("the meta node is stopping")
 // Open opens and locks the disk, loads the machines and registers the handlers.
 // Damaged data is set aside, and the member starts as an empty one.
 func Open(config Config) (*Host, error) {
-	if err := config.check(); err != nil {
-		return nil, err
-	}
 	if config.Log == nil {
 		config.Log = slog.Default()
 	}
@@ -161,10 +155,10 @@ func Open(config Config) (*Host, error) {
 		return nil, errors.Join(fmt.Errorf("opening %s: %w", config.Dir, err), lock.Close())
 	}
 	h.disk.lock = lock
-	if id := h.identity().Cluster; id != 0 {
+	if id := h.Roster().Id; id != 0 {
 		h.announce(id)
 	}
-	Status.Handle(config.Node, h.status)
+	Status.Handle(config.Node, h.Status)
 	ForceRecovery.Handle(config.Node, h.forceRecovery)
 	sendBatch.Handle(config.Node, h.receiveBatch)
 	sendPoll.Handle(config.Node, h.answerPoll)
@@ -176,25 +170,27 @@ func open(config Config) (*Host, error) {
 	h := &Host{
 		config:    config,
 		log:       config.Log,
-		self:      member(slices.Index(config.Members, config.Self)),
 		run:       nonce(),
 		events:    make(chan func(), maxEvents),
 		joined:    make(chan struct{}),
 		sending:   make(chan struct{}, maxTransfers),
 		awaits:    "a first answer from the other meta nodes",
-		askers:    make([]uint64, len(config.Members)),
 		challenge: nonce(),
 	}
 	h.life, h.stop = context.WithCancelCause(context.Background())
-	for m, address := range config.Members {
-		if member(m) != h.self {
-			h.links = append(h.links, &link{peer: member(m), address: address})
-		}
-	}
 	var err error
-	if h.disk, err = openDisk(config, h.self, h.stop); err != nil {
+	if h.disk, err = openDisk(config, h.stop); err != nil {
 		return nil, err
 	}
+	crew, place := roster.Seat(h.Roster(), config.Self)
+	h.self, h.seats = member(place), len(crew.GetSeats())
+	h.askers = make([]uint64, h.seats)
+	for m, seat := range crew.GetSeats() {
+		if member(m) != h.self {
+			h.links = append(h.links, &link{peer: member(m), address: seat.Address, tenure: seat.Tenure})
+		}
+	}
+	h.byID.Store(&map[realm.Shard]*Group{})
 	h.writer = newLogWriter(h.disk.log)
 	if err := h.loadGroups(); err != nil {
 		_ = h.disk.close() // The first error tells more.
@@ -210,22 +206,18 @@ func (h *Host) loadGroups() (err error) {
 			_, err = recover(), cause
 		}
 	}()
-	for id, machine := range h.config.Machines {
-		g, err := loadGroup(h, realm.Shard(id), machine)
-		if err != nil {
-			return fmt.Errorf("group %d: %w", id, err)
-		}
-		h.groups = append(h.groups, g)
-	}
-	return nil
+	return h.takeRoster(h.identity())
 }
 
 // Run takes part in the groups until the context ends, when it returns nil, or
 // until the member fails. After a failure the process must stop.
 func (h *Host) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { h.stop(errStopped) })()
+	h.running = true
 	h.workers.Go(h.writeLog)
-	h.workers.Go(h.recoverGroups)
+	if h.seats > 0 {
+		h.workers.Go(h.recoverGroups)
+	}
 	for _, g := range h.groups {
 		h.workers.Go(g.applyCommitted)
 	}
@@ -257,14 +249,6 @@ func (h *Host) Close() error {
 	return errors.Join(err, h.disk.close(), h.disk.lock.Close())
 }
 
-// Group returns a group, or nil if there is no such.
-func (h *Host) Group(id realm.Shard) *Group {
-	if int(id) >= len(h.groups) {
-		return nil
-	}
-	return h.groups[id]
-}
-
 // Cluster waits until the cluster's id is known, and returns it.
 func (h *Host) Cluster(ctx context.Context) (uint64, error) {
 	if id := h.config.Node.Cluster(); id != 0 {
@@ -273,7 +257,7 @@ func (h *Host) Cluster(ctx context.Context) (uint64, error) {
 	if _, err := wait(ctx, h, h.joined); err != nil {
 		return 0, err
 	}
-	return h.identity().Cluster, nil
+	return h.Roster().Id, nil
 }
 
 func (h *Host) announce(cluster uint64) {
@@ -283,7 +267,7 @@ func (h *Host) announce(cluster uint64) {
 
 func (h *Host) identity() *pb.MetaIdentity { return h.disk.identity.Load() }
 
-func (h *Host) majority() int { return len(h.config.Members)/2 + 1 }
+func (h *Host) majority() int { return h.seats/2 + 1 }
 
 // nonce returns a random number other than 0, which means "none".
 func nonce() uint64 { return rand.Uint64() | 1 }

@@ -219,12 +219,11 @@ func TestOpenRefusesWhatIsNotItsOwn(t *testing.T) {
 		refuses("in use", func(*Config) {})
 		c.crash(0)
 		refuses("belongs to meta node A, not B", func(config *Config) { config.Self = "B" })
-		refuses("list of meta nodes", func(config *Config) { config.Members = []string{"A", "B", "X"} })
-		refuses("1 shards, not 0", func(config *Config) { config.Machines = config.Machines[:1] })
-		refuses("1, 3, 5 or 7", func(config *Config) { config.Members = []string{"A", "B"} })
-		refuses("format version 2", func(config *Config) {
+		refuses("list of meta nodes", func(config *Config) { config.Founding = founding(c.t, 2, "A", "B", "X") })
+		refuses("1 shards, not 0", func(config *Config) { config.Founding = founding(c.t, 1, c.names...) })
+		refuses("format version 99", func(config *Config) {
 			config.FS = c.copyDisk(0)
-			future := []byte{0, 0, 0, 2, '?'}
+			future := []byte{0, 0, 0, 99, '?'}
 			d := &disk{fs: config.FS, dir: config.Dir + "/" + dataDir}
 			if err := d.writeFile(identityFile, binary.BigEndian.AppendUint32(future, crc32.ChecksumIEEE(future))); err != nil {
 				c.t.Fatal(err)
@@ -253,7 +252,7 @@ func TestStrangerIsTurnedAway(t *testing.T) {
 		if <-c.node(2).ended; !strings.Contains(fmt.Sprint(c.node(2).err), "belongs to cluster") {
 			c.t.Errorf("with another cluster's disk: %v", c.node(2).err)
 		}
-		c.adjust = func(_ int, config *Config) { config.Machines = append(config.Machines, &ledger{group: 1}) }
+		c.adjust = func(_ int, config *Config) { config.Founding = founding(c.t, 2, c.names...) }
 		c.replaceDisk(2, nil)
 		if <-c.node(2).ended; !strings.Contains(fmt.Sprint(c.node(2).err), "0 shards, not 1") {
 			c.t.Errorf("with another number of shards: %v", c.node(2).err)

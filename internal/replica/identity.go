@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"log/slog"
 	"slices"
 	"strings"
 
@@ -15,12 +16,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // A data directory holds:
 //
 //	LOCK
-//	raft/identity   whose it is
+//	raft/identity   whose it is, and the roster
 //	raft/log/       the Raft log of all groups (log.go)
 //	raft/state/     their state (apply.go)
 //	raft/incoming/  state transfers under way; emptied at each start
@@ -32,7 +34,7 @@ import (
 //
 //	| version (4) | pb.MetaIdentity | CRC-32 of all before it (4) |
 const (
-	formatVersion = 1
+	formatVersion = 2
 
 	dataDir      = "raft"
 	identityFile = "identity"
@@ -62,21 +64,24 @@ func decodeIdentity(data []byte) (*pb.MetaIdentity, error) {
 			version, formatVersion)
 	}
 	id := &pb.MetaIdentity{}
-	if proto.Unmarshal(data[4:end], id) != nil || int(id.Member) >= len(id.Members) {
+	if proto.Unmarshal(data[4:end], id) != nil || id.Roster == nil || id.Roster.Version != 0 && roster.Check(id.Roster) != nil {
 		return nil, damaged("the identity file makes no sense")
 	}
 	return id, nil
 }
 
-// disagreement says why two members cannot be of one cluster, if they cannot.
-func disagreement(own, other *pb.MetaIdentity) error {
+// disagreement says why two nodes cannot be of one cluster, if they cannot.
+func disagreement(own, other *pb.Cluster) error {
 	switch {
-	case !slices.Equal(own.Members, other.GetMembers()):
-		return fmt.Errorf("its list of meta nodes is %v, not %v", other.GetMembers(), own.Members)
-	case own.Groups != other.Groups:
-		return fmt.Errorf("it has %d shards, not %d", int64(other.Groups)-1, own.Groups-1)
-	case own.Cluster != 0 && other.Cluster != 0 && own.Cluster != other.Cluster:
-		return fmt.Errorf("it belongs to cluster %016x, not %016x", other.Cluster, own.Cluster)
+	case own.Id != 0 && other.GetId() != 0 && own.Id != other.Id:
+		return fmt.Errorf("it belongs to cluster %016x, not %016x", other.Id, own.Id)
+	case own.Version != roster.Founding || other.GetVersion() != roster.Founding:
+	case !slices.Equal(own.Metas, other.Metas):
+		return fmt.Errorf("its list of meta nodes is %v, not %v", other.Metas, own.Metas)
+	case own.Shards != other.Shards:
+		return fmt.Errorf("it has %d shards, not %d", other.Shards, own.Shards)
+	case own.Tenures != other.Tenures || len(own.Crews) != len(other.Crews):
+		return errors.New("its crews are of another size")
 	}
 	return nil
 }
@@ -102,12 +107,11 @@ func (d *disk) loadIdentity(want *pb.MetaIdentity) error {
 	if err != nil {
 		return err
 	}
-	if err := disagreement(want, id); err != nil {
+	if err := disagreement(want.Roster, id.Roster); err != nil {
 		return fmt.Errorf("%w: start the node as it was first started, or give it another directory", err)
 	}
-	if id.Member != want.Member {
-		return fmt.Errorf("it belongs to meta node %s, not %s: give each node its own directory",
-			id.Members[id.Member], want.Members[want.Member])
+	if id.Address != want.Address {
+		return fmt.Errorf("it belongs to meta node %s, not %s: give each node its own directory", id.Address, want.Address)
 	}
 	if slices.Contains(names, damagedFile) {
 		reason, _ := d.readFile(damagedFile) // Only for the log.
@@ -115,6 +119,23 @@ func (d *disk) loadIdentity(want *pb.MetaIdentity) error {
 	}
 	d.identity.Store(id)
 	return nil
+}
+
+// takeSeat empties the directory if its data is not that of the roster's seat.
+func (d *disk) takeSeat(log *slog.Logger) error {
+	old := d.identity.Load()
+	tenure := roster.Tenure(old.Roster, old.Address)
+	if old.Tenure == tenure {
+		return nil
+	}
+	if old.Tenure != 0 {
+		log.Warn("this node's seat has gone to another, so its data is dropped")
+	}
+	// The roster is stored, so after a crash this begins again.
+	if err := errors.Join(d.fs.RemoveAll(d.path("log")), d.fs.RemoveAll(d.path("state")), syncDir(d.fs, d.dir)); err != nil {
+		return err
+	}
+	return d.storeIdentity(&pb.MetaIdentity{Roster: old.Roster, Address: old.Address, Tenure: tenure, Blank: tenure != 0})
 }
 
 func (d *disk) storeIdentity(id *pb.MetaIdentity) error {
@@ -158,7 +179,7 @@ func (d *disk) condemn(reason string) error {
 }
 
 func setAside(config Config, reason error) error {
-	if len(config.Members) == 1 {
+	if crew, _ := roster.Seat(config.Founding, config.Self); len(crew.GetSeats()) == 1 {
 		return fmt.Errorf("%w; there is no other meta node to recover from, so restore the directory from a backup", reason)
 	}
 	files := config.FS
@@ -226,7 +247,7 @@ func (d *disk) readFile(name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(io.LimitReader(file, 1<<20))
+	data, err := io.ReadAll(io.LimitReader(file, 16<<20))
 	return data, errors.Join(err, file.Close())
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -44,6 +45,7 @@ const (
 type link struct {
 	peer    member
 	address string
+	tenure  uint64
 
 	outbox   []*pb.RaftMessage
 	urgent   bool // Otherwise the outbox waits for company, or for the next tick.
@@ -117,7 +119,7 @@ func (h *Host) flushLink(l *link, tick bool) {
 		l.sent++
 		id := h.identity()
 		batch := &pb.RaftBatch{
-			Cluster: id.Cluster, Era: id.Era, From: uint32(h.self), Run: h.run, Number: l.sent,
+			Cluster: id.Cluster, Era: id.Era, Tenure: id.Tenure, Run: h.run, Number: l.sent,
 			Polls: h.polls, Challenge: h.challenge, Echo: l.challenge, Messages: l.outbox[:n:n],
 		}
 		if l.outbox = l.outbox[n:]; len(l.outbox) == 0 {
@@ -136,24 +138,25 @@ func (h *Host) flushLink(l *link, tick bool) {
 }
 
 // admit checks that a call comes from a fellow member of the same era.
-func (h *Host) admit(cluster uint64, era *pb.Era, from uint32) error {
+func (h *Host) admit(cluster uint64, era *pb.Era, tenure uint64) error {
+	_, fellow := h.fellow(tenure)
 	switch own := h.identity().Cluster; {
 	case own == 0:
 		return wire.Unavailable("this node has not joined a cluster yet")
 	case cluster != own:
 		return wire.Errorf(pb.Failure_WRONG_CLUSTER, "this node belongs to cluster %016x, not %016x", own, cluster)
-	case h.linkTo(member(from)) == nil:
-		return wire.Malformed("there is no other member %d", from)
+	case !fellow:
+		return refusal("the caller has no seat in this node's crew")
 	}
 	return h.meetEra(era)
 }
 
 func (h *Host) receiveBatch(ctx context.Context, batch *pb.RaftBatch) (*pb.Empty, error) {
-	if err := h.admit(batch.Cluster, batch.Era, batch.From); err != nil {
+	if err := h.admit(batch.Cluster, batch.Era, batch.Tenure); err != nil {
 		return nil, err
 	}
 	for _, m := range batch.Messages {
-		if int64(m.Group) >= int64(len(h.groups)) || !wellFormed(m) {
+		if !wellFormed(m) {
 			return nil, wire.Malformed("a Raft message of type %d for group %d makes no sense", m.Type, m.Group)
 		}
 	}
@@ -185,10 +188,11 @@ func wellFormed(m *pb.RaftMessage) bool {
 
 // sortBatch puts a peer's batches back in the order in which they were sent.
 func (h *Host) sortBatch(batch *pb.RaftBatch) {
-	if !h.started {
+	from, ok := h.fellow(batch.Tenure) // The seat may have changed hands meanwhile.
+	if !h.started || !ok {
 		return
 	}
-	l := h.linkTo(member(batch.From))
+	l := h.linkTo(from)
 	if batch.Run != l.run {
 		l.early = nil
 		h.takeBatch(l, batch)
@@ -230,7 +234,9 @@ func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
 	}
 	l.heard = h.ticks
 	for _, m := range batch.Messages {
-		h.groups[m.Group].receive(l.peer, m)
+		if g := h.Group(realm.Shard(m.Group)); g != nil { // A new one may not be known yet.
+			g.receive(l.peer, m)
+		}
 	}
 }
 

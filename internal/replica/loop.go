@@ -194,7 +194,7 @@ func (h *Host) truncateLogs() {
 		}
 		h.report(func() {
 			h.flushing = false
-			for i, g := range h.groups {
+			for i, g := range h.groups[:len(flushed)] {
 				g.log.truncate(min(flushed[i], g.dispensable()), keep)
 			}
 		})

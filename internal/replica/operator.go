@@ -9,12 +9,14 @@ import (
 
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
-func (h *Host) status(ctx context.Context, _ *pb.Empty) (*pb.MetaStatus, error) {
+// Status is what the call of that name answers.
+func (h *Host) Status(ctx context.Context, _ *pb.Empty) (*pb.MetaStatus, error) {
 	return inLoop(ctx, h, func() *pb.MetaStatus {
 		id := h.identity()
-		status := &pb.MetaStatus{Address: h.config.Self, Members: h.config.Members, Cluster: id.Cluster, Recovering: h.recovering() || id.Blank}
+		status := &pb.MetaStatus{Address: h.config.Self, Roster: id.Roster, Tenure: id.Tenure, Cluster: id.Roster.Id, Recovering: h.recovering() || id.Blank}
 		for _, g := range h.groups {
 			group := g.status()
 			status.Groups = append(status.Groups, group)
@@ -50,7 +52,7 @@ func (g *Group) status() *pb.MetaStatus_Group {
 		status.Awaits = fmt.Sprintf("the log of group %d up to entry %d, which its leader will send", g.id, g.floor.index)
 	case status.Leader == "":
 		status.Awaits = fmt.Sprintf("an election, which needs %d of the %d meta nodes up, recovered and connected",
-			h.majority(), len(h.config.Members))
+			h.majority(), h.seats)
 	}
 	return status
 }
@@ -76,14 +78,14 @@ func (h *Host) forceRecovery(ctx context.Context, request *pb.ForceRecoveryReque
 	case h.awaited(p) == "":
 		return nil, refusal("%s is recovering by itself", h.config.Self)
 	case len(p.replies)+1 < h.majority():
-		return nil, refusal("a cluster needs %d meta nodes, and only %d answer: start empty ones at the lost addresses first",
+		return nil, refusal("the crew needs %d meta nodes, and only %d answer: start empty ones at the lost addresses first",
 			h.majority(), len(p.replies)+1)
 	case p.cluster == 0:
 		return nil, refusal("none of the meta nodes that answer holds any data: start them all")
 	}
 	reply := &pb.ForceRecoveryReply{Warning: "Changes that none of the kept nodes holds are lost for good, even confirmed ones. " +
 		"Restart the stores and the mounts afterwards, and run fsck."}
-	for m, address := range h.config.Members {
+	for m, address := range roster.Addresses(h.crew.Load()) {
 		if p.heard&member(m).bit() != 0 {
 			reply.Kept = append(reply.Kept, address)
 		} else {
@@ -101,7 +103,7 @@ func (h *Host) forceRecovery(ctx context.Context, request *pb.ForceRecoveryReque
 		}
 		id.Era = &pb.Era{Number: number + 1, Kept: p.heard}
 		if id.Cluster == 0 {
-			id.Cluster = p.cluster
+			id.Cluster, id.Roster.Id = p.cluster, p.cluster
 		}
 		h.trusted.Store(p.heard)
 		return nil

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +12,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // A member cannot tell its own disk from an old copy of it, so every start is a
@@ -33,7 +36,7 @@ const (
 // poll is the outcome of asking all other members.
 type poll struct {
 	own     *pb.MetaIdentity
-	cluster uint64          // The member's own, or else the one that most replies name.
+	cluster uint64          // 0 if neither this member nor any that replied has joined the crew.
 	replies []*pb.PollReply // From members of that cluster, or of none yet.
 	heard   uint64          // The set of those, and this member.
 	silent  []string        // The others, each with the reason.
@@ -77,6 +80,9 @@ func (h *Host) recoverOnce() (done bool, err error) {
 		return false, h.post(h.life, func() { h.noteAwaits(awaits) })
 	}
 	if p.own.Cluster == 0 {
+		if p.cluster == 0 && h.Group(realm.Timeline) == nil && !h.mayFound() {
+			return false, h.post(h.life, func() { h.noteAwaits("the timeline's word that this crew is new") })
+		}
 		if err := h.join(p, polls); err != nil || h.identity().Cluster == 0 {
 			return false, err
 		}
@@ -87,78 +93,99 @@ func (h *Host) recoverOnce() (done bool, err error) {
 
 func (h *Host) pollOthers(ctx context.Context) *poll {
 	p := &poll{own: h.identity(), heard: h.self.bit()}
-	replies, errs := make([]*pb.PollReply, len(h.links)), make([]error, len(h.links))
+	replies, errs := make([]*pb.PollReply, h.seats), make([]error, h.seats)
 	var calls sync.WaitGroup
-	for i, l := range h.links {
-		request := &pb.PollRequest{Asker: p.own, Run: h.run, Target: uint32(l.peer), Forced: h.trusted.Load() != 0}
-		calls.Go(func() { replies[i], errs[i] = h.pollOne(ctx, l, request) })
+	for m := range h.others {
+		request := &pb.PollRequest{Asker: p.own, Run: h.run, Target: uint32(m), Forced: h.trusted.Load() != 0}
+		calls.Go(func() { replies[m], errs[m] = h.pollOne(ctx, request) })
 	}
 	calls.Wait()
 
-	p.cluster = p.own.Cluster
+	ours := &pb.Cluster{Id: p.own.Roster.Id}
 	named := map[uint64]int{}
 	for _, reply := range replies {
-		if id := reply.GetIdentity().GetCluster(); id != 0 && p.own.Cluster == 0 {
-			if named[id]++; named[id] > named[p.cluster] {
-				p.cluster = id
+		if id := reply.GetIdentity().GetRoster().GetId(); id != 0 && p.own.Roster.Id == 0 {
+			if named[id]++; named[id] > named[ours.Id] {
+				ours.Id = id
 			}
 		}
 	}
-	for i, l := range h.links {
-		err := errs[i]
+	// First of all, since an answer counts only if its seat has not changed hands.
+	for m, reply := range replies {
+		theirs := reply.GetIdentity().GetRoster()
+		if err := cmp.Or(disagreement(ours, theirs), disagreement(p.own.Roster, theirs)); err != nil {
+			errs[m] = wire.Errorf(pb.Failure_WRONG_CLUSTER, "%v", err)
+		} else if theirs.GetVersion() > roster.Founding {
+			if err := h.Learn(ctx, theirs); err != nil {
+				p.silent = []string{err.Error()}
+				return p
+			}
+		}
+	}
+	p.cluster = p.own.Cluster
+	for m := range h.others {
+		err := errs[m]
 		if err == nil {
-			err = h.checkReply(p, l, replies[i])
+			err = h.checkReply(p, m, replies[m])
 		}
 		if err == nil {
-			p.replies, p.heard = append(p.replies, replies[i]), p.heard|l.peer.bit()
+			p.replies, p.heard = append(p.replies, replies[m]), p.heard|m.bit()
+			p.cluster = cmp.Or(p.cluster, replies[m].Identity.Cluster)
 			continue
 		}
-		p.silent = append(p.silent, fmt.Sprintf("%s (%v)", l.address, err))
+		p.silent = append(p.silent, fmt.Sprintf("%s (%v)", h.address(m), err))
 		if wire.Is(err, pb.Failure_WRONG_CLUSTER) {
-			p.foreign = append(p.foreign, fmt.Errorf("%s: %w", l.address, err))
+			p.foreign = append(p.foreign, fmt.Errorf("%s: %w", h.address(m), err))
 		}
 	}
 	return p
 }
 
+// others yields the crew's other members.
+func (h *Host) others(yield func(member) bool) {
+	for m := range member(h.seats) {
+		if m != h.self && !yield(m) {
+			return
+		}
+	}
+}
+
 // pollOne asks a member, and failing that asks the others to ask it, so that one
 // broken link does not keep this member out.
-func (h *Host) pollOne(ctx context.Context, target *link, request *pb.PollRequest) (*pb.PollReply, error) {
-	ask := func(l *link) (*pb.PollReply, error) {
+func (h *Host) pollOne(ctx context.Context, request *pb.PollRequest) (*pb.PollReply, error) {
+	ask := func(m member) (*pb.PollReply, error) {
 		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 		defer cancel()
-		return sendPoll.Call(ctx, h.config.Node, l.address, request)
+		return sendPoll.Call(ctx, h.config.Node, h.address(m), request)
 	}
+	target := member(request.Target)
 	reply, err := ask(target)
 	if !wire.Is(err, pb.Failure_UNAVAILABLE) {
 		return reply, err
 	}
-	relayed := make([]*pb.PollReply, len(h.links))
+	relayed := make([]*pb.PollReply, h.seats)
 	var calls sync.WaitGroup
-	for i, l := range h.links {
-		if l != target {
-			calls.Go(func() { relayed[i], _ = ask(l) })
+	for m := range h.others {
+		if m != target {
+			calls.Go(func() { relayed[m], _ = ask(m) })
 		}
 	}
 	calls.Wait()
-	for _, reply := range relayed {
-		if reply != nil {
-			return reply, nil
-		}
+	if reply = cmp.Or(relayed...); reply != nil {
+		return reply, nil
 	}
 	return nil, err
 }
 
-func (h *Host) checkReply(p *poll, l *link, reply *pb.PollReply) error {
-	other := reply.Identity
-	if err := disagreement(&pb.MetaIdentity{Cluster: p.cluster, Members: p.own.Members, Groups: p.own.Groups}, other); err != nil {
-		return wire.Errorf(pb.Failure_WRONG_CLUSTER, "%v", err)
-	}
+func (h *Host) checkReply(p *poll, m member, reply *pb.PollReply) error {
+	other, seat := reply.Identity, h.crew.Load().Seats[m]
 	absurd := func(g *pb.PollReply_Group) bool { return max(g.Term, g.LastTerm, g.LastIndex) > maxCounter }
-	if member(other.Member) != l.peer || len(reply.Groups) != len(h.groups) || slices.ContainsFunc(reply.Groups, absurd) {
+	switch {
+	case other.GetAddress() != seat.Address || other.Tenure != seat.Tenure || len(reply.Groups) == 0:
+		return wire.Unavailable("it has yet to take its seat")
+	case len(reply.Groups) > len(h.crew.Load().Groups) || slices.ContainsFunc(reply.Groups, absurd):
 		return wire.Malformed("its answer makes no sense")
-	}
-	if p.own.Cluster != 0 && other.Cluster != 0 {
+	case p.own.Cluster != 0 && other.Cluster != 0:
 		return h.meetEra(other.Era)
 	}
 	return nil
@@ -187,9 +214,11 @@ func (h *Host) awaited(p *poll) string {
 	silent := strings.Join(p.silent, "; ")
 	switch trusted := h.trusted.Load(); {
 	case p.cluster == 0 && silent != "":
-		return "an answer from " + silent + ". A cluster is founded only when every meta node is up and empty: start them all"
+		return "an answer from " + silent + ". A crew is founded only when all its meta nodes are up and empty: start them all"
+	case p.cluster == 0 && h.founded():
+		return "an operator: all the meta nodes of this crew have lost their data. Put their directories back"
 	case p.cluster == 0 && h.self != 0:
-		return h.config.Members[0] + ", which is founding the cluster"
+		return h.address(0) + ", which is founding the crew"
 	case trusted != 0 && p.heard&trusted == trusted, trusted == 0 && whole >= h.majority():
 		return ""
 	case silent != "":
@@ -197,26 +226,34 @@ func (h *Host) awaited(p *poll) string {
 			"Start them, or mend the network; if they are gone for good, " + override
 	case blank >= h.majority() && !p.pristine():
 		return fmt.Sprintf("an operator: %d of the %d meta nodes have lost their data, and the rest may not hold every change. "+
-			"Put their directories back; if those are gone for good, %s", blank, len(h.config.Members), override)
+			"Put their directories back; if those are gone for good, %s", blank, h.seats, override)
 	}
 	return ""
+}
+
+func (h *Host) founded() bool { return roster.Founded(h.Roster(), h.crew.Load()) }
+
+// mayFound tells a new crew from one whose members have all lost their disks, and
+// with them the roster that said so.
+func (h *Host) mayFound() bool {
+	ctx, cancel := context.WithTimeout(h.life, pollTimeout)
+	defer cancel()
+	latest, err := h.config.Latest(ctx)
+	return err == nil && h.Learn(ctx, latest) == nil && h.Roster().Id != 0 && !h.founded()
 }
 
 // join stores the cluster's id, which the first member draws if there is none.
 // It does nothing if a restart has been heard of since the poll began: the id may
 // come from a founder that has lost it, and is about to draw another.
 func (h *Host) join(p *poll, polls uint64) error {
-	cluster := p.cluster
-	if cluster == 0 {
-		cluster = nonce()
-	}
+	cluster := cmp.Or(p.cluster, h.Roster().Id, nonce())
 	// Polls are answered in turn with this change, so none slips in between.
 	err := h.disk.changeIdentity(func(id *pb.MetaIdentity) error {
 		if quiet, err := inLoop(h.life, h, func() bool { return h.polls == polls }); !quiet || id.Cluster != 0 {
 			return err
 		}
 		// Nothing can have been forgotten before the first election.
-		id.Cluster, id.Blank = cluster, !p.pristine()
+		id.Cluster, id.Roster.Id, id.Blank = cluster, cluster, !p.pristine()
 		for _, reply := range p.replies {
 			if era := reply.Identity.Era; era.GetNumber() > id.Era.GetNumber() {
 				id.Era = era
@@ -246,6 +283,9 @@ func (h *Host) adopt(p *poll) {
 		var term uint64
 		g.floor = entryID{}
 		for _, reply := range p.replies {
+			if i >= len(reply.Groups) {
+				continue // The group is newer than the answer.
+			}
 			theirs := reply.Groups[i]
 			term = max(term, theirs.Term)
 			if last := (entryID{theirs.LastTerm, theirs.LastIndex}); g.floor.before(last) {
@@ -290,18 +330,25 @@ func (h *Host) recovering() bool {
 
 func (h *Host) answerPoll(ctx context.Context, request *pb.PollRequest) (*pb.PollReply, error) {
 	asker := request.Asker
-	if err := disagreement(h.identity(), asker); err != nil {
+	if err := disagreement(h.Roster(), asker.GetRoster()); err != nil {
 		return &pb.PollReply{Identity: h.identity()}, nil // The asker will see why.
 	}
-	if h.linkTo(member(asker.Member)) == nil {
-		return nil, wire.Malformed("the poll does not come from another member")
+	// An empty node cannot tell a stranger, and finds its cluster by asking.
+	if theirs := asker.GetRoster(); h.Roster().Id != 0 {
+		if err := h.Learn(ctx, theirs); err != nil {
+			return nil, err
+		}
 	}
-	if target := h.linkTo(member(request.Target)); target != nil {
+	from, ok := h.fellow(asker.GetTenure())
+	if !ok || h.address(from) != asker.Address || asker.Roster.GetVersion() > h.Roster().Version {
+		return &pb.PollReply{Identity: h.identity()}, nil
+	}
+	if target := member(request.Target); target != h.self && target < member(h.seats) {
 		if request.Relayed {
-			return nil, wire.Malformed("%s leads to %s", target.address, h.config.Self)
+			return nil, wire.Malformed("%s leads to %s", h.address(target), h.config.Self)
 		}
 		request.Relayed = true
-		return sendPoll.Call(ctx, h.config.Node, target.address, request)
+		return sendPoll.Call(ctx, h.config.Node, h.address(target), request)
 	}
 	// One of an earlier era is answered too, so that it learns of this one.
 	if own := h.identity(); own.Cluster != 0 && asker.Cluster != 0 && asker.Era.GetNumber() > own.Era.GetNumber() {
@@ -314,15 +361,15 @@ func (h *Host) answerPoll(ctx context.Context, request *pb.PollRequest) (*pb.Pol
 	}
 	var reply *pb.PollReply
 	err := h.disk.changeIdentity(func(id *pb.MetaIdentity) (err error) {
-		reply, err = inLoop(ctx, h, func() *pb.PollReply { return h.describe(request) })
+		reply, err = inLoop(ctx, h, func() *pb.PollReply { return h.describe(from, request.Run) })
 		return err
 	})
 	return reply, err
 }
 
-func (h *Host) describe(request *pb.PollRequest) *pb.PollReply {
-	if asker := request.Asker.Member; h.askers[asker] != request.Run {
-		h.askers[asker] = request.Run
+func (h *Host) describe(asker member, run uint64) *pb.PollReply {
+	if h.askers[asker] != run {
+		h.askers[asker] = run
 		h.polls++
 		h.forgetPromises()
 	}

@@ -177,7 +177,7 @@ func TestR15VoteOfAnEarlierRunDoesNotCount(t *testing.T) {
 		c.stand(cc)
 		term := c.status(b).Groups[0].Term
 		c.crash(b)
-		c.inLoop(d, func(g *Group) { g.host.describe(&pb.PollRequest{Asker: &pb.MetaIdentity{Member: b}, Run: nonce()}) })
+		c.inLoop(d, func(g *Group) { g.host.describe(b, nonce()) })
 		time.Sleep(5 * gapWait)
 		c.inLoop(d, func(g *Group) {
 			last := g.log.last()

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -41,9 +42,9 @@ func (g *Group) startTransfer(to member) {
 	r.transfers |= to.bit()
 	h.workers.Go(func() {
 		outcome := raft.SnapshotFinish
-		if err := g.sendState(r.ctx, h.config.Members[to], r.term); err != nil {
+		if err := g.sendState(r.ctx, h.address(to), r.term); err != nil {
 			outcome = raft.SnapshotFailure
-			h.log.Warn("a state transfer failed", "group", g.id, "to", h.config.Members[to], "error", err)
+			h.log.Warn("a state transfer failed", "group", g.id, "to", h.address(to), "error", err)
 		}
 		h.report(func() {
 			r.transfers &^= to.bit()
@@ -73,7 +74,7 @@ func (g *Group) sendState(ctx context.Context, address string, term uint64) (err
 	more := it.First()
 	for number := uint64(0); more; number++ {
 		chunk := &pb.StateChunk{
-			Cluster: id.Cluster, Era: id.Era, From: uint32(h.self), Group: uint32(g.id), Term: term, Transfer: transfer, Number: number,
+			Cluster: id.Cluster, Era: id.Era, Tenure: id.Tenure, Group: uint32(g.id), Term: term, Transfer: transfer, Number: number,
 		}
 		for size := 0; more && size < chunkBytes; more = it.Next() {
 			value, err := it.ValueAndErr()
@@ -125,13 +126,13 @@ type install struct {
 }
 
 func (h *Host) receiveChunk(ctx context.Context, chunk *pb.StateChunk) (*pb.Empty, error) {
-	if err := h.admit(chunk.Cluster, chunk.Era, chunk.From); err != nil {
+	if err := h.admit(chunk.Cluster, chunk.Era, chunk.Tenure); err != nil {
 		return nil, err
 	}
-	if int64(chunk.Group) >= int64(len(h.groups)) || chunk.Term > maxCounter || len(chunk.Keys) != len(chunk.Values) {
+	g := h.Group(realm.Shard(chunk.Group))
+	if g == nil || chunk.Term > maxCounter || len(chunk.Keys) != len(chunk.Values) {
 		return nil, wire.Malformed("the chunk makes no sense")
 	}
-	g := h.groups[chunk.Group]
 	select {
 	case g.receiving <- struct{}{}:
 		defer func() { <-g.receiving }()
@@ -215,8 +216,12 @@ func (g *Group) finishTransfer(last *pb.StateChunk) error {
 	}
 	g.dropIncoming()
 	return h.post(h.life, func() {
+		from, ok := h.fellow(last.Tenure)
+		if !ok {
+			return
+		}
 		g.step(&raftpb.Message{
-			Type: raftpb.MsgSnap.Enum(), From: new(member(last.From).raftID()), Term: &last.Term, Snapshot: g.log.snapshotAt(in.applied),
+			Type: raftpb.MsgSnap.Enum(), From: new(from.raftID()), Term: &last.Term, Snapshot: g.log.snapshotAt(in.applied),
 		})
 		g.drain()
 	})

@@ -96,9 +96,12 @@ func (l *leader) indexBefore(d time.Duration) uint64 {
 // is also what tells the timeline that the last ones are applied.
 func (l *leader) follow() {
 	for l.ctx.Err() == nil {
-		from := l.position.Load()
-		news, err := wire.Follow.Ask(l.ctx, l.router, realm.Timeline, &pb.FollowRequest{Shard: uint32(l.machine.id), Applied: from})
-		if err == nil && len(news.Events) > 0 {
+		request := &pb.FollowRequest{Shard: uint32(l.machine.id)}
+		l.group.View(func(pebble.Reader) {
+			request.Applied, request.Seeded = l.machine.totals.Position, l.machine.totals.Seeded
+		})
+		news, err := wire.Follow.Ask(l.ctx, l.router, realm.Timeline, request)
+		if err == nil && (len(news.Events) > 0 || news.Seed != nil) {
 			err = l.run(l.ctx, &pb.ShardCommand{What: &pb.ShardCommand_Advance{Advance: news}})
 		}
 		if err != nil {

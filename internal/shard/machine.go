@@ -80,6 +80,11 @@ func NewMachine(id realm.Shard) *Machine {
 
 // Load implements replica.Machine.
 func (m *Machine) Load(state pebble.Reader) error {
+	m.load(state)
+	return nil
+}
+
+func (m *Machine) load(state pebble.Reader) {
 	m.records = records.Load(state, m.keys.records, m.id)
 	if m.totals = kv.Get[pb.ShardTotals](state, m.keys.totals); m.totals == nil {
 		m.totals = &pb.ShardTotals{}
@@ -93,7 +98,6 @@ func (m *Machine) Load(state pebble.Reader) error {
 	}
 	m.loadQueues(state)
 	m.cluster = saved.Map(state, m.keys.cluster)
-	return nil
 }
 
 func loadBySession[M any](state pebble.Reader, prefix kv.Key) map[realm.Session]*M {
@@ -119,6 +123,9 @@ func (m *Machine) Apply(state *pebble.Batch, index uint64, encoded []byte) any {
 	defer u.finish()
 	switch what := kv.Decode[pb.ShardCommand](encoded).What.(type) {
 	case *pb.ShardCommand_Advance:
+		if page := what.Advance.Seed; page != nil {
+			u.seed(page)
+		}
 		u.advance(what.Advance.Events)
 	case *pb.ShardCommand_Commit:
 		return u.commit(what.Commit)

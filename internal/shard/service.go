@@ -3,11 +3,13 @@ package shard
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/replica"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -23,17 +25,26 @@ type Service struct {
 	leader  atomic.Pointer[leader]
 }
 
-// NewService returns a shard's service. While outage reports that some Raft group
-// has no leader, no client is blamed for being slow.
-func NewService(machine *Machine, group *replica.Group, router *wire.Router, outage func() bool, log *slog.Logger) *Service {
-	s := &Service{machine: machine, group: group, router: router, outage: outage, log: log.With("shard", machine.id)}
-	group.OnLead(s.lead)
-	return s
+// Dispatcher passes a node's calls to the shards that it hosts.
+type Dispatcher struct {
+	router *wire.Router
+	outage func() bool
+	log    *slog.Logger
+	shards sync.Map // From realm.Shard to *Service.
 }
 
-// Serve makes a node serve all shards, which are given in order.
-func Serve(node *wire.Node, shards []*Service) {
-	d := dispatcher{node, shards}
+// Attach serves a shard from now on.
+func (d *Dispatcher) Attach(group *replica.Group) *Machine {
+	s := &Service{machine: NewMachine(group.ID()), group: group, router: d.router, outage: d.outage, log: d.log.With("shard", group.ID())}
+	group.OnLead(s.lead)
+	d.shards.Store(group.ID(), s)
+	return s.machine
+}
+
+// Serve makes the router's node answer calls to shards. While outage reports that
+// some Raft group has no leader, no client is blamed for being slow.
+func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatcher {
+	d := &Dispatcher{router: router, outage: outage, log: log}
 	handle(d, wire.Lookup, (*leader).lookup)
 	handle(d, wire.Stat, (*leader).stat)
 	handle(d, wire.List, (*leader).list)
@@ -47,22 +58,22 @@ func Serve(node *wire.Node, shards []*Service) {
 	handle(d, wire.Named, (*leader).named)
 	handle(d, wire.ShardStatus, (*leader).status)
 	handle(d, wire.Audit, (*leader).audit)
-}
-
-type dispatcher struct {
-	node   *wire.Node
-	shards []*Service
+	return d
 }
 
 // handle passes a call to the leader of its shard, once that has caught up with
 // the caller (R3).
-func handle[Q, R any](d dispatcher, method wire.Method[Q, R], answer func(*leader, context.Context, *Q) (*R, error)) {
-	method.Handle(d.node, func(ctx context.Context, request *Q) (*R, error) {
+func handle[Q, R any](d *Dispatcher, method wire.Method[Q, R], answer func(*leader, context.Context, *Q) (*R, error)) {
+	method.Handle(d.router.Node, func(ctx context.Context, request *Q) (*R, error) {
 		header := any(request).(interface{ GetHeader() *pb.Header }).GetHeader()
-		if header.GetShard() == 0 || int(header.Shard) > len(d.shards) {
+		if header.GetShard() == 0 || header.Shard > realm.MaxShards {
 			return nil, wire.Malformed("there is no shard %d", header.GetShard())
 		}
-		s := d.shards[header.Shard-1]
+		hosted, ok := d.shards.Load(realm.Shard(header.Shard))
+		if !ok {
+			return nil, wire.NotLeader("")
+		}
+		s := hosted.(*Service)
 		if err := s.group.Leading(); err != nil {
 			return nil, err
 		}

@@ -46,6 +46,7 @@ func newWorld(t *testing.T) *world {
 		_ = db.Close()
 	})
 	w.restart()
+	w.onTimeline(&pb.TimelineCommand{What: &pb.TimelineCommand_Roster{Roster: &pb.Cluster{Version: 1, Shards: testShards, Open: testShards}}})
 	for i := range placement.Replicas {
 		w.onTimeline(&pb.TimelineCommand{What: &pb.TimelineCommand_Join{Join: &pb.JoinRequest{Address: fmt.Sprint(i), Nonce: w.next()}}})
 	}
@@ -57,7 +58,7 @@ func newWorld(t *testing.T) *world {
 
 // restart forgets all that is in memory.
 func (w *world) restart() {
-	w.line, w.shards = timeline.NewMachine(testShards), map[realm.Shard]*Machine{}
+	w.line, w.shards = &timeline.Machine{}, map[realm.Shard]*Machine{}
 	_ = w.line.Load(w.db)
 	for id := realm.Shard(1); id <= testShards; id++ {
 		w.shards[id] = NewMachine(id)

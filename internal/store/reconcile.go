@@ -72,7 +72,7 @@ func (s *store) reconcile(ctx context.Context, group uint32) (pages int, err err
 	// The position is no older than the incarnation, nor than the group's members.
 	position, _ := s.ledger.position()
 	isMember := s.ledger.role(group) == member
-	for shard := uint32(1); shard <= s.router.Cluster.Shards; shard++ {
+	for shard := uint32(1); shard <= s.router.Cluster().Shards; shard++ {
 		request := &pb.NamedRequest{Header: &pb.Header{Shard: shard, Position: position}, Group: group}
 		after := engine.ID{Group: group, Shard: shard}
 		for more := true; more; pages++ {

@@ -23,6 +23,7 @@ import (
 	"github.com/realmfs/realmfs/internal/store/engine"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // rig runs four real stores against a meta node that the test plays by hand, so
@@ -59,7 +60,9 @@ func inRig(t *testing.T, test func(*rig)) {
 		r.client, r.meta = wire.NewNode(r.net.Node("client")), wire.NewNode(r.net.Node("meta"))
 		r.meta.SetCluster(42)
 		wire.Hello.Handle(r.meta, func(context.Context, *pb.Empty) (*pb.Cluster, error) {
-			return &pb.Cluster{Id: r.meta.Cluster(), Metas: []string{"meta"}, Shards: 2}, nil
+			cluster, err := roster.Found([]string{"meta"}, 2, 0)
+			cluster.Id = r.meta.Cluster()
+			return cluster, err
 		})
 		wire.Leader.Handle(r.meta, func(context.Context, *pb.Header) (*pb.Empty, error) { return &pb.Empty{}, nil })
 		serve(r, wire.Join, r.join)

@@ -40,11 +40,11 @@ func versionOf(id engine.ID) *pb.Version {
 	return &pb.Version{Group: id.Group, Shard: id.Shard, Session: id.Session, Number: id.Number}
 }
 
-func (s *store) checkVersion(id engine.ID) error {
-	if id.Group == 0 || id.Shard == 0 || id.Shard > s.router.Cluster.Shards || id.Session == 0 || id.Number == 0 {
+func (s *store) checkVersion(ctx context.Context, id engine.ID) error {
+	if id.Group == 0 || id.Shard == 0 || id.Session == 0 || id.Number == 0 {
 		return wire.Malformed("there can be no version %+v", id)
 	}
-	return nil
+	return s.router.Find(ctx, realm.Shard(id.Shard))
 }
 
 // failure gives an engine's error its code.
@@ -69,17 +69,20 @@ func (s *store) noteDamage(id engine.ID, err error) bool {
 	return true
 }
 
-func (s *store) parseWrite(request *pb.WriteRequest, data []byte) (*engine.Write, error) {
+func (s *store) parseWrite(ctx context.Context, request *pb.WriteRequest, data []byte) (*engine.Write, error) {
 	w := &engine.Write{
 		ID: idOf(request.Version), Base: idOf(request.Base), Keep: min(request.Keep, request.Length), Length: request.Length,
 		Context: engine.Context{Realm: request.Context.GetRealm(), Sequence: request.Context.GetSequence()},
 		Data:    data, Sums: request.Checksums,
 	}
-	if err := s.checkVersion(w.ID); err != nil {
+	if err := s.checkVersion(ctx, w.ID); err != nil {
 		return nil, err
 	}
 	if w.Keep > 0 || w.Base != (engine.ID{}) {
-		if s.checkVersion(w.Base) != nil || w.Base == w.ID || w.Keep > 0 && w.Base.Group != w.ID.Group {
+		if err := s.checkVersion(ctx, w.Base); err != nil {
+			return nil, err
+		}
+		if w.Base == w.ID || w.Keep > 0 && w.Base.Group != w.ID.Group {
 			return nil, wire.Malformed("version %+v cannot have the base %+v", w.ID, w.Base)
 		}
 	}
@@ -108,7 +111,7 @@ func (s *store) parseWrite(request *pb.WriteRequest, data []byte) (*engine.Write
 // write does not ask whether the store is a member of the group. The shard does,
 // with the true map, and what a stranger staged goes once the shard has spoken.
 func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte) (*pb.WriteReply, []byte, error) {
-	w, err := s.parseWrite(request, data)
+	w, err := s.parseWrite(ctx, request, data)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -155,7 +158,7 @@ func (s *store) stage(w *engine.Write) error {
 
 func (s *store) read(ctx context.Context, request *pb.ReadRequest, _ []byte) (*pb.ReadReply, []byte, error) {
 	id := idOf(request.Version)
-	if err := s.checkVersion(id); err != nil {
+	if err := s.checkVersion(ctx, id); err != nil {
 		return nil, nil, err
 	}
 	if max(request.Offset, request.Length) > realm.ObjectSize {
@@ -189,7 +192,7 @@ func (s *store) notify(ctx context.Context, notices *pb.Notices) (*pb.Empty, err
 	}
 	keep, freeze, release := idsOf(notices.Keep), idsOf(notices.Freeze), idsOf(notices.Release)
 	for _, id := range keep {
-		if err := s.checkVersion(id); err != nil {
+		if err := s.checkVersion(ctx, id); err != nil {
 			return nil, err
 		}
 	}

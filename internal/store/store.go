@@ -108,7 +108,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory) (err err
 	if s.router, err = discover(ctx, s.node, config, dir.stamp.Cluster); err != nil {
 		return err
 	}
-	if err := dir.claim(s.router.Cluster.Id, config.Log); err != nil {
+	if err := dir.claim(s.router.Cluster().Id, config.Log); err != nil {
 		return err
 	}
 	s.engine, err = engine.Open(ctx, engine.Config{
@@ -150,9 +150,9 @@ func discover(ctx context.Context, node *wire.Node, config Config, cluster uint6
 	slow := time.AfterFunc(5*time.Second, func() { config.Log.Warn("waiting for a meta node to answer", "metas", config.Metas) })
 	defer slow.Stop()
 	router, err := wire.Discover(ctx, node, config.Metas)
-	if err == nil && cluster != 0 && cluster != router.Cluster.Id {
+	if err == nil && cluster != 0 && cluster != router.Cluster().Id {
 		return nil, fmt.Errorf("%s belongs to another cluster (%016x) than the metas at %v (%016x): give that cluster's metas, or an empty directory",
-			config.Dir, cluster, config.Metas, router.Cluster.Id)
+			config.Dir, cluster, config.Metas, router.Cluster().Id)
 	}
 	return router, err
 }
@@ -167,6 +167,7 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 		return err
 	}
 	s.id, s.incarnation = reply.Id, reply.Incarnation
+	s.router.Learn(reply.Roster)
 	s.ledger.join(reply)
 	close(s.joined)
 	s.log.Info("joined", "store", s.id, "incarnation", s.incarnation, "versions", s.engine.Stats().Versions)
@@ -197,10 +198,14 @@ func (s *store) reportLoop(ctx context.Context) error {
 		s.ledger.reporting(status.CaughtUp)
 		s.toldFull.Store(status.Full)
 		reply, err := wire.Report.Ask(attempt, s.router, 0,
-			&pb.ReportRequest{Status: status, MapPosition: uint64(s.ledger.currentMap().Position), FencedAfter: fencedAfter})
+			&pb.ReportRequest{
+				Status: status, MapPosition: uint64(s.ledger.currentMap().Position), FencedAfter: fencedAfter,
+				RosterVersion: s.router.Cluster().Version,
+			})
 		cancel()
 		if err == nil {
 			fencedAfter = reply.Position
+			s.router.Learn(reply.Roster) // First, so that a review asks every shard that the map's position has.
 			s.ledger.hear(reply)
 			if s.ledger.currentMap().Store(s.id).GetIncarnation() != s.incarnation {
 				return errSuperseded

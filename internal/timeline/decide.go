@@ -76,7 +76,7 @@ func (u update) reshape(decision *pb.Decision) {
 		// The shards below check paths through this directory, so the client is
 		// not answered until they know of the move.
 		decision.Shards = union(decision.Shards, dir.Shards)
-		if dir.Parent = move.Parent; dir.Parent == 0 {
+		if dir.Parent, dir.Name = move.Parent, move.Name; dir.Parent == 0 {
 			kv.Delete(u.state, dirKeys.Uint(move.Dir))
 			continue
 		}
@@ -96,7 +96,7 @@ func (u update) placeUnder(parent uint64) realm.Shard {
 		}
 	}
 	u.totals.Spread++
-	return realm.Shard(u.totals.Spread%uint64(u.shards) + 1)
+	return realm.Shard(u.totals.Spread%uint64(u.roster.Open) + 1)
 }
 
 // extend notes that these shards hold something under a directory, so that its

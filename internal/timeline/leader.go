@@ -16,6 +16,7 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 const (
@@ -44,6 +45,10 @@ type leader struct {
 	joined   bool // A store joined during this tick.
 	free     uint64
 	capacity uint64
+	metas    roster.Health
+
+	seedMu  sync.Mutex // May be taken around a View.
+	seeding *seeding
 }
 
 // stuckClient has lost writes, and refuses changes until it has reported that.
@@ -57,13 +62,20 @@ func (s *Service) lead(ctx context.Context, _ uint64) {
 		Service: s, ctx: ctx,
 		applied: map[uint32]uint64{}, advanced: make(chan struct{}),
 		silent: map[realm.Session]time.Duration{}, stuck: map[realm.Session]*stuckClient{},
-		flushes: map[[2]uint64]time.Time{}, health: map[uint32]placement.Health{},
+		flushes: map[[2]uint64]time.Time{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
 	}
+	for l.adoptRoster() != nil {
+		if wire.Sleep(ctx, tick) != nil {
+			return
+		}
+	}
+	defer l.endSeeding()
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	for wire.Sleep(ctx, tick) == nil {
 		l.fenceSilent()
 		l.tendMap()
+		l.tendCrews()
 		l.forgetEvents()
 	}
 }
@@ -142,11 +154,14 @@ func (l *leader) clusterMap() (cluster *placement.Map) {
 func (l *leader) forgetEvents() {
 	for {
 		var through uint64
-		l.group.View(func(pebble.Reader) { through = l.machine.totals.Forgotten + forgetBatch })
+		var shards int
+		l.group.View(func(pebble.Reader) {
+			through, shards = l.machine.totals.Forgotten+forgetBatch, int(l.machine.roster.Shards)
+		})
 		l.mu.Lock()
 		applied := slices.Collect(maps.Values(l.applied))
 		l.mu.Unlock()
-		if len(applied) < l.machine.shards || slices.Min(applied) < through {
+		if len(applied) < shards || slices.Min(applied) < through {
 			return
 		}
 		if _, err := propose[pb.Empty](l.ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Forget{Forget: through}}); err != nil {
@@ -177,7 +192,7 @@ func (l *leader) heartbeat(_ context.Context, request *pb.HeartbeatRequest) (rep
 		defer l.mu.Unlock()
 		reply = &pb.HeartbeatReply{
 			Map:       l.machine.cluster.Since(realm.Position(request.MapPosition)),
-			FreeBytes: l.free, CapacityBytes: l.capacity,
+			FreeBytes: l.free, CapacityBytes: l.capacity, Roster: l.machine.rosterAfter(request.RosterVersion),
 		}
 		switch {
 		case id == 0:
@@ -246,6 +261,7 @@ func (l *leader) report(_ context.Context, request *pb.ReportRequest) (reply *pb
 	l.group.View(func(pebble.Reader) {
 		m := l.machine
 		reply = &pb.ReportReply{Position: m.totals.Position, Map: m.cluster.Since(realm.Position(request.MapPosition))}
+		reply.Roster = m.rosterAfter(request.RosterVersion)
 		for _, event := range slices.Backward(m.fenced) {
 			if event.Position <= request.FencedAfter {
 				break

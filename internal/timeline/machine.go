@@ -17,6 +17,7 @@
 //	t session ticket     pb.SnapshotOutcome
 //	j store              the nonce of its last join
 //	m ...                the cluster map (see package saved)
+//	R                    pb.Cluster: the roster of meta nodes
 package timeline
 
 import (
@@ -43,6 +44,7 @@ var (
 	ticketKeys   = prefix.Byte('t')
 	joinKeys     = prefix.Byte('j')
 	mapKeys      = prefix.Byte('m')
+	rosterKey    = prefix.Byte('R')
 )
 
 // maxFenced bounds the list of fenced sessions that stores are told of. It only
@@ -54,17 +56,13 @@ const maxEventBytes = 64 << 10
 
 // Machine is the timeline's replicated state.
 type Machine struct {
-	shards int
-
+	roster   *pb.Cluster // Replaced, never changed. Its first leader gives it one.
 	totals   *pb.TimelineTotals
 	sessions map[realm.Session]*pb.TimelineSession
 	nonces   map[uint64]realm.Session
 	cluster  *placement.Map
 	fenced   []*pb.Event
 }
-
-// NewMachine returns the timeline of a cluster with so many shards.
-func NewMachine(shards int) *Machine { return &Machine{shards: shards} }
 
 // Load implements replica.Machine.
 func (m *Machine) Load(state pebble.Reader) error {
@@ -76,7 +74,7 @@ func (m *Machine) Load(state pebble.Reader) error {
 		id, session := realm.Session(key.LastUint()), kv.Decode[pb.TimelineSession](value)
 		m.sessions[id], m.nonces[session.Nonce] = session, id
 	}
-	m.cluster = saved.Map(state, mapKeys)
+	m.cluster, m.roster = saved.Map(state, mapKeys), kv.Get[pb.Cluster](state, rosterKey)
 	return nil
 }
 
@@ -119,6 +117,8 @@ func (m *Machine) Apply(state *pebble.Batch, _ uint64, encoded []byte) any {
 		if realm.Position(what.Replan.Base) == m.cluster.Position {
 			u.changeMap(what.Replan.Change)
 		}
+	case *pb.TimelineCommand_Roster:
+		return u.setRoster(what.Roster)
 	case *pb.TimelineCommand_Forget:
 		for ; m.totals.Forgotten < what.Forget; m.totals.Forgotten++ {
 			kv.Delete(state, eventKeys.Uint(m.totals.Forgotten+1))
@@ -191,7 +191,7 @@ func (u update) join(request *pb.JoinRequest) any {
 		store := &pb.Store{Id: id, Address: request.Address, Domain: request.Domain, Full: u.cluster.Store(id).GetFull()}
 		u.changeMap(&pb.MapChange{Stores: []*pb.Store{store}})
 	}
-	return &pb.JoinReply{Id: id, Incarnation: u.cluster.Store(id).Incarnation, Map: u.cluster.Since(0)}
+	return &pb.JoinReply{Id: id, Incarnation: u.cluster.Store(id).Incarnation, Map: u.cluster.Since(0), Roster: u.roster}
 }
 
 func (u update) changeMap(change *pb.MapChange) {

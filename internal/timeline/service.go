@@ -16,6 +16,7 @@ import (
 	"github.com/realmfs/realmfs/internal/replica"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 const (
@@ -25,19 +26,27 @@ const (
 	maxFlush = time.Minute
 )
 
+// Config is what the timeline needs from its node.
+type Config struct {
+	// Stored returns the roster on the node's disk.
+	Stored func() *pb.Cluster
+	// ReplaceAfter is how long a meta node may be silent and keep its seat.
+	ReplaceAfter time.Duration
+}
+
 // Service answers calls to the timeline while this node leads it.
 type Service struct {
+	config  Config
 	machine *Machine
-	group   *replica.Group
+	group   *replica.Group // Nil in other crews.
 	router  *wire.Router
 	log     *slog.Logger
 	leader  atomic.Pointer[leader]
 }
 
-// Serve makes the router's node serve the timeline.
-func Serve(machine *Machine, group *replica.Group, router *wire.Router, log *slog.Logger) {
-	s := &Service{machine: machine, group: group, router: router, log: log}
-	group.OnLead(s.lead)
+// Serve makes the router's node answer calls to the timeline.
+func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
+	s := &Service{config: config, router: router, log: log}
 	handle(s, wire.OpenSession, (*leader).openSession)
 	handle(s, wire.EndSession, (*leader).endSession)
 	handle(s, wire.Heartbeat, (*leader).heartbeat)
@@ -51,11 +60,25 @@ func Serve(machine *Machine, group *replica.Group, router *wire.Router, log *slo
 	handle(s, wire.Follow, (*leader).follow)
 	handle(s, wire.Decide, (*leader).decide)
 	handle(s, wire.Reach, (*leader).reach)
+	handle(s, wire.Roster, (*leader).latestRoster)
+	handle(s, wire.ReportMeta, (*leader).reportMeta)
+	handle(s, wire.Arrange, (*leader).arrange)
+	return s
+}
+
+// Attach gives the service its group, before the node listens.
+func (s *Service) Attach(group *replica.Group) *Machine {
+	s.group, s.machine = group, &Machine{}
+	group.OnLead(s.lead)
+	return s.machine
 }
 
 // handle serves a method for as long as one leadership lasts.
 func handle[Q, R any](s *Service, method wire.Method[Q, R], answer func(*leader, context.Context, *Q) (*R, error)) {
 	method.Handle(s.router.Node, func(ctx context.Context, request *Q) (*R, error) {
+		if s.group == nil {
+			return nil, wire.NotLeader("")
+		}
 		if err := s.group.Leading(); err != nil {
 			return nil, err
 		}
@@ -156,8 +179,21 @@ func (l *leader) decide(ctx context.Context, decision *pb.Decision) (*pb.Milesto
 // follow also tells how far a shard is. A shard never goes back, so the word of
 // a deposed leader is as good as any.
 func (l *leader) follow(ctx context.Context, request *pb.FollowRequest) (*pb.Events, error) {
-	if request.Shard == 0 || int(request.Shard) > l.machine.shards {
+	var current *pb.Cluster
+	var position uint64
+	l.group.View(func(pebble.Reader) { current, position = l.machine.roster, l.machine.totals.Position })
+	added := request.Shard > current.Open
+	switch {
+	case request.Shard == 0 || request.Shard > current.Shards:
 		return nil, wire.Malformed("there is no shard %d", request.Shard)
+	case added && request.Applied == 0 && position > 0:
+		return l.seed(request)
+	}
+	if err := l.changeRoster(ctx, roster.Started(current, realm.Shard(request.Shard)), nil); err != nil {
+		return nil, err
+	}
+	if added {
+		l.endSeeding()
 	}
 	poll, cancel := context.WithTimeout(ctx, wire.LongPoll)
 	defer cancel()

@@ -16,6 +16,14 @@ var (
 	Reach  = Method[pb.Milestone, pb.Empty]{ID: 62}
 )
 
+// The calls about the roster, to the timeline's leader.
+var (
+	// Roster answers with one that has every change made before the call.
+	Roster     = Method[pb.Empty, pb.Cluster]{ID: 66}
+	ReportMeta = Method[pb.MetaReport, pb.MetaReportReply]{ID: 67}
+	Arrange    = Method[pb.ArrangeRequest, pb.Cluster]{ID: 68}
+)
+
 // The calls that the timeline and other shards make to a shard's leader.
 var (
 	Prepare = Method[pb.PrepareRequest, pb.PrepareReply]{ID: 70}

@@ -9,10 +9,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 const (
@@ -23,17 +25,21 @@ const (
 	// attemptLimit ends a call whose request or reply was lost.
 	attemptLimit = 2*LongPoll + time.Second
 	probeLimit   = 200 * time.Millisecond
+	gossipEvery  = time.Second
 	minBackoff   = 2 * time.Millisecond
 	maxBackoff   = 200 * time.Millisecond
 )
 
 // Router sends calls to the leaders of Raft groups, wherever they are now.
 type Router struct {
-	Node    *Node
-	Cluster *pb.Cluster
+	Node *Node
 
-	mu     sync.Mutex
-	routes map[realm.Shard]*route
+	seeds  []string // The meta nodes that it was told of.
+	roster atomic.Pointer[pb.Cluster]
+
+	mu       sync.Mutex
+	routes   map[realm.Shard]*route
+	gossiped time.Time
 }
 
 // route is a guess at a group's leader. It is replaced, never changed.
@@ -44,9 +50,42 @@ type route struct {
 	heard   time.Time // Of the last answer or probe; guarded by Router.mu.
 }
 
-// NewRouter returns a router for a known cluster.
-func NewRouter(node *Node, cluster *pb.Cluster) *Router {
-	return &Router{Node: node, Cluster: cluster, routes: map[realm.Shard]*route{}}
+// NewRouter returns a router that starts from a roster, which may be empty.
+func NewRouter(node *Node, seeds []string, known *pb.Cluster) *Router {
+	r := &Router{Node: node, seeds: seeds, routes: map[realm.Shard]*route{}}
+	r.roster.Store(known)
+	return r
+}
+
+// Cluster returns the newest roster that the router has heard of.
+func (r *Router) Cluster() *pb.Cluster { return r.roster.Load() }
+
+// Learn takes a roster if it is news. It may be nil.
+func (r *Router) Learn(news *pb.Cluster) {
+	for known := r.Cluster(); roster.Supersedes(news, known); known = r.Cluster() {
+		r.roster.CompareAndSwap(known, news)
+	}
+}
+
+// Refresh returns a roster that has every change made before the call.
+func (r *Router) Refresh(ctx context.Context) (*pb.Cluster, error) {
+	latest, err := Roster.Ask(ctx, r, realm.Timeline, &pb.Empty{})
+	r.Learn(latest)
+	return latest, err
+}
+
+// Find makes sure that the router knows a group, which may have just been added.
+// It fails with MALFORMED if there is none.
+func (r *Router) Find(ctx context.Context, group realm.Shard) error {
+	if uint32(group) <= r.Cluster().Shards {
+		return nil
+	}
+	if group <= realm.MaxShards {
+		if _, err := r.Refresh(ctx); err != nil || uint32(group) <= r.Cluster().Shards {
+			return err
+		}
+	}
+	return Malformed("there is no shard %d", group)
 }
 
 // Discover asks the given meta nodes which cluster they form, until one answers
@@ -59,7 +98,7 @@ func Discover(ctx context.Context, node *Node, metas []string) (*Router, error) 
 		cluster, failures := greet(ctx, node, metas)
 		if cluster != nil {
 			node.SetCluster(cluster.Id)
-			return NewRouter(node, cluster), nil
+			return NewRouter(node, metas, cluster), nil
 		}
 		if !slices.ContainsFunc(failures, Passing) || backoff.Wait(ctx) != nil {
 			return nil, fmt.Errorf("reaching the cluster at %s: %w", strings.Join(metas, ", "), errors.Join(failures...))
@@ -75,7 +114,12 @@ func greet(ctx context.Context, node *Node, metas []string) (*pb.Cluster, []erro
 	var calls sync.WaitGroup
 	for i, address := range metas {
 		calls.Go(func() {
-			if clusters[i], failures[i] = Hello.Call(ctx, node, address, &pb.Empty{}); failures[i] == nil {
+			cluster, err := Hello.Call(ctx, node, address, &pb.Empty{})
+			if err == nil {
+				err = roster.Check(cluster)
+			}
+			if failures[i] = err; err == nil {
+				clusters[i] = cluster
 				cancel()
 			}
 		})
@@ -93,6 +137,9 @@ func (m Method[Q, R]) Ask(ctx context.Context, r *Router, group realm.Shard, req
 // AskAfresh is Ask for a request that reports a changing state, of which a new
 // leader must not get an old picture. Each attempt builds it anew.
 func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shard, build func() *Q) (*R, error) {
+	if err := r.Find(ctx, group); err != nil {
+		return nil, err
+	}
 	for backoff := (Backoff{}); ; {
 		route := r.route(group)
 		attempt, done := r.watch(ctx, group, route)
@@ -123,8 +170,12 @@ func (r *Router) route(group realm.Shard) *route {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.routes[group] == nil {
-		// Groups prefer this leader, so the first guess is usually right.
-		r.routes[group] = newRoute(r.Cluster.Metas[int(group)%len(r.Cluster.Metas)])
+		known := r.Cluster()
+		if crew := roster.CrewOf(known, group); crew != nil {
+			r.routes[group] = newRoute(crew.Seats[roster.Preferred(known, crew, group)].Address)
+		} else {
+			r.routes[group] = newRoute(r.seeds[0])
+		}
 	}
 	return r.routes[group]
 }
@@ -168,19 +219,20 @@ func (r *Router) claimProbe(route *route) bool {
 }
 
 func (r *Router) reroute(ctx context.Context, group realm.Shard, from *route, cause error) {
-	if e, _ := errors.AsType[*Error](cause); slices.Contains(r.Cluster.Metas, e.Leader) {
+	if e, _ := errors.AsType[*Error](cause); slices.Contains(r.Cluster().Metas, e.Leader) {
 		r.replace(group, from, e.Leader)
 	} else if from.wrong.Err() == nil {
 		r.search(ctx, group, from)
 	}
 }
 
-// search asks the other meta nodes at once whether they lead the group.
+// search asks the rest of a group's crew at once whether they lead it.
 func (r *Router) search(ctx context.Context, group realm.Shard, from *route) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var probes sync.WaitGroup
-	for _, address := range r.Cluster.Metas {
+	probes.Go(func() { r.gossip(ctx) })
+	for _, address := range roster.Addresses(roster.CrewOf(r.Cluster(), group)) {
 		if address != from.address {
 			probes.Go(func() {
 				if r.leads(ctx, group, address) {
@@ -193,9 +245,47 @@ func (r *Router) search(ctx context.Context, group realm.Shard, from *route) {
 	probes.Wait()
 }
 
+// gossip asks a few meta nodes for their roster, in case the crew has changed. It
+// does without the timeline, whose own crew that may be.
+func (r *Router) gossip(ctx context.Context) {
+	r.mu.Lock()
+	due := time.Since(r.gossiped) >= gossipEvery
+	if due {
+		r.gossiped = time.Now()
+	}
+	r.mu.Unlock()
+	if !due {
+		return
+	}
+	known := r.Cluster()
+	all := slices.Concat(known.Metas, r.seeds)
+	addresses := roster.Addresses(roster.CrewOf(known, realm.Timeline))
+	for range 3 {
+		addresses = append(addresses, all[rand.IntN(len(all))])
+	}
+	slices.Sort(addresses)
+	ctx, cancel := probing(ctx)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, address := range slices.Compact(addresses) {
+		calls.Go(func() {
+			// A founder's id is final only once the timeline has a leader.
+			if news, _ := Hello.Call(ctx, r.Node, address, &pb.Empty{}); news.GetVersion() > known.Version {
+				r.Learn(news)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+// probing bounds a probe. A slow network must not hide the leader for good, so
+// some wait longer.
+func probing(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, probeLimit<<max(0, rand.IntN(8)-5))
+}
+
 func (r *Router) leads(ctx context.Context, group realm.Shard, address string) bool {
-	// A slow network must not hide the leader for good, so some probes wait longer.
-	ctx, cancel := context.WithTimeout(ctx, probeLimit<<max(0, rand.IntN(8)-5))
+	ctx, cancel := probing(ctx)
 	defer cancel()
 	_, err := Leader.Call(ctx, r.Node, address, &pb.Header{Shard: uint32(group)})
 	return err == nil

@@ -65,6 +65,7 @@ const (
 type Options struct {
 	Dir                   string
 	Metas, Shards, Stores int   // 0 means the default.
+	Seats                 int   // Metas in each crew; 0 means the default.
 	Mounts                int   // 0 means none.
 	StoreCapacity         int64 // In bytes; 0 means the disk's.
 
@@ -80,6 +81,7 @@ type Layout struct {
 	Metas         []string `json:"metas"`
 	Stores        []string `json:"stores"`
 	Shards        int      `json:"shards"`
+	Seats         int      `json:"seats,omitempty"`
 	Mounts        int      `json:"mounts"`
 	StoreCapacity int64    `json:"store_capacity,omitempty"`
 }
@@ -133,7 +135,7 @@ func Prepare(options Options) (*Cluster, error) {
 
 func create(o Options) error {
 	metas, stores := cmp.Or(o.Metas, DefaultMetas), cmp.Or(o.Stores, DefaultStores)
-	layout := Layout{Version: layoutVersion, Shards: cmp.Or(o.Shards, DefaultShards), Mounts: o.Mounts, StoreCapacity: o.StoreCapacity}
+	layout := Layout{Version: layoutVersion, Shards: cmp.Or(o.Shards, DefaultShards), Seats: o.Seats, Mounts: o.Mounts, StoreCapacity: o.StoreCapacity}
 	if err := errors.Join(
 		checkCount("metas", metas, 1, maxNodes),
 		checkCount("shards", layout.Shards, 1, realm.MaxShards),

@@ -130,6 +130,9 @@ func (c *Cluster) command(node Node) (cmd *exec.Cmd, err error) {
 	switch node.Kind {
 	case Meta:
 		args = append(args, "--listen", c.Address(node), "--data", c.path(node), "--shards", strconv.Itoa(c.Layout.Shards))
+		if c.Layout.Seats > 0 {
+			args = append(args, "--seats", strconv.Itoa(c.Layout.Seats))
+		}
 	case Store:
 		args = append(args, "--listen", c.Address(node), "--data", c.path(node), "--domain", node.String())
 		if c.Layout.StoreCapacity > 0 {

@@ -16,10 +16,12 @@ package sim
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,6 +43,10 @@ const DiskCapacity = 64 << 30
 type Options struct {
 	Seed                  uint64
 	Metas, Shards, Stores int
+	// Seats and ReplaceAfter are passed to each meta. The last Joiners of them are
+	// no founders, and join as spares.
+	Seats, Joiners int
+	ReplaceAfter   time.Duration
 	// CacheBytes and DirtyBytes are passed to each client.
 	CacheBytes, DirtyBytes int64
 	// KeepLogBytes is passed to each meta. With little, a short absence needs a state transfer.
@@ -102,10 +108,18 @@ func Start(t testing.TB, options Options) *Cluster {
 }
 
 func (c *Cluster) runMeta(ctx context.Context, name string, network wire.Network, disk *simdisk.Disk) error {
-	return meta.Run(ctx, meta.Config{
-		Network: network, FS: disk, Dir: "/data", Listen: name, Advertise: name,
-		Metas: Names(c.Metas), Shards: cmp.Or(c.options.Shards, 3), Log: c.logger(name), KeepLogBytes: c.options.KeepLogBytes,
-	})
+	founders := Names(c.Metas[:len(c.Metas)-c.options.Joiners])
+	for {
+		err := meta.Run(ctx, meta.Config{
+			Network: network, FS: disk, Dir: "/data", Listen: name, Advertise: name, Log: c.logger(name),
+			Metas: founders, Join: !slices.Contains(founders, name), Shards: cmp.Or(c.options.Shards, 3), Seats: c.options.Seats,
+			ReplaceAfter: c.options.ReplaceAfter, KeepLogBytes: c.options.KeepLogBytes,
+		})
+		// One that is removed comes back as a spare.
+		if !errors.Is(err, meta.ErrRemoved) {
+			return err
+		}
+	}
 }
 
 func (c *Cluster) runStore(ctx context.Context, name string, network wire.Network, disk *simdisk.Disk) error {

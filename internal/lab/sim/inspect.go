@@ -10,6 +10,7 @@ import (
 	"github.com/realmfs/realmfs/internal/replica"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // Await repeats a check until it passes. If the context ends first, it returns
@@ -31,7 +32,7 @@ func Await(ctx context.Context, check func(context.Context) error) error {
 }
 
 func (c *Cluster) shards() (headers []*pb.Header) {
-	for shard := range c.Router.Cluster.Shards {
+	for shard := range c.Router.Cluster().Shards {
 		headers = append(headers, &pb.Header{Shard: shard + 1})
 	}
 	return headers
@@ -45,12 +46,23 @@ func (c *Cluster) Healthy(ctx context.Context) error {
 	return c.StoresHealthy(ctx)
 }
 
-// MetasHealthy passes if every meta node is a full member of every group.
+// MetasHealthy passes if every meta node is a spare, or a full member of all its
+// crew's groups, and the roster is at rest.
 func (c *Cluster) MetasHealthy(ctx context.Context) error {
+	latest, err := c.Router.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	if len(latest.Metas) != len(c.Metas) || len(latest.Draining) > 0 || latest.Open != latest.Shards {
+		return fmt.Errorf("the roster is changing: %v", latest)
+	}
 	for _, server := range c.Metas {
 		status, err := replica.Status.Call(ctx, c.Router.Node, server.Name, &pb.Empty{})
 		if err != nil {
 			return err
+		}
+		if crew, _ := roster.Seat(latest, server.Name); status.Tenure != roster.Tenure(latest, server.Name) || len(status.Groups) != len(crew.GetGroups()) {
+			return fmt.Errorf("%s has an old roster: %v", server.Name, status.Roster)
 		}
 		for _, group := range status.Groups {
 			if status.Recovering || group.Awaits != "" {
@@ -193,7 +205,7 @@ func (c *Cluster) count(ctx context.Context, found *census, snapshot, ino uint64
 	}
 
 	if snapshot != 0 {
-		found.held += uint64(c.Router.Cluster.Shards) // Each has its own record of the directory's parent.
+		found.held += uint64(c.Router.Cluster().Shards) // Each has its own record of the directory's parent.
 	}
 	for request := (&pb.ListRequest{Header: header, Snapshot: snapshot, Dir: ino, Limit: 1000}); ; {
 		page, err := wire.List.Ask(ctx, c.Router, shard, request)

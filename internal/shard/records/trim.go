@@ -13,6 +13,11 @@ import (
 // CreateSnapshot is all that a new snapshot costs a shard.
 func (w *Writer) CreateSnapshot(snapshot *pb.Snapshot) {
 	w.remember(snapshot)
+	w.StoreSnapshot(snapshot)
+}
+
+// StoreSnapshot leaves a snapshot for the next Load to find.
+func (w *Writer) StoreSnapshot(snapshot *pb.Snapshot) {
 	kv.Put(w.batch, w.prefix.Byte(snapshotKeys).Uint(snapshot.Sequence), snapshot)
 }
 

@@ -610,6 +610,7 @@ type FollowRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Applied       uint64                 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	Seeded        *Seed_Mark             `protobuf:"bytes,3,opt,name=seeded,proto3" json:"seeded,omitempty"` // How far a new shard is with its starting state.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,9 +659,17 @@ func (x *FollowRequest) GetApplied() uint64 {
 	return 0
 }
 
+func (x *FollowRequest) GetSeeded() *Seed_Mark {
+	if x != nil {
+		return x.Seeded
+	}
+	return nil
+}
+
 type Events struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	Seed          *Seed                  `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,6 +711,99 @@ func (x *Events) GetEvents() []*Event {
 	return nil
 }
 
+func (x *Events) GetSeed() *Seed {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
+// Seed is a page of what a shard that is added starts from, in place of all
+// events up to a position.
+type Seed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          *Seed_Mark             `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"` // Without a key, the shard begins again.
+	To            *Seed_Mark             `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`     // Without a key, the state is complete.
+	Dirs          []*Decision_Move       `protobuf:"bytes,3,rep,name=dirs,proto3" json:"dirs,omitempty"`
+	Snapshots     []*Snapshot            `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Sessions      []*Seed_Session        `protobuf:"bytes,5,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	Map           []*MapChange           `protobuf:"bytes,6,rep,name=map,proto3" json:"map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seed) Reset() {
+	*x = Seed{}
+	mi := &file_meta_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seed) ProtoMessage() {}
+
+func (x *Seed) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seed.ProtoReflect.Descriptor instead.
+func (*Seed) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Seed) GetFrom() *Seed_Mark {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Seed) GetTo() *Seed_Mark {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *Seed) GetDirs() []*Decision_Move {
+	if x != nil {
+		return x.Dirs
+	}
+	return nil
+}
+
+func (x *Seed) GetSnapshots() []*Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *Seed) GetSessions() []*Seed_Session {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *Seed) GetMap() []*MapChange {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
 // Milestone is reached when all these shards have applied the position.
 type Milestone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -713,7 +815,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +827,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +840,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Milestone) GetPosition() uint64 {
@@ -766,7 +868,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +880,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +893,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FlushRequest) GetHeader() *Header {
@@ -821,6 +923,7 @@ type TimelineCommand struct {
 	//	*TimelineCommand_Join
 	//	*TimelineCommand_Replan_
 	//	*TimelineCommand_Forget
+	//	*TimelineCommand_Roster
 	What          isTimelineCommand_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -828,7 +931,7 @@ type TimelineCommand struct {
 
 func (x *TimelineCommand) Reset() {
 	*x = TimelineCommand{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +943,7 @@ func (x *TimelineCommand) String() string {
 func (*TimelineCommand) ProtoMessage() {}
 
 func (x *TimelineCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +956,7 @@ func (x *TimelineCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineCommand.ProtoReflect.Descriptor instead.
 func (*TimelineCommand) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TimelineCommand) GetTime() int64 {
@@ -942,6 +1045,15 @@ func (x *TimelineCommand) GetForget() uint64 {
 	return 0
 }
 
+func (x *TimelineCommand) GetRoster() *Cluster {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_Roster); ok {
+			return x.Roster
+		}
+	}
+	return nil
+}
+
 type isTimelineCommand_What interface {
 	isTimelineCommand_What()
 }
@@ -978,6 +1090,10 @@ type TimelineCommand_Forget struct {
 	Forget uint64 `protobuf:"varint,9,opt,name=forget,proto3,oneof"` // Events up to here, which every shard has applied.
 }
 
+type TimelineCommand_Roster struct {
+	Roster *Cluster `protobuf:"bytes,30,opt,name=roster,proto3,oneof"` // Ignored unless its version is higher.
+}
+
 func (*TimelineCommand_Open) isTimelineCommand_What() {}
 
 func (*TimelineCommand_End) isTimelineCommand_What() {}
@@ -994,6 +1110,8 @@ func (*TimelineCommand_Replan_) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Forget) isTimelineCommand_What() {}
 
+func (*TimelineCommand_Roster) isTimelineCommand_What() {}
+
 type TimelineTotals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1007,7 +1125,7 @@ type TimelineTotals struct {
 
 func (x *TimelineTotals) Reset() {
 	*x = TimelineTotals{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1137,7 @@ func (x *TimelineTotals) String() string {
 func (*TimelineTotals) ProtoMessage() {}
 
 func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1150,7 @@ func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineTotals.ProtoReflect.Descriptor instead.
 func (*TimelineTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TimelineTotals) GetPosition() uint64 {
@@ -1082,7 +1200,7 @@ type TimelineSession struct {
 
 func (x *TimelineSession) Reset() {
 	*x = TimelineSession{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1212,7 @@ func (x *TimelineSession) String() string {
 func (*TimelineSession) ProtoMessage() {}
 
 func (x *TimelineSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1225,7 @@ func (x *TimelineSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineSession.ProtoReflect.Descriptor instead.
 func (*TimelineSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TimelineSession) GetSession() *Session {
@@ -1142,13 +1260,14 @@ type TimelineDir struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Parent        uint64                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
 	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"` // All that may hold something below it. Sorted.
+	Name          []byte                 `protobuf:"bytes,10,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TimelineDir) Reset() {
 	*x = TimelineDir{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1279,7 @@ func (x *TimelineDir) String() string {
 func (*TimelineDir) ProtoMessage() {}
 
 func (x *TimelineDir) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1292,7 @@ func (x *TimelineDir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir.ProtoReflect.Descriptor instead.
 func (*TimelineDir) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TimelineDir) GetParent() uint64 {
@@ -1190,6 +1309,13 @@ func (x *TimelineDir) GetShards() []uint32 {
 	return nil
 }
 
+func (x *TimelineDir) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
 // SnapshotOutcome is the remembered answer to a ticket.
 type SnapshotOutcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1202,7 +1328,7 @@ type SnapshotOutcome struct {
 
 func (x *SnapshotOutcome) Reset() {
 	*x = SnapshotOutcome{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1340,7 @@ func (x *SnapshotOutcome) String() string {
 func (*SnapshotOutcome) ProtoMessage() {}
 
 func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1353,7 @@ func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOutcome.ProtoReflect.Descriptor instead.
 func (*SnapshotOutcome) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotOutcome) GetErrno() uint32 {
@@ -1269,7 +1395,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1407,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1420,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardCommand) GetWhat() isShardCommand_What {
@@ -1421,14 +1547,15 @@ type ShardTotals struct {
 	Orphans       uint64                 `protobuf:"varint,4,opt,name=orphans,proto3" json:"orphans,omitempty"`
 	ContextClones uint64                 `protobuf:"varint,5,opt,name=context_clones,json=contextClones,proto3" json:"context_clones,omitempty"`
 	LateClones    uint64                 `protobuf:"varint,6,opt,name=late_clones,json=lateClones,proto3" json:"late_clones,omitempty"`
-	Index         uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"` // In the Raft log, of the last command applied.
+	Index         uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`   // In the Raft log, of the last command applied.
+	Seeded        *Seed_Mark             `protobuf:"bytes,20,opt,name=seeded,proto3" json:"seeded,omitempty"` // While a new shard takes in its starting state.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1567,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1580,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardTotals) GetPosition() uint64 {
@@ -1505,6 +1632,13 @@ func (x *ShardTotals) GetIndex() uint64 {
 	return 0
 }
 
+func (x *ShardTotals) GetSeeded() *Seed_Mark {
+	if x != nil {
+		return x.Seeded
+	}
+	return nil
+}
+
 type ShardSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`      // Of the last commit that this shard answered,
@@ -1519,7 +1653,7 @@ type ShardSession struct {
 
 func (x *ShardSession) Reset() {
 	*x = ShardSession{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1665,7 @@ func (x *ShardSession) String() string {
 func (*ShardSession) ProtoMessage() {}
 
 func (x *ShardSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1678,7 @@ func (x *ShardSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession.ProtoReflect.Descriptor instead.
 func (*ShardSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardSession) GetNumber() uint64 {
@@ -1601,7 +1735,7 @@ type TreeLink struct {
 
 func (x *TreeLink) Reset() {
 	*x = TreeLink{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1747,7 @@ func (x *TreeLink) String() string {
 func (*TreeLink) ProtoMessage() {}
 
 func (x *TreeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1760,7 @@ func (x *TreeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeLink.ProtoReflect.Descriptor instead.
 func (*TreeLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TreeLink) GetParent() uint64 {
@@ -1659,7 +1793,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1805,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1818,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -1705,7 +1839,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1851,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1864,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Remains) GetInode() *Inode {
@@ -1758,7 +1892,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1904,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1951,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1963,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +2004,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +2016,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2064,7 @@ type Part_LinkEdit struct {
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2076,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,6 +2113,110 @@ func (x *Part_LinkEdit) GetTo() uint64 {
 	return 0
 }
 
+type Seed_Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"` // The timeline's, at which the next page starts.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seed_Mark) Reset() {
+	*x = Seed_Mark{}
+	mi := &file_meta_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seed_Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seed_Mark) ProtoMessage() {}
+
+func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seed_Mark.ProtoReflect.Descriptor instead.
+func (*Seed_Mark) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *Seed_Mark) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Seed_Mark) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+type Seed_Session struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Decided       *Attempt               `protobuf:"bytes,2,opt,name=decided,proto3" json:"decided,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seed_Session) Reset() {
+	*x = Seed_Session{}
+	mi := &file_meta_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seed_Session) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seed_Session) ProtoMessage() {}
+
+func (x *Seed_Session) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seed_Session.ProtoReflect.Descriptor instead.
+func (*Seed_Session) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{9, 1}
+}
+
+func (x *Seed_Session) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Seed_Session) GetDecided() *Attempt {
+	if x != nil {
+		return x.Decided
+	}
+	return nil
+}
+
 type TimelineCommand_Replan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Base          uint64                 `protobuf:"varint,1,opt,name=base,proto3" json:"base,omitempty"` // Ignored unless the map is still at this position.
@@ -1989,7 +2227,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2239,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2252,7 @@ func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineCommand_Replan.ProtoReflect.Descriptor instead.
 func (*TimelineCommand_Replan) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11, 0}
+	return file_meta_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *TimelineCommand_Replan) GetBase() uint64 {
@@ -2042,7 +2280,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2292,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2305,7 @@ func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Acquire.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Acquire) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16, 0}
+	return file_meta_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *ShardCommand_Acquire) GetSession() uint64 {
@@ -2101,7 +2339,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2351,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2364,7 @@ func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Orphan.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Orphan) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16, 1}
+	return file_meta_proto_rawDescGZIP(), []int{17, 1}
 }
 
 func (x *ShardCommand_Orphan) GetSince() uint64 {
@@ -2152,7 +2390,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2402,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2415,7 @@ func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reap.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reap) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16, 2}
+	return file_meta_proto_rawDescGZIP(), []int{17, 2}
 }
 
 func (x *ShardCommand_Reap) GetOrphans() []*ShardCommand_Orphan {
@@ -2196,7 +2434,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2446,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2459,7 @@ func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16, 3}
+	return file_meta_proto_rawDescGZIP(), []int{17, 3}
 }
 
 func (x *ShardCommand_Delivered) GetStretches() []*ShardCommand_Delivered_Stretch {
@@ -2243,7 +2481,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2493,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2506,7 @@ func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered_Stretch.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered_Stretch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16, 3, 0}
+	return file_meta_proto_rawDescGZIP(), []int{17, 3, 0}
 }
 
 func (x *ShardCommand_Delivered_Stretch) GetStore() uint32 {
@@ -2359,18 +2597,33 @@ const file_meta_proto_rawDesc = "" +
 	"\fPrepareReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05retry\x18\x02 \x01(\bR\x05retry\x12\x14\n" +
-	"\x05errno\x18\x03 \x01(\rR\x05errno\"?\n" +
+	"\x05errno\x18\x03 \x01(\rR\x05errno\"k\n" +
 	"\rFollowRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\aapplied\x18\x02 \x01(\x04R\aapplied\"0\n" +
+	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12*\n" +
+	"\x06seeded\x18\x03 \x01(\v2\x12.realmfs.Seed.MarkR\x06seeded\"S\n" +
 	"\x06Events\x12&\n" +
-	"\x06events\x18\x01 \x03(\v2\x0e.realmfs.EventR\x06events\"?\n" +
+	"\x06events\x18\x01 \x03(\v2\x0e.realmfs.EventR\x06events\x12!\n" +
+	"\x04seed\x18\x02 \x01(\v2\r.realmfs.SeedR\x04seed\"\x85\x03\n" +
+	"\x04Seed\x12&\n" +
+	"\x04from\x18\x01 \x01(\v2\x12.realmfs.Seed.MarkR\x04from\x12\"\n" +
+	"\x02to\x18\x02 \x01(\v2\x12.realmfs.Seed.MarkR\x02to\x12*\n" +
+	"\x04dirs\x18\x03 \x03(\v2\x16.realmfs.Decision.MoveR\x04dirs\x12/\n" +
+	"\tsnapshots\x18\x04 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x121\n" +
+	"\bsessions\x18\x05 \x03(\v2\x15.realmfs.Seed.SessionR\bsessions\x12$\n" +
+	"\x03map\x18\x06 \x03(\v2\x12.realmfs.MapChangeR\x03map\x1a4\n" +
+	"\x04Mark\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x1aE\n" +
+	"\aSession\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
+	"\adecided\x18\x02 \x01(\v2\x10.realmfs.AttemptR\adecided\"?\n" +
 	"\tMilestone\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
 	"\fFlushRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xfc\x03\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xa8\x04\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x121\n" +
 	"\x04open\x18\x02 \x01(\v2\x1b.realmfs.OpenSessionRequestH\x00R\x04open\x12.\n" +
@@ -2380,7 +2633,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06decide\x18\x06 \x01(\v2\x11.realmfs.DecisionH\x00R\x06decide\x12*\n" +
 	"\x04join\x18\a \x01(\v2\x14.realmfs.JoinRequestH\x00R\x04join\x129\n" +
 	"\x06replan\x18\b \x01(\v2\x1f.realmfs.TimelineCommand.ReplanH\x00R\x06replan\x12\x18\n" +
-	"\x06forget\x18\t \x01(\x04H\x00R\x06forget\x1aH\n" +
+	"\x06forget\x18\t \x01(\x04H\x00R\x06forget\x12*\n" +
+	"\x06roster\x18\x1e \x01(\v2\x10.realmfs.ClusterH\x00R\x06roster\x1aH\n" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
 	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06changeB\x06\n" +
@@ -2397,10 +2651,12 @@ const file_meta_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
 	"\adecided\x18\x03 \x01(\v2\x10.realmfs.AttemptR\adecided\x12#\n" +
-	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"=\n" +
+	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"Q\n" +
 	"\vTimelineDir\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards\"\x88\x01\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +
+	"\x04name\x18\n" +
+	" \x01(\fR\x04name\"\x88\x01\n" +
 	"\x0fSnapshotOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
@@ -2429,7 +2685,7 @@ const file_meta_proto_rawDesc = "" +
 	"\breleases\x18\x02 \x01(\bR\breleases\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x04R\athroughB\x06\n" +
-	"\x04what\"\xd1\x01\n" +
+	"\x04what\"\xfd\x01\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -2438,7 +2694,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x0econtext_clones\x18\x05 \x01(\x04R\rcontextClones\x12\x1f\n" +
 	"\vlate_clones\x18\x06 \x01(\x04R\n" +
 	"lateClones\x12\x14\n" +
-	"\x05index\x18\a \x01(\x04R\x05index\"\xf5\x01\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\x12*\n" +
+	"\x06seeded\x18\x14 \x01(\v2\x12.realmfs.Seed.MarkR\x06seeded\"\xf5\x01\n" +
 	"\fShardSession\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\x120\n" +
@@ -2469,7 +2726,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 	return file_meta_proto_rawDescData
 }
 
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_meta_proto_goTypes = []any{
 	(*Event)(nil),                          // 0: realmfs.Event
 	(*Attempt)(nil),                        // 1: realmfs.Attempt
@@ -2480,98 +2737,113 @@ var file_meta_proto_goTypes = []any{
 	(*PrepareReply)(nil),                   // 6: realmfs.PrepareReply
 	(*FollowRequest)(nil),                  // 7: realmfs.FollowRequest
 	(*Events)(nil),                         // 8: realmfs.Events
-	(*Milestone)(nil),                      // 9: realmfs.Milestone
-	(*FlushRequest)(nil),                   // 10: realmfs.FlushRequest
-	(*TimelineCommand)(nil),                // 11: realmfs.TimelineCommand
-	(*TimelineTotals)(nil),                 // 12: realmfs.TimelineTotals
-	(*TimelineSession)(nil),                // 13: realmfs.TimelineSession
-	(*TimelineDir)(nil),                    // 14: realmfs.TimelineDir
-	(*SnapshotOutcome)(nil),                // 15: realmfs.SnapshotOutcome
-	(*ShardCommand)(nil),                   // 16: realmfs.ShardCommand
-	(*ShardTotals)(nil),                    // 17: realmfs.ShardTotals
-	(*ShardSession)(nil),                   // 18: realmfs.ShardSession
-	(*TreeLink)(nil),                       // 19: realmfs.TreeLink
-	(*Locks)(nil),                          // 20: realmfs.Locks
-	(*Remains)(nil),                        // 21: realmfs.Remains
-	(*Decision_Move)(nil),                  // 22: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 23: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 24: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 25: realmfs.Part.LinkEdit
-	(*TimelineCommand_Replan)(nil),         // 26: realmfs.TimelineCommand.Replan
-	(*ShardCommand_Acquire)(nil),           // 27: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 28: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 29: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 30: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Delivered_Stretch)(nil), // 31: realmfs.ShardCommand.Delivered.Stretch
-	(*Snapshot)(nil),                       // 32: realmfs.Snapshot
-	(*Empty)(nil),                          // 33: realmfs.Empty
-	(*MapChange)(nil),                      // 34: realmfs.MapChange
-	(*Inode)(nil),                          // 35: realmfs.Inode
-	(*Changes)(nil),                        // 36: realmfs.Changes
-	(*Header)(nil),                         // 37: realmfs.Header
-	(*OpenSessionRequest)(nil),             // 38: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 39: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 40: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 41: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 42: realmfs.JoinRequest
-	(*Session)(nil),                        // 43: realmfs.Session
-	(*CommitRequest)(nil),                  // 44: realmfs.CommitRequest
-	(*Outcome)(nil),                        // 45: realmfs.Outcome
-	(*Claims)(nil),                         // 46: realmfs.Claims
-	(*Lock)(nil),                           // 47: realmfs.Lock
-	(*Entry)(nil),                          // 48: realmfs.Entry
+	(*Seed)(nil),                           // 9: realmfs.Seed
+	(*Milestone)(nil),                      // 10: realmfs.Milestone
+	(*FlushRequest)(nil),                   // 11: realmfs.FlushRequest
+	(*TimelineCommand)(nil),                // 12: realmfs.TimelineCommand
+	(*TimelineTotals)(nil),                 // 13: realmfs.TimelineTotals
+	(*TimelineSession)(nil),                // 14: realmfs.TimelineSession
+	(*TimelineDir)(nil),                    // 15: realmfs.TimelineDir
+	(*SnapshotOutcome)(nil),                // 16: realmfs.SnapshotOutcome
+	(*ShardCommand)(nil),                   // 17: realmfs.ShardCommand
+	(*ShardTotals)(nil),                    // 18: realmfs.ShardTotals
+	(*ShardSession)(nil),                   // 19: realmfs.ShardSession
+	(*TreeLink)(nil),                       // 20: realmfs.TreeLink
+	(*Locks)(nil),                          // 21: realmfs.Locks
+	(*Remains)(nil),                        // 22: realmfs.Remains
+	(*Decision_Move)(nil),                  // 23: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 24: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 25: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 26: realmfs.Part.LinkEdit
+	(*Seed_Mark)(nil),                      // 27: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 28: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 29: realmfs.TimelineCommand.Replan
+	(*ShardCommand_Acquire)(nil),           // 30: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 31: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 32: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 33: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Delivered_Stretch)(nil), // 34: realmfs.ShardCommand.Delivered.Stretch
+	(*Snapshot)(nil),                       // 35: realmfs.Snapshot
+	(*Empty)(nil),                          // 36: realmfs.Empty
+	(*MapChange)(nil),                      // 37: realmfs.MapChange
+	(*Inode)(nil),                          // 38: realmfs.Inode
+	(*Changes)(nil),                        // 39: realmfs.Changes
+	(*Header)(nil),                         // 40: realmfs.Header
+	(*OpenSessionRequest)(nil),             // 41: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 42: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 43: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 44: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 45: realmfs.JoinRequest
+	(*Cluster)(nil),                        // 46: realmfs.Cluster
+	(*Session)(nil),                        // 47: realmfs.Session
+	(*CommitRequest)(nil),                  // 48: realmfs.CommitRequest
+	(*Outcome)(nil),                        // 49: realmfs.Outcome
+	(*Claims)(nil),                         // 50: realmfs.Claims
+	(*Lock)(nil),                           // 51: realmfs.Lock
+	(*Entry)(nil),                          // 52: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	32, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	33, // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	35, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	36, // 1: realmfs.Event.opened:type_name -> realmfs.Empty
 	2,  // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	34, // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	37, // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	1,  // 4: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	22, // 5: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	35, // 6: realmfs.Decision.made:type_name -> realmfs.Inode
-	23, // 7: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	24, // 8: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	25, // 9: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	36, // 10: realmfs.Part.changes:type_name -> realmfs.Changes
+	23, // 5: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	38, // 6: realmfs.Decision.made:type_name -> realmfs.Inode
+	24, // 7: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	25, // 8: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	26, // 9: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	39, // 10: realmfs.Part.changes:type_name -> realmfs.Changes
 	1,  // 11: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	3,  // 12: realmfs.Prepared.part:type_name -> realmfs.Part
-	37, // 13: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	40, // 13: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	4,  // 14: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	0,  // 15: realmfs.Events.events:type_name -> realmfs.Event
-	37, // 16: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	38, // 17: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	39, // 18: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	40, // 19: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	41, // 20: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	2,  // 21: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	42, // 22: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	26, // 23: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	43, // 24: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	1,  // 25: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	32, // 26: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	9,  // 27: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	8,  // 28: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	44, // 29: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	4,  // 30: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	27, // 31: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	29, // 32: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	33, // 33: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
-	30, // 34: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	45, // 35: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	9,  // 36: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	1,  // 37: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	46, // 38: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	47, // 39: realmfs.Locks.locks:type_name -> realmfs.Lock
-	35, // 40: realmfs.Remains.inode:type_name -> realmfs.Inode
-	48, // 41: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	34, // 42: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	28, // 43: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	31, // 44: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	27, // 15: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	0,  // 16: realmfs.Events.events:type_name -> realmfs.Event
+	9,  // 17: realmfs.Events.seed:type_name -> realmfs.Seed
+	27, // 18: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	27, // 19: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	23, // 20: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	35, // 21: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	28, // 22: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	37, // 23: realmfs.Seed.map:type_name -> realmfs.MapChange
+	40, // 24: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	41, // 25: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	42, // 26: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	43, // 27: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	44, // 28: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	2,  // 29: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	45, // 30: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	29, // 31: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	46, // 32: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	47, // 33: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	1,  // 34: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	35, // 35: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	10, // 36: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	8,  // 37: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	48, // 38: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	4,  // 39: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	30, // 40: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	32, // 41: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	36, // 42: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
+	33, // 43: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	27, // 44: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	49, // 45: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	10, // 46: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	1,  // 47: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	50, // 48: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	51, // 49: realmfs.Locks.locks:type_name -> realmfs.Lock
+	38, // 50: realmfs.Remains.inode:type_name -> realmfs.Inode
+	52, // 51: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	1,  // 52: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	37, // 53: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	31, // 54: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	34, // 55: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2590,7 +2862,7 @@ func file_meta_proto_init() {
 		(*Event_Decision)(nil),
 		(*Event_Map)(nil),
 	}
-	file_meta_proto_msgTypes[11].OneofWrappers = []any{
+	file_meta_proto_msgTypes[12].OneofWrappers = []any{
 		(*TimelineCommand_Open)(nil),
 		(*TimelineCommand_End)(nil),
 		(*TimelineCommand_Create)(nil),
@@ -2599,8 +2871,9 @@ func file_meta_proto_init() {
 		(*TimelineCommand_Join)(nil),
 		(*TimelineCommand_Replan_)(nil),
 		(*TimelineCommand_Forget)(nil),
+		(*TimelineCommand_Roster)(nil),
 	}
-	file_meta_proto_msgTypes[16].OneofWrappers = []any{
+	file_meta_proto_msgTypes[17].OneofWrappers = []any{
 		(*ShardCommand_Advance)(nil),
 		(*ShardCommand_Commit)(nil),
 		(*ShardCommand_Prepare)(nil),
@@ -2615,7 +2888,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -224,7 +224,8 @@ type HeartbeatRequest struct {
 	MapPosition uint64                 `protobuf:"varint,2,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	// Set, with the ended session, by a client that refuses changes until its
 	// lost writes are reported. The answer is then not FENCED.
-	Stuck         bool `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Stuck         bool   `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	RosterVersion uint64 `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,12 +281,20 @@ func (x *HeartbeatRequest) GetStuck() bool {
 	return false
 }
 
+func (x *HeartbeatRequest) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
 type HeartbeatReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Map           *MapChange             `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`                               // Always set; without records if nothing is new.
 	FreeBytes     uint64                 `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"` // For files, so after replication.
 	CapacityBytes uint64                 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	Reset_        bool                   `protobuf:"varint,4,opt,name=reset,proto3" json:"reset,omitempty"` // To a stuck client: an operator says to carry on.
+	Reset_        bool                   `protobuf:"varint,4,opt,name=reset,proto3" json:"reset,omitempty"`   // To a stuck client: an operator says to carry on.
+	Roster        *Cluster               `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"` // If it is newer.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +355,13 @@ func (x *HeartbeatReply) GetReset_() bool {
 		return x.Reset_
 	}
 	return false
+}
+
+func (x *HeartbeatReply) GetRoster() *Cluster {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
 }
 
 type SessionsReply struct {
@@ -745,6 +761,7 @@ type JoinReply struct {
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"` // The whole map.
+	Roster        *Cluster               `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -800,6 +817,13 @@ func (x *JoinReply) GetMap() *MapChange {
 	return nil
 }
 
+func (x *JoinReply) GetRoster() *Cluster {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
 // A store reports every wire.HeartbeatEvery, and at once when it has caught up,
 // has filled up, or wants a newer map. If the map shows an incarnation other
 // than its own, it joins again.
@@ -808,6 +832,7 @@ type ReportRequest struct {
 	Status        *StoreStatus           `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	MapPosition   uint64                 `protobuf:"varint,2,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	FencedAfter   uint64                 `protobuf:"varint,3,opt,name=fenced_after,json=fencedAfter,proto3" json:"fenced_after,omitempty"` // The last ReportReply.position.
+	RosterVersion uint64                 `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -863,11 +888,19 @@ func (x *ReportRequest) GetFencedAfter() uint64 {
 	return 0
 }
 
+func (x *ReportRequest) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
 type ReportReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Map           *MapChange             `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
 	Fenced        []uint64               `protobuf:"varint,3,rep,packed,name=fenced,proto3" json:"fenced,omitempty"` // Sessions fenced lately: refuse their writes.
+	Roster        *Cluster               `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"`        // If it is newer. It has every shard that `position` has.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -919,6 +952,13 @@ func (x *ReportReply) GetMap() *MapChange {
 func (x *ReportReply) GetFenced() []uint64 {
 	if x != nil {
 		return x.Fenced
+	}
+	return nil
+}
+
+func (x *ReportReply) GetRoster() *Cluster {
+	if x != nil {
+		return x.Roster
 	}
 	return nil
 }
@@ -999,6 +1039,250 @@ func (x *TimelineStatus) GetSettled() bool {
 	return false
 }
 
+// A meta node reports every wire.HeartbeatEvery.
+type MetaReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	RosterVersion uint64                 `protobuf:"varint,2,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	Tenure        uint64                 `protobuf:"varint,3,opt,name=tenure,proto3" json:"tenure,omitempty"` // 0 for a spare.
+	Recovering    bool                   `protobuf:"varint,4,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	Leads         []uint32               `protobuf:"varint,5,rep,packed,name=leads,proto3" json:"leads,omitempty"`
+	Join          bool                   `protobuf:"varint,6,opt,name=join,proto3" json:"join,omitempty"` // Put it on the roster, if it is not.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetaReport) Reset() {
+	*x = MetaReport{}
+	mi := &file_timeline_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetaReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetaReport) ProtoMessage() {}
+
+func (x *MetaReport) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetaReport.ProtoReflect.Descriptor instead.
+func (*MetaReport) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *MetaReport) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *MetaReport) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *MetaReport) GetTenure() uint64 {
+	if x != nil {
+		return x.Tenure
+	}
+	return 0
+}
+
+func (x *MetaReport) GetRecovering() bool {
+	if x != nil {
+		return x.Recovering
+	}
+	return false
+}
+
+func (x *MetaReport) GetLeads() []uint32 {
+	if x != nil {
+		return x.Leads
+	}
+	return nil
+}
+
+func (x *MetaReport) GetJoin() bool {
+	if x != nil {
+		return x.Join
+	}
+	return false
+}
+
+type MetaReportReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Roster        *Cluster               `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`  // If it is newer.
+	Outage        bool                   `protobuf:"varint,2,opt,name=outage,proto3" json:"outage,omitempty"` // Some group seems to have no leader.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetaReportReply) Reset() {
+	*x = MetaReportReply{}
+	mi := &file_timeline_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetaReportReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetaReportReply) ProtoMessage() {}
+
+func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetaReportReply.ProtoReflect.Descriptor instead.
+func (*MetaReportReply) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *MetaReportReply) GetRoster() *Cluster {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *MetaReportReply) GetOutage() bool {
+	if x != nil {
+		return x.Outage
+	}
+	return false
+}
+
+// ArrangeRequest makes one change to the roster, and is answered with the result.
+type ArrangeRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"` // Nothing happens unless it is the roster's, so a late repeat is harmless.
+	// Types that are valid to be assigned to What:
+	//
+	//	*ArrangeRequest_Shard
+	//	*ArrangeRequest_Drain
+	//	*ArrangeRequest_Forget
+	What          isArrangeRequest_What `protobuf_oneof:"what"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArrangeRequest) Reset() {
+	*x = ArrangeRequest{}
+	mi := &file_timeline_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArrangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArrangeRequest) ProtoMessage() {}
+
+func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArrangeRequest.ProtoReflect.Descriptor instead.
+func (*ArrangeRequest) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ArrangeRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ArrangeRequest) GetWhat() isArrangeRequest_What {
+	if x != nil {
+		return x.What
+	}
+	return nil
+}
+
+func (x *ArrangeRequest) GetShard() uint32 {
+	if x != nil {
+		if x, ok := x.What.(*ArrangeRequest_Shard); ok {
+			return x.Shard
+		}
+	}
+	return 0
+}
+
+func (x *ArrangeRequest) GetDrain() string {
+	if x != nil {
+		if x, ok := x.What.(*ArrangeRequest_Drain); ok {
+			return x.Drain
+		}
+	}
+	return ""
+}
+
+func (x *ArrangeRequest) GetForget() string {
+	if x != nil {
+		if x, ok := x.What.(*ArrangeRequest_Forget); ok {
+			return x.Forget
+		}
+	}
+	return ""
+}
+
+type isArrangeRequest_What interface {
+	isArrangeRequest_What()
+}
+
+type ArrangeRequest_Shard struct {
+	Shard uint32 `protobuf:"varint,1,opt,name=shard,proto3,oneof"` // Add the shard with this number, unless it exists.
+}
+
+type ArrangeRequest_Drain struct {
+	Drain string `protobuf:"bytes,2,opt,name=drain,proto3,oneof"`
+}
+
+type ArrangeRequest_Forget struct {
+	Forget string `protobuf:"bytes,3,opt,name=forget,proto3,oneof"`
+}
+
+func (*ArrangeRequest_Shard) isArrangeRequest_What() {}
+
+func (*ArrangeRequest_Drain) isArrangeRequest_What() {}
+
+func (*ArrangeRequest_Forget) isArrangeRequest_What() {}
+
 type SessionsReply_State struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -1010,7 +1294,7 @@ type SessionsReply_State struct {
 
 func (x *SessionsReply_State) Reset() {
 	*x = SessionsReply_State{}
-	mi := &file_timeline_proto_msgTypes[17]
+	mi := &file_timeline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1306,7 @@ func (x *SessionsReply_State) String() string {
 func (*SessionsReply_State) ProtoMessage() {}
 
 func (x *SessionsReply_State) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[17]
+	mi := &file_timeline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,17 +1357,21 @@ const file_timeline_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"-\n" +
 	"\x0fEndSessionReply\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"e\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\x8c\x01\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x14\n" +
-	"\x05stuck\x18\x03 \x01(\bR\x05stuck\"\x92\x01\n" +
+	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12%\n" +
+	"\x0eroster_version\x18\n" +
+	" \x01(\x04R\rrosterVersion\"\xbc\x01\n" +
 	"\x0eHeartbeatReply\x12$\n" +
 	"\x03map\x18\x01 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x02 \x01(\x04R\tfreeBytes\x12%\n" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12\x14\n" +
-	"\x05reset\x18\x04 \x01(\bR\x05reset\"\xbb\x01\n" +
+	"\x05reset\x18\x04 \x01(\bR\x05reset\x12(\n" +
+	"\x06roster\x18\n" +
+	" \x01(\v2\x10.realmfs.ClusterR\x06roster\"\xbb\x01\n" +
 	"\rSessionsReply\x128\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1c.realmfs.SessionsReply.StateR\bsessions\x1ap\n" +
 	"\x05State\x12*\n" +
@@ -1111,25 +1399,49 @@ const file_timeline_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06domain\x18\x03 \x01(\tR\x06domain\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"c\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"\x8d\x01\n" +
 	"\tJoinReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12$\n" +
-	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\"\x83\x01\n" +
+	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12(\n" +
+	"\x06roster\x18\x04 \x01(\v2\x10.realmfs.ClusterR\x06roster\"\xaa\x01\n" +
 	"\rReportRequest\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.realmfs.StoreStatusR\x06status\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12!\n" +
-	"\ffenced_after\x18\x03 \x01(\x04R\vfencedAfter\"g\n" +
+	"\ffenced_after\x18\x03 \x01(\x04R\vfencedAfter\x12%\n" +
+	"\x0eroster_version\x18\n" +
+	" \x01(\x04R\rrosterVersion\"\x91\x01\n" +
 	"\vReportReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x16\n" +
-	"\x06fenced\x18\x03 \x03(\x04R\x06fenced\"\xa6\x01\n" +
+	"\x06fenced\x18\x03 \x03(\x04R\x06fenced\x12(\n" +
+	"\x06roster\x18\n" +
+	" \x01(\v2\x10.realmfs.ClusterR\x06roster\"\xa6\x01\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
 	"\bsessions\x18\x03 \x01(\x04R\bsessions\x12$\n" +
 	"\x03map\x18\x04 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x18\n" +
-	"\asettled\x18\x05 \x01(\bR\asettledB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\asettled\x18\x05 \x01(\bR\asettled\"\xaf\x01\n" +
+	"\n" +
+	"MetaReport\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
+	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x16\n" +
+	"\x06tenure\x18\x03 \x01(\x04R\x06tenure\x12\x1e\n" +
+	"\n" +
+	"recovering\x18\x04 \x01(\bR\n" +
+	"recovering\x12\x14\n" +
+	"\x05leads\x18\x05 \x03(\rR\x05leads\x12\x12\n" +
+	"\x04join\x18\x06 \x01(\bR\x04join\"S\n" +
+	"\x0fMetaReportReply\x12(\n" +
+	"\x06roster\x18\x01 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
+	"\x06outage\x18\x02 \x01(\bR\x06outage\"|\n" +
+	"\x0eArrangeRequest\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x16\n" +
+	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x12\x16\n" +
+	"\x05drain\x18\x02 \x01(\tH\x00R\x05drain\x12\x18\n" +
+	"\x06forget\x18\x03 \x01(\tH\x00R\x06forgetB\x06\n" +
+	"\x04whatB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_timeline_proto_rawDescOnce sync.Once
@@ -1143,7 +1455,7 @@ func file_timeline_proto_rawDescGZIP() []byte {
 	return file_timeline_proto_rawDescData
 }
 
-var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_timeline_proto_goTypes = []any{
 	(*OpenSessionRequest)(nil),    // 0: realmfs.OpenSessionRequest
 	(*OpenSessionReply)(nil),      // 1: realmfs.OpenSessionReply
@@ -1162,29 +1474,37 @@ var file_timeline_proto_goTypes = []any{
 	(*ReportRequest)(nil),         // 14: realmfs.ReportRequest
 	(*ReportReply)(nil),           // 15: realmfs.ReportReply
 	(*TimelineStatus)(nil),        // 16: realmfs.TimelineStatus
-	(*SessionsReply_State)(nil),   // 17: realmfs.SessionsReply.State
-	(*MapChange)(nil),             // 18: realmfs.MapChange
-	(*Snapshot)(nil),              // 19: realmfs.Snapshot
-	(*StoreStatus)(nil),           // 20: realmfs.StoreStatus
-	(*Session)(nil),               // 21: realmfs.Session
+	(*MetaReport)(nil),            // 17: realmfs.MetaReport
+	(*MetaReportReply)(nil),       // 18: realmfs.MetaReportReply
+	(*ArrangeRequest)(nil),        // 19: realmfs.ArrangeRequest
+	(*SessionsReply_State)(nil),   // 20: realmfs.SessionsReply.State
+	(*MapChange)(nil),             // 21: realmfs.MapChange
+	(*Cluster)(nil),               // 22: realmfs.Cluster
+	(*Snapshot)(nil),              // 23: realmfs.Snapshot
+	(*StoreStatus)(nil),           // 24: realmfs.StoreStatus
+	(*Session)(nil),               // 25: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	18, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	17, // 1: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
-	8,  // 2: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	19, // 3: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
-	8,  // 4: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	19, // 5: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	18, // 6: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	20, // 7: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	18, // 8: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	18, // 9: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	21, // 10: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	21, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	22, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	20, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	8,  // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	23, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	8,  // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	23, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	21, // 7: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	22, // 8: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	24, // 9: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	21, // 10: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	22, // 11: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	21, // 12: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	22, // 13: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	25, // 14: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }
@@ -1194,13 +1514,18 @@ func file_timeline_proto_init() {
 	}
 	file_store_proto_init()
 	file_types_proto_init()
+	file_timeline_proto_msgTypes[19].OneofWrappers = []any{
+		(*ArrangeRequest_Shard)(nil),
+		(*ArrangeRequest_Drain)(nil),
+		(*ArrangeRequest_Forget)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timeline_proto_rawDesc), len(file_timeline_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

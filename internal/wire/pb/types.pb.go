@@ -1186,13 +1186,19 @@ func (x *MapChange) GetGroups() []*Group {
 	return nil
 }
 
-// Cluster is what never changes. Every meta node hosts every Raft group: the
-// timeline is group 0, and the shards are 1 to `shards`.
+// Cluster is the roster: which meta node hosts which Raft group (see package
+// roster). The timeline is group 0, and the shards are 1 to `shards`.
 type Cluster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Metas         []string               `protobuf:"bytes,2,rep,name=metas,proto3" json:"metas,omitempty"`
-	Shards        uint32                 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Metas    []string               `protobuf:"bytes,2,rep,name=metas,proto3" json:"metas,omitempty"` // Spares too.
+	Shards   uint32                 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
+	Version  uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Crews    []*Crew                `protobuf:"bytes,5,rep,name=crews,proto3" json:"crews,omitempty"`
+	Draining []string               `protobuf:"bytes,6,rep,name=draining,proto3" json:"draining,omitempty"` // To give up their seats, and take no others.
+	// The shards that get new directories: all but one that is being added.
+	Open          uint32 `protobuf:"varint,7,opt,name=open,proto3" json:"open,omitempty"`
+	Tenures       uint64 `protobuf:"varint,8,opt,name=tenures,proto3" json:"tenures,omitempty"` // The last one given out.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1244,6 +1250,154 @@ func (x *Cluster) GetMetas() []string {
 func (x *Cluster) GetShards() uint32 {
 	if x != nil {
 		return x.Shards
+	}
+	return 0
+}
+
+func (x *Cluster) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Cluster) GetCrews() []*Crew {
+	if x != nil {
+		return x.Crews
+	}
+	return nil
+}
+
+func (x *Cluster) GetDraining() []string {
+	if x != nil {
+		return x.Draining
+	}
+	return nil
+}
+
+func (x *Cluster) GetOpen() uint32 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
+func (x *Cluster) GetTenures() uint64 {
+	if x != nil {
+		return x.Tenures
+	}
+	return 0
+}
+
+// Crew is the meta nodes that host the same groups.
+type Crew struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seats         []*Seat                `protobuf:"bytes,1,rep,name=seats,proto3" json:"seats,omitempty"`
+	Groups        []uint32               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Founded       bool                   `protobuf:"varint,3,opt,name=founded,proto3" json:"founded,omitempty"` // Set before any of its shards serves.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Crew) Reset() {
+	*x = Crew{}
+	mi := &file_types_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Crew) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Crew) ProtoMessage() {}
+
+func (x *Crew) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Crew.ProtoReflect.Descriptor instead.
+func (*Crew) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Crew) GetSeats() []*Seat {
+	if x != nil {
+		return x.Seats
+	}
+	return nil
+}
+
+func (x *Crew) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Crew) GetFounded() bool {
+	if x != nil {
+		return x.Founded
+	}
+	return false
+}
+
+type Seat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Tenure        uint64                 `protobuf:"varint,2,opt,name=tenure,proto3" json:"tenure,omitempty"` // Names this node's stay in this seat, and is never reused.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seat) Reset() {
+	*x = Seat{}
+	mi := &file_types_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seat) ProtoMessage() {}
+
+func (x *Seat) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seat.ProtoReflect.Descriptor instead.
+func (*Seat) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Seat) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Seat) GetTenure() uint64 {
+	if x != nil {
+		return x.Tenure
 	}
 	return 0
 }
@@ -1348,11 +1502,23 @@ const file_types_proto_rawDesc = "" +
 	"\tMapChange\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0e.realmfs.StoreR\x06stores\x12&\n" +
-	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\"G\n" +
+	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\"\xd0\x01\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05metas\x18\x02 \x03(\tR\x05metas\x12\x16\n" +
-	"\x06shards\x18\x03 \x01(\rR\x06shardsB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x06shards\x18\x03 \x01(\rR\x06shards\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12#\n" +
+	"\x05crews\x18\x05 \x03(\v2\r.realmfs.CrewR\x05crews\x12\x1a\n" +
+	"\bdraining\x18\x06 \x03(\tR\bdraining\x12\x12\n" +
+	"\x04open\x18\a \x01(\rR\x04open\x12\x18\n" +
+	"\atenures\x18\b \x01(\x04R\atenures\"]\n" +
+	"\x04Crew\x12#\n" +
+	"\x05seats\x18\x01 \x03(\v2\r.realmfs.SeatR\x05seats\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x18\n" +
+	"\afounded\x18\x03 \x01(\bR\afounded\"8\n" +
+	"\x04Seat\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06tenure\x18\x02 \x01(\x04R\x06tenureB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_types_proto_rawDescOnce sync.Once
@@ -1367,7 +1533,7 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_types_proto_goTypes = []any{
 	(Failure_Code)(0), // 0: realmfs.Failure.Code
 	(*Empty)(nil),     // 1: realmfs.Empty
@@ -1386,6 +1552,8 @@ var file_types_proto_goTypes = []any{
 	(*Group)(nil),     // 14: realmfs.Group
 	(*MapChange)(nil), // 15: realmfs.MapChange
 	(*Cluster)(nil),   // 16: realmfs.Cluster
+	(*Crew)(nil),      // 17: realmfs.Crew
+	(*Seat)(nil),      // 18: realmfs.Seat
 }
 var file_types_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Failure.code:type_name -> realmfs.Failure.Code
@@ -1395,11 +1563,13 @@ var file_types_proto_depIdxs = []int32{
 	9,  // 4: realmfs.Place.trail:type_name -> realmfs.Edge
 	13, // 5: realmfs.MapChange.stores:type_name -> realmfs.Store
 	14, // 6: realmfs.MapChange.groups:type_name -> realmfs.Group
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	17, // 7: realmfs.Cluster.crews:type_name -> realmfs.Crew
+	18, // 8: realmfs.Crew.seats:type_name -> realmfs.Seat
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -1413,7 +1583,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+func newShards() *cobra.Command {
+	var target targetFlags
+	cmd := &cobra.Command{Use: "shards", Short: "Add metadata shards to a running cluster"}
+	target.register(cmd)
+	cmd.AddCommand(&cobra.Command{
+		Use:   "add",
+		Short: "Add one shard",
+		Long: `Add one shard. It gets its share of the directories that are made in the top three
+levels from then on; nothing moves to it.
+
+If enough spares are up, they form a new crew for it. Otherwise it goes to the crew
+that has the fewest. Start spares with 'realmfs meta --join'.`,
+		Example: "  realmfs shards add --metas meta1:7100",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return target.run(func(network wire.Network, metas []string) error {
+				shard, crew, err := admin.AddShard(cmd.Context(), network, metas)
+				if err == nil {
+					cmd.Printf("Added shard %d, on %s.\n", shard, strings.Join(crew, ", "))
+				}
+				return err
+			})
+		},
+	})
+	return cmd
+}
+
+func newMetas() *cobra.Command {
+	var target targetFlags
+	drain := func(remove bool, done string) func(*cobra.Command, []string) error {
+		return func(cmd *cobra.Command, args []string) error {
+			return target.run(func(network wire.Network, metas []string) error {
+				err := admin.DrainMeta(cmd.Context(), network, metas, args[0], remove)
+				if err == nil {
+					cmd.Printf("%s %s.\n", done, args[0])
+				}
+				return err
+			})
+		}
+	}
+	cmd := &cobra.Command{
+		Use:   "metas",
+		Short: "Drain and remove meta nodes",
+		Long: `Drain and remove meta nodes. 'realmfs meta --join' adds one, as a spare, and
+'realmfs status' lists them.
+
+A spare takes over by copying from the rest of the crew. Until it has done so, the
+crew has one failure less to spare.`,
+		Example: `  realmfs meta --join --metas meta1:7100 --data /var/lib/realmfs/meta --listen meta4:7100
+  realmfs metas remove meta2:7100 --metas meta1:7100`,
+	}
+	target.register(cmd)
+	cmd.AddCommand(
+		&cobra.Command{
+			Use: "drain HOST:PORT", Short: "Give a node's seat to a spare, and wait until that has caught up",
+			Args: cobra.ExactArgs(1), RunE: drain(false, "Drained"),
+		},
+		&cobra.Command{
+			Use: "remove HOST:PORT", Short: "Drain a node, dead or alive, and forget it; if it is running, it exits",
+			Args: cobra.ExactArgs(1), RunE: drain(true, "Removed"),
+		},
+	)
+	return cmd
+}

@@ -1,0 +1,189 @@
+package roster
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// liveFor is how long a report counts: until the next, due in a second, is late.
+const liveFor = 1500 * time.Millisecond
+
+// Health is what the timeline's leader has heard of each meta node, by address.
+type Health map[string]Heard
+
+// Heard is a node's last report, if any, and the silence since.
+type Heard struct {
+	Report *pb.MetaReport
+	Silent time.Duration
+}
+
+func (h Heard) live() bool { return h.Report != nil && h.Silent <= liveFor }
+
+// Unheard reports whether some node has not yet had the time to report.
+func (h Health) Unheard(c *pb.Cluster) bool {
+	return slices.ContainsFunc(c.Metas, func(address string) bool { return h[address].Report == nil && h[address].Silent <= liveFor })
+}
+
+// spares returns the live nodes that can take a seat.
+func (h Health) spares(c *pb.Cluster) []string {
+	return slices.DeleteFunc(slices.Clone(c.Metas), func(address string) bool {
+		return !h[address].live() || Tenure(c, address) != 0 || slices.Contains(c.Draining, address)
+	})
+}
+
+// unclaimed returns the spares that no drain is waiting for.
+func (h Health) unclaimed(c *pb.Cluster) []string {
+	spares := h.spares(c)
+	for _, address := range c.Draining {
+		if Tenure(c, address) != 0 && len(spares) > 0 {
+			spares = spares[1:]
+		}
+	}
+	return spares
+}
+
+// Leaderless reports whether there is a group that no live node leads.
+func (h Health) Leaderless(c *pb.Cluster) bool {
+	led := map[uint32]bool{}
+	for _, heard := range h {
+		if heard.Report != nil && heard.Silent <= 2*liveFor {
+			for _, group := range heard.Report.Leads {
+				led[group] = true
+			}
+		}
+	}
+	for group := range c.Open + 1 {
+		if !led[group] {
+			return true
+		}
+	}
+	return false
+}
+
+func next(c *pb.Cluster) *pb.Cluster {
+	c = proto.CloneOf(c)
+	c.Version++
+	return c
+}
+
+// Enlist adds a node as a spare. Like the other changes, it returns nil if
+// there is nothing to change.
+func Enlist(c *pb.Cluster, address string) (*pb.Cluster, error) {
+	if slices.Contains(c.Metas, address) {
+		return nil, nil
+	}
+	if len(c.Metas) >= MaxMetas {
+		return nil, fmt.Errorf("a cluster has at most %d meta nodes", MaxMetas)
+	}
+	c = next(c)
+	c.Metas = append(c.Metas, address)
+	return c, nil
+}
+
+// Drain marks a node, so that Replace gives its seat away and it gets no other.
+func Drain(c *pb.Cluster, health Health, address string) (*pb.Cluster, error) {
+	switch crew, _ := Seat(c, address); {
+	case !slices.Contains(c.Metas, address):
+		return nil, fmt.Errorf("%s is not one of the meta nodes", address)
+	case slices.Contains(c.Draining, address):
+		return nil, nil
+	case len(crew.GetSeats()) == 1:
+		return nil, fmt.Errorf("%s has the only copy of its groups, which cannot be moved", address)
+	case crew != nil && len(health.unclaimed(c)) == 0:
+		return nil, fmt.Errorf("no spare is up to take over from %s: start one with 'realmfs meta --join'", address)
+	}
+	c = next(c)
+	c.Draining = append(c.Draining, address)
+	return c, nil
+}
+
+// Forget takes a node that has no seat off the roster.
+func Forget(c *pb.Cluster, address string) (*pb.Cluster, error) {
+	if !slices.Contains(c.Metas, address) {
+		return nil, nil
+	}
+	if Tenure(c, address) != 0 {
+		return nil, fmt.Errorf("%s still has a seat: drain it first", address)
+	}
+	c = next(c)
+	same := func(other string) bool { return other == address }
+	c.Metas, c.Draining = slices.DeleteFunc(c.Metas, same), slices.DeleteFunc(c.Draining, same)
+	return c, nil
+}
+
+// AddShard gives the next shard to a new crew if there are enough spares, and
+// otherwise to the crew with the fewest groups.
+func AddShard(c *pb.Cluster, health Health, shard uint32) (*pb.Cluster, error) {
+	switch {
+	case shard <= c.Shards:
+		return nil, nil
+	case shard > realm.MaxShards:
+		return nil, fmt.Errorf("a cluster has at most %d shards", realm.MaxShards)
+	case shard != c.Open+1:
+		return nil, fmt.Errorf("shard %d must be ready first", c.Open+1)
+	}
+	c = next(c)
+	crew := slices.MinFunc(c.Crews, func(a, b *pb.Crew) int { return len(a.Groups) - len(b.Groups) })
+	if spares := health.unclaimed(c); len(spares) >= len(crew.Seats) {
+		crew = addCrew(c, spares[:len(crew.Seats)])
+	}
+	c.Shards++
+	crew.Groups = append(crew.Groups, c.Shards)
+	return c, nil
+}
+
+// Started notes that a shard has its starting state, and is about to serve.
+func Started(c *pb.Cluster, shard realm.Shard) *pb.Cluster {
+	if uint32(shard) <= c.Open && Founded(c, CrewOf(c, shard)) {
+		return nil
+	}
+	c = next(c)
+	c.Open, CrewOf(c, shard).Founded = max(c.Open, uint32(shard)), true
+	return c
+}
+
+// Replace gives a spare the seat of one node that is draining, or has been silent
+// for too long. That loses the seat's data as surely as an empty disk does, so it
+// waits until the rest of the crew can make up for that (R15).
+func Replace(c *pb.Cluster, health Health, patience time.Duration) (changed *pb.Cluster, from, to string) {
+	spares := health.spares(c)
+	if len(spares) == 0 {
+		return nil, "", ""
+	}
+	for i, crew := range c.Crews {
+		for place, seat := range crew.Seats {
+			heard := health[seat.Address]
+			// One that hands its groups over first costs no election.
+			drained := slices.Contains(c.Draining, seat.Address) && (!heard.live() || len(heard.Report.Leads) == 0)
+			if (drained || heard.Silent > patience) && health.canSpare(crew, place) {
+				c = next(c)
+				c.Tenures++
+				c.Crews[i].Seats[place] = &pb.Seat{Address: spares[0], Tenure: c.Tenures}
+				return c, seat.Address, spares[0]
+			}
+		}
+	}
+	return nil, "", ""
+}
+
+// canSpare reports whether a majority of a crew has recovered without one seat,
+// and no other seat is in the middle of doing so.
+func (h Health) canSpare(crew *pb.Crew, place int) bool {
+	whole := 0
+	for i, seat := range crew.Seats {
+		switch heard := h[seat.Address]; {
+		case i == place || !heard.live():
+		case heard.Report.Tenure != seat.Tenure || heard.Report.Recovering:
+			return false
+		default:
+			whole++
+		}
+	}
+	return whole > len(crew.Seats)/2
+}
