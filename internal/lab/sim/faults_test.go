@@ -33,17 +33,18 @@ import (
 // When the faults stop, all calls must return and the cluster must become Tidy,
 // and once more after everything has been deleted.
 func TestFaults(t *testing.T) {
-	forSeeds(t, 3, func(t *trial) error {
-		ctx, cancel := context.WithTimeout(t.t.Context(), time.Hour)
-		defer cancel()
-		f := newFarm(t)
-		for _, phase := range []func(context.Context) error{f.build, f.work, f.judge, f.demolish} {
-			if err := phase(ctx); err != nil {
-				return err
-			}
+	forSeeds(t, 3, func(t *trial) error { return newFarm(t, nil).run() })
+}
+
+func (f *farm) run() error {
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Hour)
+	defer cancel()
+	for _, phase := range []func(context.Context) error{f.build, f.work, f.judge, f.demolish} {
+		if err := phase(ctx); err != nil {
+			return err
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 const (
@@ -61,6 +62,9 @@ type farm struct {
 	// and no server fails.
 	calm   simnet.Conditions
 	gentle bool
+	// With growing, the roster changes. With hasty, it does so at any long fault,
+	// which then is the one loss of a meta's data that P4 covers.
+	growing, hasty bool
 
 	mounts      []*mount
 	renderers   []*renderer
@@ -74,7 +78,7 @@ type farm struct {
 	stirs    []chan struct{}
 }
 
-func newFarm(t *trial) *farm {
+func newFarm(t *trial, reshape func(*farm, *Options)) *farm {
 	random := t.stream()
 	f := &farm{trial: t, random: random, gentle: random.IntN(8) == 0}
 	f.calm = simnet.Conditions{Delay: 50 * time.Microsecond, Jitter: pick(random, 50*time.Microsecond, time.Millisecond)}
@@ -106,6 +110,9 @@ func newFarm(t *trial) *farm {
 				trap.(func())()
 			}
 		},
+	}
+	if reshape != nil {
+		reshape(f, &options)
 	}
 	t.note("%d metas, %d shards, %d stores, network %+v, gentle %v", options.Metas, options.Shards, options.Stores, f.calm, f.gentle)
 	t.boot(options)

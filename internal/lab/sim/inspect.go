@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/realm"
@@ -53,7 +54,8 @@ func (c *Cluster) MetasHealthy(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(latest.Metas) != len(c.Metas) || len(latest.Draining) > 0 || latest.Open != latest.Shards {
+	seated := func(address string) bool { return roster.Tenure(latest, address) != 0 }
+	if len(latest.Metas) != len(c.Metas) || slices.ContainsFunc(latest.Draining, seated) || latest.Open != latest.Shards {
 		return fmt.Errorf("the roster is changing: %v", latest)
 	}
 	for _, server := range c.Metas {

@@ -22,6 +22,7 @@ type nemesis struct {
 	backups map[*Server]*simdisk.Disk
 	// A damaged flag is set from a destruction until the cluster says it is repaired.
 	metaDamaged, storeDamaged atomic.Bool
+	removing                  atomic.Bool
 }
 
 // fault is one fault under way.
@@ -71,6 +72,10 @@ func (n *nemesis) run(ctx context.Context) {
 	var kinds []faultKind
 	for range 2 + n.random.IntN(6) {
 		kinds = append(kinds, pick(n.random, all...))
+	}
+	if n.growing {
+		kinds = append(kinds, growthFaults(n.random, len(kinds))...)
+		n.metaDamaged.Store(n.hasty)
 	}
 	for range 2 {
 		n.stir()
