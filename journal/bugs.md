@@ -59,3 +59,60 @@ preallocated space.
 **Cause.** The store gave up its ballast so that the index could be written, and compaction took that
 space first. No segment may be removed until the index is durable.
 **Fix.** Segments never take the last 4 MiB of a disk. Test: `TestCompactionLeavesTheLastSpaceToTheIndex`.
+
+## A late repeat of a request took a lease that nobody knew of
+
+**Symptom.** In about one simulation in 70, a shard still had a lease when every file was closed.
+The next writer would have waited 30 s, and then the innocent holder would have been fenced.
+**Cause.** Asking for a lease is idempotent only until the lease is released. A delayed copy of the
+request arrived after that, and the client had stopped polling the shard, so it heard no recall.
+**Fix.** A session numbers these requests, and each release tells the shard which still stand
+(`Claims`). Test: `TestLateRepeatTakesNoLease`.
+
+## Two equal renames both succeeded
+
+**Symptom.** Two clients moved one name to the same place on another shard, and both were told that
+they had done it. One simulation in 100. Programs that claim work by renaming would both have it.
+**Cause.** The slower driver read the source before the other's rename, and the target after it. It
+saw two names of one file, for which POSIX says to do nothing, so it locked and checked nothing.
+**Fix.** Such a rename checks both entries under their locks. Test: `TestOnlyOneOfTwoEqualRenamesSucceeds`.
+
+## A writer lost its writes to a partition of 26 s
+
+**Symptom.** A client was cut off from the stores for 26 s while its lease was recalled. It was
+fenced 5 s after the partition had ended.
+**Cause.** Each time that staging timed out, the client doubled its patience, up to 30 s, to survive
+overload. So it sat waiting for a request that had been lost. Our first fix missed that reading a
+base, to move a write to another group, waits 10 s in the same way.
+**Fix.** More than 2 s of patience is only for stores that have just answered a small call.
+Test: `TestWriterCutOffFromStoresForUnder30SecondsLosesNothing`.
+
+## An outage of some stores fenced a client
+
+**Symptom.** Three of five stores were down for 43 s, and a client that was alive lost its writes.
+**Cause.** A recall's 30 s stood still only while *no* group had a quorum. But a partial overwrite
+needs its base, which is in one particular group.
+**Fix.** They stand still while *any* group lacks a quorum, or every group is full. The price: for
+that long, a client that sends heartbeats and ignores a recall keeps its lease.
+Test: `TestOutageOfOneGroupFencesNobody`.
+
+## A store kept a released version for as long as its writer was idle
+
+**Symptom.** In one simulation in 1,000, a store that had lost power kept a version that nobody named.
+**Cause.** A shard judges an unnamed version by the floor below which its session will commit no
+more. A version can be committed above that floor, if an older one waits for another shard. Once
+released it looked staged again, so a store that had lost the release, or got a late repeat of
+the write, kept it. We worked this out from the code, and a directed test then showed it.
+**Fix.** The client raises the floor soon after such a commit, as it does for abandoned versions.
+Test: `TestReleasedVersionOfAnIdleSessionDoesNotComeBack`.
+
+## Mistakes in the simulation itself
+
+- The bound on old records forgot that every shard keeps each directory's past parent. It now counts those.
+- The model test took a client's own writes for committed after it had synced only the others.
+- A client was rightly fenced after a lost message had held up its log for 4 s and a partition
+  for 26 s more. On a network that loses messages, 6 s now count towards the 30. On others, none do.
+- Pebble retries a compaction of damaged data without a pause, which stopped the simulated clock.
+  Reads now take time.
+- A meta that reads rot in its state is meant to panic, and start again empty. That ended the test's
+  process, so those files are no longer corrupted in the simulation. `realmfs torture` corrupts real disks.

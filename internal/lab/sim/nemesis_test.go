@@ -57,6 +57,7 @@ var serverFaults = []faultKind{
 	{"full disks", (*fault).fill},
 	{"empty disk", (*fault).emptyDisk},
 	{"old disk", (*fault).oldDisk},
+	{"destroy one of few copies", (*fault).hardCase},
 	{"corrupt bytes", (*fault).corrupt},
 }
 
@@ -211,11 +212,12 @@ func (f *fault) partition(ctx context.Context) {
 		}
 	}
 	others = slices.DeleteFunc(others, func(name string) bool { return slices.Contains(side, name) || f.random.IntN(8) == 0 })
-	f.sever(ctx, f.span(), side, others, f.mounts...)
+	f.sever(ctx, f.someWay(), f.span(), side, others, f.mounts...)
 }
 
-func (f *fault) sever(ctx context.Context, span time.Duration, side, others []string, hindered ...*mount) {
-	way := pick(f.random, "<>", "<>", ">", "<")
+func (f *fault) someWay() string { return pick(f.random, "<>", "<>", ">", "<") }
+
+func (f *fault) sever(ctx context.Context, way string, span time.Duration, side, others []string, hindered ...*mount) {
 	each := func(do func(from, to string)) {
 		for _, a := range side {
 			for _, b := range others {
@@ -311,6 +313,32 @@ func (f *fault) oldDisk(ctx context.Context) {
 	f.destroy(ctx, server, func() { server.SwapDisk(backup) })
 }
 
+// hardCase lets some servers fall behind. Just as they return, another loses its
+// disk, and the rest, who alone hold the latest, are cut off.
+func (f *fault) hardCase(ctx context.Context) {
+	peers := slices.Clone(pick(f.random, f.Metas, f.Stores))
+	f.random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	lagging := 1 + f.random.IntN(len(peers)-1)
+	victim, behind, ahead := peers[0], Names(peers[1:1+lagging]), Names(peers[1+lagging:])
+	everyone := Names(f.Servers())
+	for _, m := range f.mounts {
+		everyone = append(everyone, m.name)
+	}
+	f.stir()
+	f.sever(ctx, "<>", upTo(f.random, 1500*time.Millisecond), behind, everyone, f.mounts...)
+	var both sync.WaitGroup
+	other := &fault{nemesis: f.nemesis, random: f.stream(), kind: "partition"}
+	both.Go(func() {
+		_ = wire.Sleep(ctx, upTo(other.random, 30*time.Millisecond)) // Perhaps the victim has just heard from them.
+		other.sever(ctx, "<>", other.span(), ahead, everyone, f.mounts...)
+	})
+	f.destroy(ctx, victim, func() {
+		victim.SwapDisk(pick(f.random, simdisk.New(DiskCapacity), f.backups[victim].Copy()))
+		victim.Start()
+	})
+	both.Wait()
+}
+
 // corrupt often restarts the server too, since much is read only at the start.
 func (f *fault) corrupt(ctx context.Context) {
 	server := pick(f.random, f.someServer(), pick(f.random, f.Stores...))
@@ -350,7 +378,7 @@ func (f *fault) pauseClient(ctx context.Context) {
 
 func (f *fault) cutClient(ctx context.Context) {
 	m := pick(f.random, f.mounts...)
-	f.sever(ctx, f.clientSpan(), []string{m.name}, Names(pick(f.random, f.Metas, f.Stores, f.Servers())), m)
+	f.sever(ctx, f.someWay(), f.clientSpan(), []string{m.name}, Names(pick(f.random, f.Metas, f.Stores, f.Servers())), m)
 }
 
 // crashClient mostly has an operator end the session, which saves simulating 30 seconds.

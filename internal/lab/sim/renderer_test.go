@@ -51,14 +51,26 @@ type renderer struct {
 	*worker
 	mount   *mount
 	journal *handle
+	queued  []func(*worker) call
 	// session was the client's when the last confirmed call began, or 0.
 	session uint64
 }
 
 func (r *renderer) act(ctx context.Context) error {
 	plan := (*worker).planAny
-	if r.oneIn(12) {
+	switch {
+	case len(r.queued) > 0:
+		plan, r.queued = r.queued[0], r.queued[1:]
+	case r.oneIn(12):
 		plan = r.planJournal
+	case r.oneIn(12) && len(r.handles) > 1:
+		// Writes that alternate between files and shards are where P2 is at risk.
+		r.queued = append(slices.Repeat([]func(*worker) call{(*worker).planWrite}, 4), (*worker).planSync)
+		for len(r.queued) > 0 {
+			if err := r.act(ctx); err != nil {
+				return err
+			}
+		}
 	}
 	session, confirmed := r.client.Session(), r.confirmed
 	if err := r.step(ctx, plan); err != nil {

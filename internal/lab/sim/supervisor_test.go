@@ -104,35 +104,44 @@ type supervisor struct {
 func (s *supervisor) act(ctx context.Context) error {
 	s.serial++
 	s.count("calls", 1)
-	return pick(s.random, s.take, s.take, s.drop, s.reread, s.move, s.move, s.move, s.race)(ctx)
+	return pick(s.random, s.take, s.take, s.drop, s.drop, s.reread, s.move, s.move, s.move, s.race)(ctx)
 }
 
 func (s *supervisor) someDir() string {
 	return pick(s.random, slices.Sorted(maps.Keys(s.shared.dirs))...)
 }
 
+// take sometimes takes a few in a row, so that one falls between two commits.
 func (s *supervisor) take(ctx context.Context) error {
-	t := &taken{dir: s.someDir(), name: fmt.Sprint(s.name, "-", s.serial)}
-	s.note("%s takes %v", s.name, t)
-	dir, start := s.shared.dirs[t.dir], time.Now()
-	t.confirmed, _ = s.progress()
-	made, err := s.client.CreateSnapshot(ctx, client.Ref{Node: dir}, t.name, client.SnapshotOptions{Flush: pick(s.random, 0, 0, 0, 100*time.Millisecond)})
-	_, t.issued = s.progress()
-	if err != nil {
-		return fmt.Errorf("taking %v: %w", t, err)
+	var series []*taken
+	start := time.Now()
+	for i := range pick(s.random, 1, 1, 3) {
+		t := &taken{dir: s.someDir(), name: fmt.Sprint(s.name, "-", s.serial, "-", i)}
+		s.note("%s takes %v", s.name, t)
+		dir, options := s.shared.dirs[t.dir], client.SnapshotOptions{Flush: pick(s.random, 0, 0, 0, 100*time.Millisecond)}
+		t.confirmed, _ = s.progress()
+		made, err := s.client.CreateSnapshot(ctx, client.Ref{Node: dir}, t.name, options)
+		_, t.issued = s.progress()
+		if err != nil {
+			return fmt.Errorf("taking %v: %w", t, err)
+		}
+		s.note("%s has %v at %d", s.name, t, made.Sequence)
+		t.top, series = client.Node{Snapshot: made.Sequence, Ino: dir.Ino}, append(series, t)
 	}
-	s.note("%s has %v at %d", s.name, t, made.Sequence)
-	t.top = client.Node{Snapshot: made.Sequence, Ino: dir.Ino}
-	if t.reader, err = s.readSnapshot(ctx, s.client, t); err != nil {
-		return err
+	for _, t := range slices.Backward(series) {
+		var err error
+		if t.reader, err = s.readSnapshot(ctx, s.client, t); err != nil {
+			return err
+		}
+		if took := time.Since(start); s.gentle && took > 2*time.Second {
+			return fmt.Errorf("P5: taking and reading %v took %v, though only clients failed", t, took)
+		}
+		start = time.Now()
 	}
-	if took := time.Since(start); s.gentle && took > 2*time.Second {
-		return fmt.Errorf("P5: taking and reading %v took %v, though only clients failed", t, took)
-	}
-	s.live = append(s.live, t)
+	s.live = append(s.live, series...)
 	s.shared.mu.Lock()
 	defer s.shared.mu.Unlock()
-	s.shared.taken = append(s.shared.taken, t)
+	s.shared.taken = append(s.shared.taken, series...)
 	return nil
 }
 
