@@ -37,7 +37,7 @@ func Found(metas []string, shards, seats int) (*pb.Cluster, error) {
 	}
 	switch {
 	case seats%2 != 1 || seats > MaxSeats:
-		return nil, fmt.Errorf("a crew needs 1, 3, 5 or 7 meta nodes, not %d", seats)
+		return nil, fmt.Errorf("a cluster needs crews of 1, 3, 5 or 7 meta nodes, not %d", seats)
 	case len(metas) < seats || len(metas) > MaxMetas:
 		return nil, fmt.Errorf("the cluster needs %d to %d meta nodes, not %d", seats, MaxMetas, len(metas))
 	case shards < 0 || shards > realm.MaxShards:
