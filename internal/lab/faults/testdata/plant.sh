@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Shows that `realmfs torture` can fail. Applies each patch of this directory, or
 # those given, to a copy of the last commit, and tortures the result. A patch
-# starts with the promise that it breaks, and the flags of the run that should
-# notice. Needs root. JOBS says how many run side by side.
+# starts with a pattern for the promise that it breaks, and the flags of a run
+# that should notice. Needs root. JOBS says how many run side by side.
 set -uo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 top=$(git -C "$here" rev-parse --show-toplevel)
@@ -23,7 +23,7 @@ plant() {
   "$work/$name/realmfs" torture --dir "$work/$name/run" "${flags[@]}" >"$work/$name.log" 2>&1
   rm -rf "${work:?}/$name"
   found=$(sed -n 's/^VIOLATION of \(.*\) at [0-9:.]*: .*/\1/p' "$work/$name.log" | sort -u)
-  if ! grep -qx "$promise" <<<"$found"; then
+  if ! grep -qxE "$promise" <<<"$found"; then
     echo "MISSED  $name: no violation of $promise; see $work/$name.log"
     return 1
   fi

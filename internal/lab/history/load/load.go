@@ -56,7 +56,7 @@ type load struct {
 func newLoad(config Config) *load {
 	l := &load{Config: config, name: uniqueID().String()}
 	for _, m := range config.Mounts {
-		l.mounts = append(l.mounts, &mount{Mount: m, load: l, fresh: make(chan snapshot, 1)})
+		l.mounts = append(l.mounts, &mount{Mount: m, load: l, fresh: make(chan snapshot, 1), taken: make(chan string)})
 	}
 	return l
 }
@@ -82,7 +82,7 @@ func Run(ctx context.Context, config Config) error {
 	var stream uint64
 	for _, m := range l.mounts {
 		jobs := []func(context.Context, *client, *mathrand.Rand){
-			busyWriter, busyWriter, idleWriter, takeSnapshot, reviewFresh, reviewAny, deleteSnapshot, peek, retire,
+			busyWriter, busyWriter, idleWriter, promptWriter, takeSnapshot, reviewFresh, reviewAny, deleteSnapshot, peek, retire,
 		}
 		for _, dir := range history.LogDirs() {
 			jobs = append(jobs, logWriter(dir))
@@ -129,6 +129,7 @@ type mount struct {
 	Mount
 	load  *load
 	fresh chan snapshot // Just made on another mount.
+	taken chan string   // The directory of one, for a writer that waits for it.
 
 	mu sync.Mutex
 	// The last is current. The others stay open, lest a number be used again.

@@ -72,6 +72,12 @@ func takeSnapshot(ctx context.Context, c *client, random *rand.Rand) {
 	if !ok {
 		return
 	}
+	for _, other := range c.load.mounts {
+		select {
+		case other.taken <- s.dir:
+		default:
+		}
+	}
 	for _, i := range random.Perm(len(c.load.mounts)) {
 		if other := c.load.mounts[i]; other != c.mount {
 			select {

@@ -88,6 +88,23 @@ func idleWriter(ctx context.Context, c *client, random *rand.Rand) {
 	})
 }
 
+// promptWriter changes a file the moment that a snapshot of it has returned,
+// before its mount can have heard of that. A mode needs no trip to the stores.
+func promptWriter(ctx context.Context, c *client, random *rand.Rand) {
+	w := newWriter(c, random)
+	mine := func(dir string) string { return path.Join(dir, w.id.String()+".f0") }
+	for _, dir := range history.Dirs() {
+		w.close(w.open(history.Open, mine(dir), w.fileAt(mine(dir))))
+	}
+	w.live(ctx, time.Millisecond, func() {
+		select {
+		case <-ctx.Done():
+		case dir := <-c.taken:
+			w.name(&history.Event{Kind: history.Chmod, Path: mine(dir), Mode: history.FileMode | uint32(w.calls%0o100)})
+		}
+	})
+}
+
 // logWriter shares a file with the other mounts. It holds no other, since it
 // may have to wait for a mount that is gone.
 func logWriter(dir string) func(context.Context, *client, *rand.Rand) {
