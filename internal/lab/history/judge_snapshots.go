@@ -101,7 +101,7 @@ func (j *judge) judgeTree(e *Event, s *snapshot) {
 		if v.logsOnly {
 			maps.DeleteFunc(v.entries, func(name string, _ Entry) bool { return !isLog(name) })
 		}
-		lo, hi := w.window(s.request.Start.add(-j.Skew), s.final.add(j.Skew))
+		lo, hi := w.windowOf(s, j.Skew)
 		prefixes := w.matching(v, lo, hi)
 		if len(prefixes) == 0 {
 			j.explain(e, s, w, v)
@@ -157,7 +157,7 @@ func (j *judge) byOwner(e *Event) map[string]map[string]Entry {
 // explain says which promise is broken by a view that no allowed prefix explains.
 func (j *judge) explain(e *Event, s *snapshot, w *writer, v view) {
 	const reach = 500 // Looking further takes long, and would only change the wording.
-	lo, hi := w.window(s.request.Start.add(-j.Skew), s.final.add(j.Skew))
+	lo, hi := w.windowOf(s, j.Skew)
 	early, torn := "P1", "P2"
 	if e.Kind == Audit {
 		early, torn = "P4", "P4"

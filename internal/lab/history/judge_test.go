@@ -146,6 +146,12 @@ var stories = []struct {
 		}
 		s.shot("a.f1=")
 	}},
+	{"P1", "the asking mount's own write is missing", func(s *story, bad bool) {
+		s.saved("a")
+		s.write("a", 1, 20)
+		s.snapshot("s").Mount = either(bad, "mount.0", "mount.1")
+		s.review("s", "a.f1=2<10")
+	}},
 	{"P1", "close succeeds though a fence dropped the write", func(s *story, bad bool) {
 		s.fenced()
 		s.close("a", 1).Err = either(bad, "", "EIO")

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 )
 
 // writer is one writer's history. A prefix is a number of steps.
@@ -44,7 +45,7 @@ func newWriter(calls []*Event) (*writer, error) {
 		if w.failed < never && call.Kind != Close {
 			return nil, fmt.Errorf("%v follows a call that failed", call)
 		}
-		existed := call.Kind == Open && w.model.lookup(call.Path, w.last()) != nil
+		existed := w.model.lookup(call.Path, w.last()) != nil
 		for _, part := range parts(call) {
 			w.steps, w.confirmed = append(w.steps, part), append(w.confirmed, never)
 			if err := w.model.apply(w.last(), part); err != nil {
@@ -57,13 +58,17 @@ func newWriter(calls []*Event) (*writer, error) {
 			continue
 		}
 		switch call.Kind {
-		case Open, Rewrite, Write, Append, Truncate:
+		case Open, Rewrite:
 			if !existed {
+				w.confirm(w.last(), call.End)
+			} else if call.Kind == Rewrite {
 				lastChange[call.Handle] = w.last()
 			}
+		case Write, Append, Truncate:
+			lastChange[call.Handle] = w.last()
 		case Fsync, Close:
 			w.confirm(lastChange[call.Handle], call.End)
-		case Rename, Exchange, Link, Unlink, Mkdir, Rmdir:
+		case Chmod, Rename, Exchange, Link, Unlink, Mkdir, Rmdir:
 			w.confirm(w.last(), call.End)
 		default:
 		}
@@ -110,6 +115,18 @@ func (w *writer) window(start, end Time) (lo, hi int) {
 	lo = sort.Search(len(w.steps), func(k int) bool { return w.confirmed[k] >= start }) - 1
 	hi = sort.Search(len(w.steps), func(k int) bool { return w.steps[k].Start > end }) - 1
 	return max(lo, 0), max(hi, lo, 0)
+}
+
+// windowOf is window for a snapshot. That also holds what its own mount had
+// accepted, unless the writer has been told of a loss.
+func (w *writer) windowOf(s *snapshot, skew time.Duration) (lo, hi int) {
+	lo, hi = w.window(s.request.Start.add(-skew), s.final.add(skew))
+	if first := w.steps[0]; first.Mount == s.request.Mount && first.Epoch == s.request.Epoch && w.failed > s.final {
+		for lo < hi && w.steps[lo+1].End < s.request.Start {
+			lo++
+		}
+	}
+	return lo, hi
 }
 
 // view is what one reading of a tree found of one writer's.

@@ -55,8 +55,8 @@ type load struct {
 
 func newLoad(config Config) *load {
 	l := &load{Config: config, name: uniqueID().String()}
-	for _, m := range config.Mounts {
-		l.mounts = append(l.mounts, &mount{Mount: m, load: l, fresh: make(chan snapshot, 1), taken: make(chan string)})
+	for i, m := range config.Mounts {
+		l.mounts = append(l.mounts, &mount{Mount: m, load: l, index: i, fresh: make(chan snapshot, 1), taken: make(chan string)})
 	}
 	return l
 }
@@ -128,12 +128,21 @@ func prepare(top string) error {
 type mount struct {
 	Mount
 	load  *load
+	index int
 	fresh chan snapshot // Just made on another mount.
 	taken chan string   // The directory of one, for a writer that waits for it.
 
 	mu sync.Mutex
 	// The last is current. The others stay open, lest a number be used again.
 	clients []*client
+}
+
+// lull returns how much longer most of the mount's writers are to rest. A busy
+// mount commits every write, and hears of every snapshot, within moments, which
+// would hide what goes wrong when it does not.
+func (m *mount) lull() time.Duration {
+	const length, period = 1500 * time.Millisecond, 6 * time.Second
+	return max(0, length-(time.Duration(m.load.Recorder.Now())+time.Duration(m.index)*length)%period)
 }
 
 // client is one process behind a mount. All paths start from its root, so no

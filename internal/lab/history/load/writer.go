@@ -50,12 +50,13 @@ func newWriter(c *client, random *rand.Rand) *writer {
 }
 
 // live does things until it is time to stop, or to make way for a new writer.
+// In between it rests for about the given time, if any, and through the lulls.
 func (w *writer) live(ctx context.Context, mean time.Duration, act func()) {
 	const lifeCalls = 4000
 	for ctx.Err() == nil && !w.failed && w.calls < lifeCalls {
 		act()
-		if !w.failed {
-			rest(ctx, about(w.random, mean))
+		if !w.failed && mean > 0 {
+			rest(ctx, w.lull()+about(w.random, mean))
 		}
 	}
 	for len(w.handles) > 0 {
@@ -96,7 +97,7 @@ func promptWriter(ctx context.Context, c *client, random *rand.Rand) {
 	for _, dir := range history.Dirs() {
 		w.close(w.open(history.Open, mine(dir), w.fileAt(mine(dir))))
 	}
-	w.live(ctx, time.Millisecond, func() {
+	w.live(ctx, 0, func() {
 		select {
 		case <-ctx.Done():
 		case dir := <-c.taken:
