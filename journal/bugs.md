@@ -116,3 +116,11 @@ Test: `TestReleasedVersionOfAnIdleSessionDoesNotComeBack`.
   Reads now take time.
 - A meta that reads rot in its state is meant to panic, and start again empty. That ended the test's
   process, so those files are no longer corrupted in the simulation. `realmfs torture` corrupts real disks.
+
+## A nonsensical request locked root out of the top directory
+
+**Symptom.** After the test that sends senseless requests to every node (seed 16274616328303421189),
+root got EACCES from every path of a mount.
+**Cause.** One request set the top directory's mode to 0 and its owner to -1. Linux gives root no
+privilege over an inode whose owner is not a valid id.
+**Fix.** Shards refuse that id with EINVAL. Test: `TestNoInodeGetsTheOwnerMinusOne`.

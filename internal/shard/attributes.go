@@ -36,6 +36,9 @@ func (u *update) amend(ino uint64, time int64, change func(*pb.Inode)) (*pb.Outc
 }
 
 func (u *update) setAttr(op *pb.SetAttr, time int64) (*pb.Outcome, error) {
+	if op.GetUid() == realm.NoOwner || op.GetGid() == realm.NoOwner {
+		return nil, syscall.EINVAL
+	}
 	return u.amend(op.Ino, time, func(inode *pb.Inode) {
 		if op.Mode != nil {
 			inode.Mode = inode.Mode&syscall.S_IFMT | *op.Mode&0o7777

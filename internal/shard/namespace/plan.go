@@ -155,6 +155,9 @@ func lookup(place *pb.Place, view View) (*pb.Entry, error) {
 }
 
 func (p *Plan) make(op *pb.Make, view View) error {
+	if op.Uid == realm.NoOwner || op.Gid == realm.NoOwner {
+		return wire.Refused(syscall.EINVAL)
+	}
 	if err := vacant(op.Place, view); err != nil {
 		return err
 	}
