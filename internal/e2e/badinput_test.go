@@ -104,6 +104,12 @@ func TestMalformedMessagesCrashNothingAndLoseNothing(t *testing.T) {
 		t.Fatalf("the processes were %v and are %v", before, after)
 	}
 	awaitHealth(t, "--dir", cluster.Dir)
+	// A chmod of the top directory makes sense, and would shut out an ordinary user.
+	_, err = wire.Commit.Ask(t.Context(), router, 1, &pb.CommitRequest{
+		Header: &pb.Header{Shard: 1, Session: vandal.session}, Number: vandal.numbers + 1,
+		Steps: []*pb.Step{{Op: &pb.Step_SetAttr{SetAttr: &pb.SetAttr{Ino: uint64(realm.Root), Mode: new(uint32(0o1777))}}}},
+	})
+	check(t, err)
 	shot.verify(t, cluster.MountPath(0))
 	saveShot(t, cluster.MountPath(0), "next").verify(t, cluster.MountPath(0))
 	succeeds(t, "fsck", "--dir", cluster.Dir)
@@ -167,8 +173,8 @@ var requests = sync.OnceValue(func() map[uint16]proto.Message {
 })
 
 // vandal makes requests that decode but make no sense. It has a session of its
-// own, to get past the first checks, and never names anybody else's: nodes do
-// not authenticate, so they would rightly obey that.
+// own, to get past the first checks, and never poses as another client or as a
+// store: nodes do not authenticate, so they would rightly obey that.
 type vandal struct {
 	*random.Rand
 	session uint64
@@ -214,6 +220,9 @@ func (v *vandal) value(field protoreflect.FieldDescriptor, zero protoreflect.Val
 	number := pick[uint64](v, 0, 1, 1, 2, 3, uint64(realm.Root), uint64(realm.Root), 1<<20+1, 1<<31, 1<<63, math.MaxUint64)
 	if field.Name() == "session" {
 		number = pick(v, 0, v.session, v.session, v.session, math.MaxUint64)
+	}
+	if field.Name() == "incarnation" {
+		number = pick[uint64](v, 0, 1<<31, math.MaxUint64)
 	}
 	name := pick(v, "", "x", "..", ".snap", "a/b", "\x00", strings.Repeat("n", 70000))
 	switch field.Kind() {

@@ -297,6 +297,9 @@ func (r *run) measure(name string, c Config, others ...stream) *Phase {
 	if timed {
 		phase.end.Store(new(start.Add(c.Duration)))
 		counted.Go(func() { sleep(phase.over, c.Duration) })
+	} else if c.Rate > 0 {
+		// Work that is over in an instant would leave no save to report.
+		counted.Go(func() { sleep(phase.over, min(c.Duration, 100*time.Millisecond)) })
 	}
 	for i, s := range streams {
 		plan := &schedule{stream: s, due: start, random: rand.New(rand.NewPCG(c.Seed, uint64(i)))}
