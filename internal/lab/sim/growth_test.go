@@ -101,6 +101,6 @@ func (f *fault) loseMeta(ctx context.Context) {
 				others = append(others, other.Name)
 			}
 		}
-		f.sever(ctx, span, []string{server.Name}, others, f.mounts...)
+		f.sever(ctx, f.someWay(), span, []string{server.Name}, others, f.mounts...)
 	}
 }
