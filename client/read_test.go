@@ -140,6 +140,22 @@ func TestCachedAnswersLagBoundedlyAndNeverHideAName(t *testing.T) {
 	})
 }
 
+func TestAWriterSeesAnotherClientsAttributesInTime(t *testing.T) {
+	run(t, func(w *world) {
+		f := w.open(w.a, "frame", create)
+		w.write(f, 0, []byte("dirty"))
+		w.ok(w.b.SetXattr(w.ctx, f.Node(), "user.shot", []byte("12"), 0))
+		w.ok(second(w.b.SetAttr(w.ctx, f.Node(), client.AttrChange{UID: new(uint32(7))})))
+		time.Sleep(client.MaxAge)
+		value, err := w.a.GetXattr(w.ctx, client.Ref{Node: f.Node()}, "user.shot", client.Recent)
+		w.ok(err)
+		w.same("xattr", value, []byte("12"))
+		attr, err := f.Stat(w.ctx, client.Recent)
+		w.ok(err)
+		w.equal("owner", attr.UID, 7)
+	})
+}
+
 func TestPathsFollowAnotherClientsRenames(t *testing.T) {
 	run(t, func(w *world) {
 		x, y := w.twoShards()

@@ -18,24 +18,14 @@ const (
 )
 
 func (c *Client) xattrs(ctx context.Context, ref Ref, fresh Freshness) (xattrs []*pb.Xattr, err error) {
-	c.mu.Lock()
-	// The kernel asks about security.capability before every write. That must not
-	// make writing wait for a shard, so a writer believes what it last heard.
-	n := c.inodes[ref.Node]
-	writing := fresh == Recent && n != nil && n.lease.state == held && !n.asOf.IsZero()
-	if writing {
-		xattrs = n.record.Xattrs
-	}
-	c.mu.Unlock()
-	if writing || ref.Node.SnapDir {
-		return xattrs, nil
+	if ref.Node.SnapDir {
+		return nil, nil
 	}
 	err = c.inspect(ctx, ref, fresh, func(n *inode) { xattrs = n.record.Xattrs })
 	return xattrs, err
 }
 
-// GetXattr returns the value of an extended attribute, or ENODATA. While this
-// client holds the file's lease, Recent may lag by more than MaxAge.
+// GetXattr returns the value of an extended attribute, or ENODATA.
 func (c *Client) GetXattr(ctx context.Context, ref Ref, name string, fresh Freshness) ([]byte, error) {
 	xattrs, err := c.xattrs(ctx, ref, fresh)
 	if err != nil {
