@@ -38,7 +38,7 @@ type File struct {
 	// Guarded by Client.mu.
 	closed          bool
 	lost            error  // Set for good once it has lost a write or a lock.
-	writes, flushed uint64 // How many changes it has logged, and Flush has confirmed.
+	writes, flushed uint64 // How many changes it has logged, and how many are confirmed.
 	reads           readPattern
 }
 
@@ -179,28 +179,40 @@ func (f *File) check() error {
 }
 
 // Sync commits everything that the client has written so far, in every file.
+//
+// A handle's first Sync is most often followed by its close, so that commit gives
+// up the lease too. One that writes on takes the lease again, and then keeps it.
 func (f *File) Sync(ctx context.Context) error {
-	c := f.client
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.endHold(f)
-	return f.confirm(ctx)
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	return f.confirm(ctx, f.flushed == 0 && f.writes > 0 && !f.synchronous)
 }
 
-func (f *File) confirm(ctx context.Context) error {
+// confirm commits the log. If the handle seems to be done, and is the file's only
+// writer, the same commit gives up the lease.
+func (f *File) confirm(ctx context.Context, done bool) error {
+	c, n, writes := f.client, f.inode, f.writes
+	if done && !f.closed && n.writers == 1 && n.lease.state == held {
+		n.lease.yield = true
+	}
+	c.endHold(f)
 	if err := f.check(); err != nil {
 		return err
 	}
-	err := f.client.barrier(ctx)
+	c.review(n)
+	err := c.barrier(ctx)
 	if f.lost != nil {
-		f.client.reported(f)
+		c.reported(f)
 		return f.lost
+	}
+	if err == nil {
+		f.flushed = max(f.flushed, writes)
 	}
 	return err
 }
 
-// Flush does what close(2) must. If the handle has written, it is Sync, and the
-// same commit gives up the lease. The handle stays usable.
+// Flush does what close(2) must. If the handle has unconfirmed writes, it commits
+// them and all before them, and gives up the lease. The handle stays usable.
 func (f *File) Flush(ctx context.Context) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
@@ -208,20 +220,10 @@ func (f *File) Flush(ctx context.Context) error {
 }
 
 func (f *File) flush(ctx context.Context) error {
-	c, n, writes := f.client, f.inode, f.writes
-	if err := f.check(); err != nil || f.flushed == writes {
+	if err := f.check(); err != nil || f.flushed == f.writes {
 		return err
 	}
-	if n.writers == 1 && n.lease.state == held {
-		n.lease.yield = true
-	}
-	c.endHold(f)
-	c.review(n)
-	err := f.confirm(ctx)
-	if err == nil {
-		f.flushed = max(f.flushed, writes)
-	}
-	return err
+	return f.confirm(ctx, true)
 }
 
 // Close is Flush, and then ends the handle and its locks, whatever the error.

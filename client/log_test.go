@@ -41,6 +41,37 @@ func TestASaveStreamsAheadAndCostsTwoCommits(t *testing.T) {
 	})
 }
 
+func TestSyncThenCloseCostsNoThirdCommitAndHoldsUpNobody(t *testing.T) {
+	run(t, func(w *world) {
+		other := w.open(w.a, "other", create)
+		cost := w.cost(func() {
+			f := w.open(w.a, "frame", create)
+			w.write(f, 0, []byte("first"))
+			w.ok(f.Sync(w.ctx))
+			w.Net.Pause("a")
+			w.within(time.Second, func() { w.save(w.b, "frame", []byte("second")) })
+			w.write(other, 0, []byte("later"))
+			w.within(0, func() { w.ok(f.Close(w.ctx)) })
+			w.Net.Resume("a")
+		})
+		w.equal("commits", cost.Commits, 2)
+	})
+}
+
+func TestAHandleThatSyncsAgainKeepsItsLease(t *testing.T) {
+	run(t, func(w *world) {
+		acquired := 0
+		intercept(w, wire.Acquire, func(*pb.AcquireRequest, simnet.Call) simnet.Fate { acquired++; return simnet.Fate{} })
+		f := w.open(w.a, "journal", create)
+		for i := range 5 {
+			w.write(f, i, []byte("x"))
+			w.ok(f.Sync(w.ctx))
+		}
+		w.equal("requests for the lease", acquired, 1)
+		w.holds(w.b, "journal", []byte("xxxxx"))
+	})
+}
+
 func TestASmallFrameWithItsHeaderIsStagedOnce(t *testing.T) {
 	run(t, func(w *world) {
 		f := w.open(w.a, "frame", create)

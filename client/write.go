@@ -208,7 +208,7 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	}
 	c.review(f.inode)
 	if err == nil && f.synchronous {
-		err = f.confirm(ctx)
+		err = f.confirm(ctx, false)
 	}
 	return err
 }
