@@ -2,8 +2,9 @@
 // a FUSE layer needs, and FS on paths. Both are safe for concurrent use.
 //
 // A client owns one session at a time, and with it a log of changes in the order
-// of issue. It commits only prefixes of that log, one after another and exactly
-// once (R12). A write gets its file's lease before it enters the log (R13). If an
+// of issue. It commits only prefixes of that log, exactly once (R12). Changes whose
+// callers all still wait have no order, and go to their shards side by side.
+// A write gets its file's lease before it enters the log (R13). If an
 // accepted write is ever lost, so is all that follows it, and no change succeeds
 // until the loss has been reported (R14). What Sync, Flush, Close or a change to
 // the namespace has confirmed survives the client's crash; the rest may not.

@@ -16,49 +16,52 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// commitLog commits a session's log until the session ends. It is the only
-// sender of commits, and repeats each unchanged until it has a final answer.
-func (c *Client) commitLog(s *session) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for number := uint64(1); !s.ended; {
+// dispatch starts the commits that can start. Each is repeated unchanged until it
+// has a final answer.
+func (c *Client) dispatch(s *session) {
+	for !s.ended {
 		batch := oplog.Pick(s.queue)
 		if len(batch) == 0 {
-			if c.await(s.ctx, s.queued.next()) != nil {
-				return
-			}
-			continue
+			return
 		}
-		c.commit(s, number, batch)
-		number++
+		s.commits++
+		c.counters.Commits++
+		shard, sent := batch[0].shard, c.stamp()
+		request := &pb.CommitRequest{
+			Header: c.header(shard, s.id, 0), Number: s.commits, Steps: s.offer(batch), Local: !batch[0].crosses,
+		}
+		if slices.ContainsFunc(batch, func(e *entry) bool { return e.pins }) {
+			request.Header.Pin = sent.tick
+			c.interest(shard).pins[sent.tick] = true
+		}
+		c.spawn(func() {
+			reply, err := ask(s.ctx, c, wire.Commit, shard, request)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if request.Header.Pin != 0 {
+				defer c.unpin(shard, sent.tick)
+			}
+			if err == nil && !s.ended {
+				err = c.answered(s, batch, request, reply.Outcomes, sent)
+			}
+			if err != nil {
+				c.lose(s, err)
+			}
+			c.dispatch(s)
+		})
 	}
 }
 
-func (c *Client) commit(s *session, number uint64, batch []*entry) {
-	shard, sent := batch[0].shard, c.stamp()
-	request := &pb.CommitRequest{Header: c.header(shard, s.id, 0), Number: number, Steps: s.offer(batch)}
-	if slices.ContainsFunc(batch, func(e *entry) bool { return e.pins }) {
-		request.Header.Pin = sent.tick
-		c.interest(shard).pins[sent.tick] = true
-		defer c.unpin(shard, sent.tick)
+// answered takes in the outcomes of a commit. An error means that writes are lost.
+func (c *Client) answered(s *session, batch []*entry, request *pb.CommitRequest, outcomes []*pb.Outcome, sent stamp) (err error) {
+	shard := batch[0].shard
+	if count := len(outcomes); count == 0 && !request.Local || count > len(batch) {
+		return fmt.Errorf("shard %d gave %d outcomes for %d steps", shard, count, len(batch))
+	} else if count == 0 {
+		batch[0].crosses = true
 	}
-	c.counters.Commits++
-	c.mu.Unlock()
-	reply, err := ask(s.ctx, c, wire.Commit, shard, request)
-	c.mu.Lock()
-	if s.ended {
-		return
-	}
-	if count := len(reply.GetOutcomes()); err == nil && (count == 0 || count > len(batch)) {
-		err = fmt.Errorf("shard %d gave %d outcomes for %d steps", shard, count, len(batch))
-	}
-	if err != nil {
-		c.lose(s, err)
-		return
-	}
-
 	var unheld *entry
-	for i, outcome := range reply.Outcomes {
+	for i, outcome := range outcomes {
 		switch e, errno := batch[i], syscall.Errno(outcome.Errno); {
 		case e.op != nil:
 			e.complete(e.apply(outcome, sent))
@@ -70,20 +73,20 @@ func (c *Client) commit(s *session, number uint64, batch []*entry) {
 			err = fmt.Errorf("shard %d refused writes: %w", shard, errno)
 		}
 	}
-	c.counters.Steps += uint64(len(reply.Outcomes))
+	c.counters.Steps += uint64(len(outcomes))
+	s.queue = slices.DeleteFunc(s.queue, func(e *entry) bool { return e.over })
+	if err == nil {
+		s.passMarks()
+		c.changed.raise()
+	}
+	// The rest stay offered meanwhile, which keeps them from being sent again.
+	if err == nil && unheld != nil {
+		c.restage(s, unheld)
+	}
 	for _, e := range batch {
 		e.offered = false
 	}
-	s.queue = slices.DeleteFunc(s.queue, func(e *entry) bool { return e.over })
-	if err != nil {
-		c.lose(s, err)
-		return
-	}
-	s.passMarks()
-	c.changed.raise()
-	if unheld != nil {
-		c.restage(s, unheld)
-	}
+	return err
 }
 
 // offer turns entries into steps.
@@ -92,7 +95,7 @@ func (s *session) offer(batch []*entry) []*pb.Step {
 		e.offered = true
 	}
 	steps := make([]*pb.Step, len(batch))
-	settled, now := s.floor(), time.Now().UnixNano()
+	settled, now := s.floor(batch), time.Now().UnixNano()
 	for i, e := range slices.Backward(batch) {
 		if steps[i] = e.op; e.op != nil {
 			continue
@@ -116,18 +119,20 @@ func (s *session) offer(batch []*entry) []*pb.Step {
 	return steps
 }
 
-// floor returns a number below which no version is needed by a later commit than
-// the one in flight.
-func (s *session) floor() uint64 {
+// floor returns a number below which no version is needed by the log, apart from
+// a batch. Commits in flight count, since they may have to be offered again.
+func (s *session) floor(batch []*entry) uint64 {
 	floor := s.versions.Last() + 1
 	for _, ch := range s.open.changes {
 		floor = min(floor, ch.floor())
 	}
 	for _, e := range s.queue {
+		if len(batch) > 0 && e == batch[0] {
+			batch = batch[1:]
+			continue
+		}
 		for _, ch := range e.changes {
-			if !e.offered {
-				floor = min(floor, ch.floor())
-			}
+			floor = min(floor, ch.floor())
 		}
 	}
 	return floor
@@ -156,7 +161,6 @@ func (c *Client) committed(s *session, e *entry, step *pb.Changes, outcome *pb.O
 		}
 		n.changed.raise()
 	}
-	crosses := false
 	for i, ch := range e.changes {
 		n := ch.inode
 		n.changes = slices.Delete(n.changes, 0, 1)
@@ -174,7 +178,6 @@ func (c *Client) committed(s *session, e *entry, step *pb.Changes, outcome *pb.O
 				c.noteAbandoned(s, ch.span.Shard)
 			}
 		}
-		crosses = crosses || ch.span.Shard != e.shard
 		told(n)
 	}
 	for _, record := range outcome.Inodes {
@@ -188,7 +191,7 @@ func (c *Client) committed(s *session, e *entry, step *pb.Changes, outcome *pb.O
 	if e.settles && s.abandoned[e.shard] < step.Settled {
 		delete(s.abandoned, e.shard)
 	}
-	if crosses {
+	if e.crosses {
 		c.counters.CrossShardSteps++
 	}
 	e.complete(nil)

@@ -62,6 +62,7 @@ type entry struct {
 	changes  []*change
 	releases []*inode
 	settles  bool // It exists only to tell its shard of abandoned versions.
+	crosses  bool // Its step is known or expected to need other shards.
 	refusals int  // For want of holders.
 
 	op    *pb.Step
@@ -72,7 +73,7 @@ type entry struct {
 	pins  bool
 
 	orphaned bool // Its caller was interrupted, and may have issued more since.
-	offered  bool // It is in the commit in flight.
+	offered  bool // It is in a commit in flight.
 	done     chan struct{}
 	over     bool
 	err      error
@@ -80,7 +81,10 @@ type entry struct {
 
 // Traits implements oplog.Entry.
 func (e *entry) Traits() oplog.Traits {
-	traits := oplog.Traits{Shard: e.shard, Ordered: len(e.changes) > 0 || e.orphaned, Ready: true, Bytes: e.bytes}
+	traits := oplog.Traits{
+		Shard: e.shard, Ordered: len(e.changes) > 0 || e.orphaned, Ready: true,
+		Crosses: e.crosses, Offered: e.offered, Bytes: e.bytes,
+	}
 	for _, ch := range e.changes {
 		traits.Ready = traits.Ready && ch.running == 0 && !ch.deferred
 	}
@@ -149,6 +153,7 @@ func (c *Client) cut(s *session) {
 		e := &entry{shard: open.changes[0].span.Shard, changes: open.changes[:count]}
 		for _, ch := range e.changes {
 			e.bytes += recordBytes * (1 + len(ch.Patches))
+			e.crosses = e.crosses || ch.span.Shard != e.shard
 		}
 		s.queue, open.changes = append(s.queue, e), open.changes[count:]
 	}
@@ -157,7 +162,7 @@ func (c *Client) cut(s *session) {
 	}
 	s.queue = append(s.queue, open.blocked...)
 	s.passMarks()
-	s.queued.raise()
+	c.dispatch(s)
 	c.changed.raise()
 }
 
@@ -217,7 +222,7 @@ func (c *Client) barrier(ctx context.Context) error {
 // submit logs an operation and waits for its outcome. It takes Client.mu.
 func (c *Client) submit(ctx context.Context, e *entry) error {
 	e.shard, e.op.Time = wire.Home(e.op), time.Now().UnixNano()
-	e.bytes = proto.Size(e.op)
+	e.bytes, e.crosses = proto.Size(e.op), e.crosses || wire.Crosses(e.op)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for {
@@ -256,13 +261,13 @@ func (c *Client) tend(s *session) {
 	}
 	// A busy log tells the shards in passing.
 	if len(s.abandoned) > 0 && !slices.ContainsFunc(s.queue, func(e *entry) bool { return e.settles }) {
-		floor := s.floor()
+		floor := s.floor(nil)
 		for shard, bound := range s.abandoned {
 			if bound < floor {
 				s.queue = append(s.queue, &entry{shard: shard, settles: true, bytes: recordBytes})
-				s.queued.raise()
 			}
 		}
+		c.dispatch(s)
 	}
 	if len(s.open.changes)+len(s.abandoned) > 0 {
 		c.tendSoon(s)

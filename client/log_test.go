@@ -88,7 +88,7 @@ func TestAnAnswerThatOvertakesOurOwnCommitCostsNoWrite(t *testing.T) {
 		f, reply := w.open(w.a, "f", create), make(chan struct{})
 		w.write(f, 0, []byte("one"))
 		intercept(w, wire.Commit, func(*pb.CommitRequest, simnet.Call) simnet.Fate { return simnet.Fate{HoldReply: reply} })
-		syncing := background(func() error { return f.Sync(w.ctx) })
+		syncing := background(func() error { return w.a.Sync(w.ctx) })
 		time.Sleep(10 * time.Millisecond)
 		w.write(f, 3, []byte("two"))
 		stating := background(func() error { return second(f.Stat(w.ctx, client.Latest)) })
@@ -235,9 +235,34 @@ func TestBlockedOperationsShareCommits(t *testing.T) {
 				w.ok(wait())
 			}
 		})
-		if cost.Commits > 3 {
+		if cost.Commits > 4 { // For each shard, the first and then the rest.
 			t.Errorf("40 operations on two shards took %d commits", cost.Commits)
 		}
+	})
+}
+
+func TestASlowShardHoldsUpNoOperationOnAnother(t *testing.T) {
+	run(t, func(w *world) {
+		x, y := w.twoShards()
+		w.save(w.b, x+"/frame", []byte("moved"))
+		w.ok(w.b.FS().Rename(w.ctx, x+"/frame", y+"/stranger", 0))
+		slow := uint32(realm.Ino(w.stat(w.a, x).Node.Ino).Shard())
+		here, gate := w.stat(w.a, y).Node, make(chan struct{})
+		time.AfterFunc(time.Second, func() { close(gate) })
+		intercept(w, wire.Commit, func(request *pb.CommitRequest, _ simnet.Call) simnet.Fate {
+			if request.Header.Shard == slow {
+				return simnet.Fate{HoldRequest: gate}
+			}
+			return simnet.Fate{}
+		})
+		wait := background(func() error { return second(w.a.FS().Open(w.ctx, x+"/late", create, 0o644)) })
+		time.Sleep(100 * time.Millisecond)
+		w.within(100*time.Millisecond, func() { w.save(w.a, y+"/frame", []byte("prompt")) })
+		// This turns out to need the slow shard, where a later number must not come first.
+		w.ok(w.a.Remove(w.ctx, client.Place{Dir: here, Name: "stranger"}, false))
+		w.ok(wait())
+		w.holds(w.b, x+"/late", nil)
+		w.fails(second(w.b.FS().ReadFile(w.ctx, y+"/stranger")), syscall.ENOENT)
 	})
 }
 

@@ -165,7 +165,18 @@ func (c *Client) Remove(ctx context.Context, at Place, dir bool) error {
 		return err
 	}
 	step := &pb.Step{Op: &pb.Step_Remove{Remove: &pb.Remove{Place: at.encode(), Dir: dir}}}
-	return c.submit(ctx, c.operation(step, func() { c.forget(at.key()) }, nil))
+	e := c.operation(step, func() { c.forget(at.key()) }, nil)
+	e.crosses = c.leadsAway(at)
+	return c.submit(ctx, e)
+}
+
+// leadsAway guesses whether changing a name needs more than its own shard. A wrong
+// guess costs only time. It takes Client.mu.
+func (c *Client) leadsAway(at Place) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	to, known := c.names[at.key()]
+	return known && (to.node.IsDir() || to.node.shard() != at.Dir.shard())
 }
 
 // RenameFlags are those of renameat2(2).
@@ -190,7 +201,9 @@ func (c *Client) Rename(ctx context.Context, from, to Place, flags RenameFlags) 
 	step := &pb.Step{Op: &pb.Step_Rename{Rename: &pb.Rename{
 		From: from.encode(), To: to.encode(), NoReplace: flags == NoReplace, Exchange: flags == Exchange,
 	}}}
-	return c.submit(ctx, c.operation(step, func() { c.forget(from.key()); c.forget(to.key()) }, nil))
+	e := c.operation(step, func() { c.forget(from.key()); c.forget(to.key()) }, nil)
+	e.crosses = c.leadsAway(from) || c.leadsAway(to)
+	return c.submit(ctx, e)
 }
 
 // AttrChange lists attributes to set. Those that are nil stay.

@@ -31,10 +31,10 @@ type session struct {
 	ended  bool
 	reason string // Why, until the timeline is known to have ended it too.
 
-	open   stretch  // The end of the log, where writes still coalesce.
-	queue  []*entry // The rest of it, oldest first.
-	queued signal   // The queue may have something to commit.
-	tender *time.Timer
+	open    stretch  // The end of the log, where writes still coalesce.
+	queue   []*entry // The rest of it, oldest first.
+	commits uint64   // The number of the latest.
+	tender  *time.Timer
 	// abandoned gives, by shard, a bound on the numbers of versions that will
 	// never be committed, until the shard has been told.
 	abandoned map[realm.Shard]uint64
@@ -68,7 +68,6 @@ func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 	s.versions.Session = s.id
 	s.ctx, s.cancel = context.WithCancel(c.ctx)
 	c.session, c.beatAt = s, started
-	c.spawn(func() { c.commitLog(s) })
 	for shard, interest := range c.interests {
 		if len(interest.inodes) > 0 {
 			c.attend(shard)

@@ -132,14 +132,14 @@ func (c *Client) startJob(s *session, ch *change, index uint64) {
 		close(j.done)
 		c.backlog.staged(bytes, time.Since(started))
 		c.changed.raise()
-		if ch.running--; ch.running == 0 && ch.sealed {
-			s.queued.raise()
-		}
 		switch {
 		case ctx.Err() != nil || err == nil && (staged.Abandoned || j.earlier != nil):
 			c.noteAbandoned(s, w.Shard)
 		case err != nil:
 			c.lose(s, fmt.Errorf("staging object %d of inode %d: %w", index, ch.inode.node.Ino, err))
+		}
+		if ch.running--; ch.running == 0 && ch.sealed {
+			c.dispatch(s)
 		}
 	})
 }

@@ -59,10 +59,10 @@ func (u *update) commit(request *pb.CommitRequest) any {
 		outcome, err := u.step(id, step)
 		if errno, refused := errors.AsType[syscall.Errno](err); refused {
 			outcome = &pb.Outcome{Errno: uint32(errno)}
-		} else if err != nil && len(outcomes) == 0 {
-			return err
-		} else if err != nil {
+		} else if err != nil && (len(outcomes) > 0 || request.Local && errors.Is(err, errAcross)) {
 			break
+		} else if err != nil {
+			return err
 		}
 		outcomes, size = append(outcomes, outcome), size+proto.Size(outcome)
 		if outcome.Errno != 0 && step.GetChanges() != nil {

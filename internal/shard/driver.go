@@ -24,7 +24,7 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 		err     error
 		backoff wire.Backoff
 	)
-	for across := namespace.Crosses(request.Steps[0]); done == nil; {
+	for across := !request.Local && wire.Crosses(request.Steps[0]); done == nil; {
 		if across {
 			done, err = l.drive(ctx, request)
 		} else {

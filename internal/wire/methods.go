@@ -2,6 +2,8 @@ package wire
 
 import (
 	"hash/crc32"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/realm"
@@ -105,6 +107,26 @@ func Home(step *pb.Step) realm.Shard {
 		ino = op.SetLock.GetIno()
 	}
 	return realm.Ino(ino).Shard()
+}
+
+// Crosses reports whether a step is seen to need the timeline before anything is read.
+func Crosses(step *pb.Step) bool {
+	home := Home(step)
+	away := func(ino uint64) bool { return realm.Ino(ino).Shard() != home }
+	switch op := step.Op.(type) {
+	case *pb.Step_Changes:
+		return slices.ContainsFunc(op.Changes.GetFiles(), func(file *pb.FileChange) bool { return away(file.GetIno()) }) ||
+			slices.ContainsFunc(op.Changes.GetReleases(), away)
+	case *pb.Step_Make:
+		return op.Make.GetMode()&syscall.S_IFMT == syscall.S_IFDIR
+	case *pb.Step_Remove:
+		return op.Remove.GetDir()
+	case *pb.Step_Link:
+		return away(op.Link.GetIno())
+	case *pb.Step_Rename:
+		return away(op.Rename.GetTo().GetDir())
+	}
+	return false
 }
 
 // ChecksumBlock is how many bytes one checksum covers.

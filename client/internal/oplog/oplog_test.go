@@ -88,6 +88,8 @@ func (i item) Traits() Traits { return i.is }
 func TestPick(t *testing.T) {
 	op := func(shard realm.Shard) Traits { return Traits{Shard: shard, Ready: true} }
 	data := func(shard realm.Shard) Traits { return Traits{Shard: shard, Ready: true, Ordered: true} }
+	offered := func(t Traits) Traits { t.Offered = true; return t }
+	crossing := Traits{Shard: 3, Ready: true, Crosses: true}
 	unstaged, mark := Traits{Shard: 1, Ordered: true}, Traits{Ready: true}
 	large := Traits{Shard: 1, Ready: true, Ordered: true, Bytes: wire.MaxCommitBytes + 1}
 	for name, test := range map[string]struct {
@@ -98,6 +100,12 @@ func TestPick(t *testing.T) {
 		"writes are not":                   {[]Traits{data(1), data(2), data(1), op(1)}, "a"},
 		"nor are writes still on the way":  {[]Traits{op(1), unstaged, op(1)}, "a"},
 		"nothing is ready":                 {[]Traits{unstaged, op(2)}, ""},
+		"an idle shard need not wait":      {[]Traits{offered(op(1)), op(1), op(2), data(2)}, "cd"},
+		"except for writes in flight":      {[]Traits{offered(data(1)), op(2)}, ""},
+		"or writes for a busy shard":       {[]Traits{offered(op(1)), data(1), op(2)}, ""},
+		"a crossing step goes alone":       {[]Traits{crossing, op(3)}, "a"},
+		"once the others are answered":     {[]Traits{offered(op(1)), crossing, op(2)}, ""},
+		"and nothing starts beside it":     {[]Traits{op(1), offered(crossing)}, ""},
 		"a large step goes alone":          {[]Traits{large, data(1)}, "a"},
 	} {
 		var log []item

@@ -1,6 +1,8 @@
 package oplog
 
 import (
+	"slices"
+
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -45,6 +47,11 @@ type Traits struct {
 	Ordered bool
 	// Ready says that its data is staged.
 	Ready bool
+	// Crosses says that its step may need other shards. The timeline orders such
+	// attempts by session, so no other commit may be in flight beside it.
+	Crosses bool
+	// Offered says that it is in a commit in flight.
+	Offered bool
 	// Bytes bounds the size of its step.
 	Bytes int
 }
@@ -52,23 +59,33 @@ type Traits struct {
 // Entry is an element of the log.
 type Entry interface{ Traits() Traits }
 
-// Pick returns the entries of the next commit, all for the shard of the oldest.
+// Pick returns the entries of a commit that may start now, all for one shard that
+// has none in flight. If the first of them crosses, nothing is in flight.
 func Pick[E Entry](log []E) []E {
+	var busy []realm.Shard
+	for _, entry := range log {
+		if traits := entry.Traits(); traits.Offered && traits.Crosses {
+			return nil
+		} else if traits.Offered && !slices.Contains(busy, traits.Shard) {
+			busy = append(busy, traits.Shard)
+		}
+	}
 	var batch []E
 	var shard realm.Shard
 	bytes := 0
 	for _, entry := range log {
 		traits := entry.Traits()
-		if shard == 0 {
-			shard = traits.Shard
+		fits := traits.Shard == shard && bytes+traits.Bytes <= wire.MaxCommitBytes && !traits.Crosses
+		if len(batch) == 0 {
+			fits = !slices.Contains(busy, traits.Shard) && (!traits.Crosses || len(busy) == 0)
 		}
-		fits := len(batch) == 0 || bytes+traits.Bytes <= wire.MaxCommitBytes
-		if shard != 0 && traits.Shard == shard && traits.Ready && fits {
-			batch, bytes = append(batch, entry), bytes+traits.Bytes
+		if traits.Shard != 0 && traits.Ready && fits {
+			batch, shard, bytes = append(batch, entry), traits.Shard, bytes+traits.Bytes
 		} else if traits.Ordered {
 			break
 		}
-		if len(batch) == wire.MaxSteps {
+		// One that crosses goes alone, or waits for its turn and must not starve.
+		if traits.Crosses || len(batch) == wire.MaxSteps {
 			break
 		}
 	}

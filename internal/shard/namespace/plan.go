@@ -41,25 +41,6 @@ func (p *Plan) Shards() []realm.Shard { return slices.Sorted(maps.Keys(p.Parts))
 // Local reports whether the step's home shard can carry out the plan alone.
 func (p *Plan) Local() bool { return len(p.Parts) == 1 && len(p.Moves) == 0 }
 
-// Crosses reports whether a step is seen to need the timeline before anything is read.
-func Crosses(step *pb.Step) bool {
-	switch op := step.Op.(type) {
-	case *pb.Step_Changes:
-		plan := &Plan{Parts: map[realm.Shard]*pb.Part{}}
-		plan.changes(op.Changes)
-		return !plan.Local()
-	case *pb.Step_Make:
-		return op.Make.Mode&syscall.S_IFMT == syscall.S_IFDIR
-	case *pb.Step_Remove:
-		return op.Remove.Dir
-	case *pb.Step_Link:
-		return realm.Ino(op.Link.Ino).Shard() != wire.Home(step)
-	case *pb.Step_Rename:
-		return realm.Ino(op.Rename.To.GetDir()).Shard() != wire.Home(step)
-	}
-	return false
-}
-
 // For plans a step that changes contents or names. The home shard always has a part.
 func For(step *pb.Step, view View) (*Plan, error) {
 	plan := &Plan{Parts: map[realm.Shard]*pb.Part{}, time: step.Time}

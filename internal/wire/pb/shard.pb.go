@@ -1124,13 +1124,17 @@ func (x *AttendReply) GetFlush() uint64 {
 // A commit offers the next steps of a session's log to the shard of the first
 // (see wire.Home). That shard carries out as many as it can alone, at least
 // one, and drives the first across shards if it has to. The client offers the
-// rest again under the next number. Numbers rise through the session, one
-// commit at a time, and a repeat gets the first answer, refusals included.
+// rest again under a new number. Numbers rise through the session, and a repeat
+// gets the first answer, refusals included. A session has one commit in flight
+// to a shard at most, and one that is not `local` has no other beside it.
 type CommitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Steps         []*Step                `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Number uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Steps  []*Step                `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	// Drive nothing across shards. If the first step needs that, the answer has
+	// no outcomes.
+	Local         bool `protobuf:"varint,4,opt,name=local,proto3" json:"local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1184,6 +1188,13 @@ func (x *CommitRequest) GetSteps() []*Step {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetLocal() bool {
+	if x != nil {
+		return x.Local
+	}
+	return false
 }
 
 type CommitReply struct {
@@ -2972,11 +2983,12 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"NewContext\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12*\n" +
-	"\acontext\x18\x02 \x01(\v2\x10.realmfs.ContextR\acontext\"u\n" +
+	"\acontext\x18\x02 \x01(\v2\x10.realmfs.ContextR\acontext\"\x8b\x01\n" +
 	"\rCommitRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12#\n" +
-	"\x05steps\x18\x03 \x03(\v2\r.realmfs.StepR\x05steps\"W\n" +
+	"\x05steps\x18\x03 \x03(\v2\r.realmfs.StepR\x05steps\x12\x14\n" +
+	"\x05local\x18\x04 \x01(\bR\x05local\"W\n" +
 	"\vCommitReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12,\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xfe\x02\n" +
