@@ -72,6 +72,7 @@ type cluster struct {
 	net    *simnet.Net
 	client *wire.Node
 	names  []string
+	seats  int // The nodes after so many are spares.
 	groups int
 	disks  []*vfs.MemFS
 	adjust func(m int, config *Config)
@@ -90,7 +91,7 @@ func bubble(t *testing.T, members, groups int, test func(*cluster)) {
 func seededBubble(t *testing.T, seed uint64, members, groups int, test func(*cluster)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		c := &cluster{t: t, net: simnet.New(seed), groups: groups, nodes: make([]*node, members), leaders: map[[2]uint64]*Host{}}
+		c := &cluster{t: t, net: simnet.New(seed), seats: members, groups: groups, nodes: make([]*node, members), leaders: map[[2]uint64]*Host{}}
 		c.net.SetConditions(simnet.Conditions{Delay: 200 * time.Microsecond, Jitter: 300 * time.Microsecond})
 		c.client = wire.NewNode(c.net.Node("client"))
 		for m := range members {
@@ -137,7 +138,10 @@ func (c *cluster) config(m int) (Config, []*ledger) {
 	}
 	config := Config{
 		Node: wire.NewNode(c.net.Node(c.names[m])), FS: c.disks[m], Dir: "/data/meta",
-		Self: c.names[m], Founding: founding(c.t, c.groups, c.names...), Log: log, KeepLogBytes: 2 << 10, tableBytes: 1 << 10,
+		Self: c.names[m], Founding: founding(c.t, c.groups, c.names[:c.seats]...), Log: log, KeepLogBytes: 2 << 10, tableBytes: 1 << 10,
+	}
+	if m >= c.seats {
+		config.Founding = nil
 	}
 	var ledgers []*ledger
 	for g := range maxGroups {
@@ -278,7 +282,11 @@ func (c *cluster) try(m, group int, command string, patience time.Duration) erro
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	place, err := n.groups[group].Propose(ctx, []byte(command))
+	g := n.Group(realm.Shard(group))
+	if g == nil {
+		return errors.New("no such group")
+	}
+	place, err := g.Propose(ctx, []byte(command))
 	if err != nil {
 		return err
 	}
@@ -311,7 +319,7 @@ func (c *cluster) fill(group, commands, size int) {
 func (c *cluster) commands(m, group int) (commands []string) {
 	c.t.Helper()
 	n := c.node(m)
-	n.groups[group].View(func(state pebble.Reader) {
+	n.Group(realm.Shard(group)).View(func(state pebble.Reader) {
 		var err error
 		if commands, err = n.ledgers[group].read(state); err != nil || uint64(len(commands)) != n.ledgers[group].count {
 			c.t.Errorf("%s counts %d commands, and its state holds %d (%v)", c.names[m], n.ledgers[group].count, len(commands), err)
