@@ -43,6 +43,8 @@ var metas = []string{"m0", "m1", "m2"}
 
 func (s *scene) Listen(string, wire.Handler) (func(), error) { panic("admin serves nothing") }
 
+func (s *scene) Send(string, wire.Request) { panic("admin sends no memos") }
+
 func (s *scene) Call(ctx context.Context, address string, request wire.Request) (wire.Reply, error) {
 	if s.paused[address] {
 		<-ctx.Done()

@@ -63,7 +63,7 @@ func FuzzBatch(f *testing.F) {
 			l := to.linkTo(cc)
 			batch.Cluster, batch.Tenure, batch.Run, batch.Echo, batch.Number = to.identity().Cluster, l.tenure, l.run, to.challenge, 0
 		})
-		_, _ = to.receiveBatch(c.t.Context(), batch)
+		_ = to.receiveBatch(c.t.Context(), batch)
 	})
 }
 

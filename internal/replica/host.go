@@ -44,7 +44,7 @@ var (
 	// ForceRecovery is the operator's way out of a wait. It may lose data.
 	ForceRecovery = wire.Method[pb.ForceRecoveryRequest, pb.ForceRecoveryReply]{ID: 11}
 
-	sendBatch = wire.Method[pb.RaftBatch, pb.Empty]{ID: 12}
+	sendBatch = wire.Memo[pb.RaftBatch]{ID: 12}
 	sendPoll  = wire.Method[pb.PollRequest, pb.PollReply]{ID: 13}
 	sendChunk = wire.Method[pb.StateChunk, pb.Empty]{ID: 14, Lane: wire.Bulk}
 )

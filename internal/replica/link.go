@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -27,31 +26,26 @@ import (
 //  3. It hears only batches that echo its challenge, which no dead run can know.
 
 const (
-	// window is how many batches may be on their way to a peer. A tick may exceed
-	// it, so that calls that were lost hold up no heartbeat.
-	window       = 16
-	batchTimeout = 2 * time.Second
-	batchBytes   = 1 << 20
-	maxOutbox    = 1 << 14
+	batchBytes = 1 << 20
+	maxOutbox  = 1 << 14
 	// A batch that overtakes another waits gapWait for it, maxEarly at a time.
 	// Raft can take any order, but pays a round trip for each append out of turn.
 	gapWait  = 10 * time.Millisecond
-	maxEarly = 2 * window
+	maxEarly = 32
 	// maxCounter keeps a peer's terms and indexes far from overflow.
 	maxCounter = 1 << 62
 )
 
-// link is the traffic with one peer. All but inFlight belongs to the loop.
+// link is the traffic with one peer. It belongs to the loop.
 type link struct {
 	peer    member
 	address string
 	tenure  uint64
 
-	outbox   []*pb.RaftMessage
-	urgent   bool // Otherwise the outbox waits for company, or for the next tick.
-	sent     uint64
-	inFlight atomic.Int32
-	acked    map[uint32]entryID // By group, the term and index last acknowledged.
+	outbox []*pb.RaftMessage
+	urgent bool // Otherwise the outbox waits for company, or for the next tick.
+	sent   uint64
+	acked  map[uint32]entryID // By group, the term and index last acknowledged.
 
 	// From the peer's latest batch.
 	run, polls, challenge, echo uint64
@@ -108,7 +102,7 @@ func (l *link) routine(m *pb.RaftMessage) bool {
 
 func (h *Host) flushLink(l *link, tick bool) {
 	l.urgent = l.urgent || tick && (len(l.outbox) > 0 || l.echo != h.challenge)
-	for h.started && l.urgent && (tick || l.inFlight.Load() < window) {
+	for h.started && l.urgent {
 		n := 0
 		for size := 0; n < len(l.outbox) && size < batchBytes; n++ {
 			size += entryOverhead
@@ -125,15 +119,7 @@ func (h *Host) flushLink(l *link, tick bool) {
 		if l.outbox = l.outbox[n:]; len(l.outbox) == 0 {
 			l.outbox, l.urgent = nil, false
 		}
-		l.inFlight.Add(1)
-		h.workers.Go(func() {
-			ctx, cancel := context.WithTimeout(h.life, batchTimeout)
-			defer cancel()
-			_, _ = sendBatch.Call(ctx, h.config.Node, l.address, batch) // Raft makes up for a loss.
-			if l.inFlight.Add(-1) == window-1 {
-				h.report(func() {})
-			}
-		})
+		sendBatch.Send(h.config.Node, l.address, batch) // Raft makes up for a loss.
 	}
 }
 
@@ -151,16 +137,16 @@ func (h *Host) admit(cluster uint64, era *pb.Era, tenure uint64) error {
 	return h.meetEra(era)
 }
 
-func (h *Host) receiveBatch(ctx context.Context, batch *pb.RaftBatch) (*pb.Empty, error) {
+func (h *Host) receiveBatch(ctx context.Context, batch *pb.RaftBatch) error {
 	if err := h.admit(batch.Cluster, batch.Era, batch.Tenure); err != nil {
-		return nil, err
+		return err
 	}
 	for _, m := range batch.Messages {
 		if !wellFormed(m) {
-			return nil, wire.Malformed("a Raft message of type %d for group %d makes no sense", m.Type, m.Group)
+			return wire.Malformed("a Raft message of type %d for group %d makes no sense", m.Type, m.Group)
 		}
 	}
-	return &pb.Empty{}, h.post(ctx, func() { h.sortBatch(batch) })
+	return h.post(ctx, func() { h.sortBatch(batch) })
 }
 
 func wellFormed(m *pb.RaftMessage) bool {

@@ -48,7 +48,10 @@ type Handler func(context.Context, Request) Reply
 type Network interface {
 	// Call returns an error only if no reply came.
 	Call(ctx context.Context, address string, request Request) (Reply, error)
+	// Send is for a request without bulk that needs no reply. It never waits.
+	Send(address string, request Request)
 	// Listen serves calls, each in a goroutine of its own, until stop is called.
+	// What came by Send may be served in turn, holding up the sender's next.
 	// Stop ends the handlers' contexts and waits for them.
 	Listen(address string, handler Handler) (stop func(), err error)
 }
@@ -150,6 +153,25 @@ func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byt
 		}
 		return Reply{Message: message, Bulk: out}
 	}
+}
+
+// Memo is a kind of message that gets no reply, so its sender never learns of a
+// loss or a refusal. It costs less than half of a call.
+type Memo[Q any] struct{ ID uint16 }
+
+// Send never waits.
+func (m Memo[Q]) Send(n *Node, address string, memo *Q) {
+	if message, err := encode(memo); err == nil {
+		n.network.Send(address, Request{Method: m.ID, Cluster: n.Cluster(), Message: message})
+	}
+}
+
+// Handle makes the node take such memos. While the handler waits, so may the
+// sender's later memos.
+func (m Memo[Q]) Handle(n *Node, handle func(context.Context, *Q) error) {
+	Method[Q, pb.Empty]{ID: m.ID}.Handle(n, func(ctx context.Context, memo *Q) (*pb.Empty, error) {
+		return nil, handle(ctx, memo)
+	})
 }
 
 func encode(message any) ([]byte, error) {

@@ -14,7 +14,9 @@ import (
 type canned Reply
 
 func (c canned) Call(context.Context, string, Request) (Reply, error) { return Reply(c), nil }
-func (canned) Listen(string, Handler) (func(), error)                 { return func() {}, nil }
+func (canned) Send(string, Request)                                   {}
+
+func (canned) Listen(string, Handler) (func(), error) { return func() {}, nil }
 
 func TestACallFromAnotherClusterIsRefused(t *testing.T) {
 	node := NewNode(nil)

@@ -36,6 +36,7 @@ const (
 	kindCancel       // The caller has given up.
 	kindReply
 	kindFailure
+	kindMemo // A request that gets no reply.
 )
 
 const (
@@ -46,6 +47,8 @@ const (
 	probeAfter = 10 * time.Second
 	// readBuffer gathers small frames. Bulk is read straight to where it belongs.
 	readBuffer = 8 << 10
+	// joinBytes is the size up to which a frame is copied into one piece.
+	joinBytes = 16 << 10
 )
 
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: probeAfter, Interval: time.Second, Count: int(deadAfter / time.Second)}
@@ -74,6 +77,12 @@ func (h header) encode(to []byte) []byte {
 	return binary.BigEndian.AppendUint32(to, uint32(h.bulk))
 }
 
+// frame returns a whole frame that has no bulk.
+func (h header) frame(message []byte) []byte {
+	h.message = len(message)
+	return append(h.encode(make([]byte, 0, headerSize+len(message))), message...)
+}
+
 // errProtocol marks what a peer must not send, and will send again if asked again.
 var errProtocol = errors.New("protocol error")
 
@@ -88,7 +97,7 @@ func readHeader(reader *bufio.Reader) (header, error) {
 		call: binary.BigEndian.Uint64(b[4:]), cluster: binary.BigEndian.Uint64(b[12:]),
 		message: int(binary.BigEndian.Uint32(b[20:])), bulk: int(binary.BigEndian.Uint32(b[24:])),
 	}
-	if h.kind > kindFailure || h.lane > wire.Bulk {
+	if h.kind > kindMemo || h.lane > wire.Bulk {
 		return h, fmt.Errorf("%w: a frame of kind %d on lane %d", errProtocol, h.kind, h.lane)
 	}
 	if err := checkSizes(h.message, h.bulk); err != nil {
@@ -123,12 +132,13 @@ func readGreeting(reader io.Reader) error {
 // conn is one end of a connection. Any goroutine may send; one reads, and learns
 // of a failure to send because that closes the socket.
 type conn struct {
-	socket net.Conn
+	socket socket
 	reader *bufio.Reader
 	turn   chan struct{} // Full while a frame is being sent.
 }
 
-func newConn(socket net.Conn) *conn {
+func newConn(established net.Conn) *conn {
+	socket := newSocket(established)
 	c := &conn{socket: socket, reader: bufio.NewReaderSize(socket, readBuffer), turn: make(chan struct{}, 1)}
 	if _, err := socket.Write(append([]byte(magic), version)); err != nil {
 		socket.Close()
@@ -151,15 +161,23 @@ func (c *conn) send(ctx context.Context, h header, message []byte, bulk ...[]byt
 		return false
 	}
 	h.message, h.bulk = len(message), total(bulk)
-	pieces := append(make(net.Buffers, 0, 2+len(bulk)), h.encode(make([]byte, 0, headerSize)), message)
-	pieces = append(pieces, bulk...)
+	var pieces net.Buffers
+	if h.bulk > 0 || h.message > joinBytes {
+		pieces = append(make(net.Buffers, 0, 2+len(bulk)), h.encode(make([]byte, 0, headerSize)), message)
+		pieces = append(pieces, bulk...)
+	} else if rest := c.socket.offer(h.frame(message)); len(rest) > 0 {
+		pieces = net.Buffers{rest}
+	} else {
+		c.endTurn(nil)
+		return true
+	}
 
 	interrupted := make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {
 		_ = c.socket.SetWriteDeadline(time.Unix(1, 0)) // Fails only on a closed socket.
 		close(interrupted)
 	})
-	_, err := pieces.WriteTo(c.socket)
+	_, err := pieces.WriteTo(c.socket.Conn)
 	if !stop() {
 		<-interrupted
 		_ = c.socket.SetWriteDeadline(time.Time{})

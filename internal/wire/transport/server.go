@@ -95,11 +95,20 @@ func (s *server) serve(socket net.Conn) {
 	}
 }
 
-// receive reads the rest of a frame, and sets a worker to answer it.
+// receive reads the rest of a frame, and sets a worker to answer it. A memo is
+// handled on the spot.
 func (s *server) receive(c *caller, h header) error {
 	if h.kind == kindCancel && h.message+h.bulk == 0 {
 		c.finish(h.call)
 		return nil
+	}
+	if h.kind == kindMemo && h.bulk == 0 {
+		memo := wire.Request{Method: h.method, Cluster: h.cluster, Message: make([]byte, h.message)}
+		err := c.readPromptly(memo.Message, nil)
+		if err == nil {
+			s.handler(c.ctx, memo)
+		}
+		return err
 	}
 	if h.kind != kindRequest {
 		return fmt.Errorf("%w: a frame of kind %d is no request", errProtocol, h.kind)

@@ -1,7 +1,7 @@
 // Package transport is the wire.Network of real processes: calls multiplexed as
 // frames over TCP.
 //
-// It keeps one connection for each peer and lane. A connection is dialled by
+// It keeps one connection for each peer and lane, and one for memos. Each is dialled by
 // the first call that needs it and closed when idle. A call to a peer that
 // refuses connections fails at once, and is never queued or repeated here:
 // callers know better where else to turn. A call to a paused peer waits until
@@ -24,6 +24,8 @@ import (
 const (
 	dialLimit = 2 * time.Second
 	idleAfter = time.Minute
+	// maxBacklog bounds the memos that wait for one connection. More are dropped.
+	maxBacklog = 32 << 20
 )
 
 var errClosed = errors.New("the connection was closed")
@@ -43,6 +45,7 @@ var _ wire.Network = (*Network)(nil)
 type peer struct {
 	address string
 	lane    wire.Lane
+	memos   bool
 }
 
 // link is the calling end of one connection, from its dial to its failure.
@@ -55,8 +58,10 @@ type link struct {
 	mu      sync.Mutex
 	last    uint64 // The number of the newest call.
 	waiting map[uint64]chan wire.Reply
-	cancels []uint64 // Of calls that were sent, so the socket's buffer bounds them.
-	ring    chan struct{}
+	cancels []uint64      // Of calls that were sent, so the socket's buffer bounds them.
+	memos   net.Buffers   // What the socket has not taken yet.
+	backlog int           // The bytes of those, and of the ones being written.
+	ring    chan struct{} // Tells of cancels or memos.
 }
 
 // New returns a network with no connections yet.
@@ -89,7 +94,7 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		return wire.Failed(wire.Malformed("%v", err)), nil
 	}
 	answer := make(chan wire.Reply, 1)
-	l, call := n.begin(peer{address, request.Lane}, answer)
+	l, call := n.begin(peer{address: address, lane: request.Lane}, answer)
 	if l == nil {
 		return wire.Reply{}, errClosed
 	}
@@ -112,6 +117,28 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 			return <-answer, nil
 		}
 		return explain(address, context.Cause(l.ctx))
+	}
+}
+
+// Send implements wire.Network.
+func (n *Network) Send(address string, request wire.Request) {
+	l, _ := n.begin(peer{address: address, memos: true}, nil)
+	if l == nil {
+		return
+	}
+	frame := header{kind: kindMemo, method: request.Method, cluster: request.Cluster}.frame(request.Message)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	select {
+	case <-l.dialled:
+		if l.backlog == 0 {
+			frame = l.conn.socket.offer(frame)
+		}
+	default:
+	}
+	if len(frame) > 0 && l.backlog < maxBacklog {
+		l.memos, l.backlog = append(l.memos, frame), l.backlog+len(frame)
+		l.wake()
 	}
 }
 
@@ -147,7 +174,9 @@ func (n *Network) begin(to peer, answer chan wire.Reply) (l *link, call uint64) 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.last++
-	l.waiting[l.last] = answer
+	if answer != nil {
+		l.waiting[l.last] = answer
+	}
 	return l, l.last
 }
 
@@ -169,6 +198,7 @@ func (n *Network) run(to peer, l *link) {
 	l.conn = newConn(socket)
 	close(l.dialled)
 	n.running.Go(func() { l.end(l.receive()) })
+	context.AfterFunc(l.ctx, func() { socket.Close() })
 	defer l.conn.close()
 
 	idle := time.NewTicker(idleAfter)
@@ -177,6 +207,7 @@ func (n *Network) run(to peer, l *link) {
 		select {
 		case <-l.ring:
 			l.sendCancels()
+			l.sendBacklog()
 		case <-idle.C:
 			seen = n.endIfIdle(l, seen)
 		case <-l.ctx.Done():
@@ -233,12 +264,16 @@ func (l *link) abandon(call uint64, sent bool) {
 	defer l.mu.Unlock()
 	if sent && l.waiting[call] != nil {
 		l.cancels = append(l.cancels, call)
-		select {
-		case l.ring <- struct{}{}:
-		default:
-		}
+		l.wake()
 	}
 	delete(l.waiting, call)
+}
+
+func (l *link) wake() {
+	select {
+	case l.ring <- struct{}{}:
+	default:
+	}
 }
 
 func (l *link) sendCancels() {
@@ -249,4 +284,22 @@ func (l *link) sendCancels() {
 	for _, call := range calls {
 		l.conn.send(l.ctx, header{kind: kindCancel, call: call}, nil)
 	}
+}
+
+func (l *link) sendBacklog() {
+	l.mu.Lock()
+	memos := l.memos
+	l.memos = nil
+	l.mu.Unlock()
+	if len(memos) == 0 {
+		return
+	}
+	n, err := memos.WriteTo(l.conn.socket.Conn)
+	if err != nil {
+		l.end(err)
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.backlog -= int(n)
 }

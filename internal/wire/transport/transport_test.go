@@ -62,6 +62,36 @@ func TestCallsCarryEverySizeIntact(t *testing.T) {
 	calls.Wait()
 }
 
+func TestMemosNeverWaitAndKeepTheirOrder(t *testing.T) {
+	const size, fit = 1 << 20, maxBacklog >> 20
+	address, resume, arrived := freeAddress(t), make(chan struct{}), make(chan wire.Request, 1<<12)
+	n, _ := listen(t, address, func(_ context.Context, memo wire.Request) wire.Reply {
+		<-resume
+		arrived <- memo
+		return wire.Reply{}
+	})
+	for i := range 3 * fit {
+		n.Send(address, wire.Request{Method: uint16(i), Message: bytes.Repeat([]byte{byte(i)}, size)})
+	}
+	close(resume)
+	count := 0
+	for last := -1; last < 3*fit; count++ {
+		n.Send(address, wire.Request{Method: 3 * fit}) // Gets through once there is room.
+		select {
+		case memo := <-arrived:
+			if int(memo.Method) <= last || memo.Method < 3*fit && bytes.Count(memo.Message, []byte{byte(memo.Method)}) != size {
+				t.Fatalf("memo %d is damaged, or came after %d", memo.Method, last)
+			}
+			last = int(memo.Method)
+		case <-time.After(50 * time.Millisecond):
+			count--
+		}
+	}
+	if count <= fit || count > 3*fit {
+		t.Errorf("%d memos arrived, and about %d fit", count, fit)
+	}
+}
+
 func TestHopelessCallsAreRefusedForGood(t *testing.T) {
 	address := freeAddress(t)
 	n, _ := listen(t, address, echo)

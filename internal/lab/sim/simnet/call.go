@@ -65,18 +65,7 @@ func (node *Node) Call(ctx context.Context, address string, request wire.Request
 		return wire.Reply{}, errDead
 	}
 	n := node.net
-	call := Call{From: node.name, To: address, Address: address, Request: copyRequest(request)}
-	n.mu.Lock()
-	if l := n.listeners[address]; l != nil {
-		call.To = l.node.name
-	}
-	hook, duplicate := n.hook, n.chance(n.conditions.Duplicate)
-	n.mu.Unlock()
-	var fate Fate
-	if hook != nil {
-		fate = hook(call)
-	}
-
+	call, fate, duplicate := node.begin(address, request)
 	done, gone := make(chan outcome, 1), make(chan struct{})
 	defer close(gone)
 	n.spawn(func() { done <- node.exchange(call, fate, gone) })
@@ -94,6 +83,34 @@ func (node *Node) Call(ctx context.Context, address string, request wire.Request
 	case <-node.alive.Done():
 		return wire.Reply{}, errDead
 	}
+}
+
+// Send is a call for whose reply nobody waits.
+func (node *Node) Send(address string, request wire.Request) {
+	if node.alive.Err() != nil {
+		return
+	}
+	call, fate, duplicate := node.begin(address, request)
+	fate.DropReply = true
+	node.net.spawn(func() { node.exchange(call, fate, nil) })
+	if duplicate {
+		node.net.spawn(func() { node.exchange(call, fate, nil) })
+	}
+}
+
+func (node *Node) begin(address string, request wire.Request) (call Call, fate Fate, duplicate bool) {
+	n := node.net
+	call = Call{From: node.name, To: address, Address: address, Request: copyRequest(request)}
+	n.mu.Lock()
+	if l := n.listeners[address]; l != nil {
+		call.To = l.node.name
+	}
+	hook, duplicate := n.hook, n.chance(n.conditions.Duplicate)
+	n.mu.Unlock()
+	if hook != nil {
+		fate = hook(call)
+	}
+	return call, fate, duplicate
 }
 
 func (node *Node) awaitSilence(ctx context.Context) error {
