@@ -219,7 +219,7 @@ func (g *Group) dispensable() uint64 {
 }
 
 // settle does all that the group can do without waiting.
-func (g *Group) settle() {
+func (g *Group) settle(tick bool) {
 	for len(g.held) > 0 && g.held[0].write <= g.host.writer.synced {
 		g.route(g.held[0].Message)
 		g.held[0], g.held = heldMessage{}, g.held[1:]
@@ -228,7 +228,9 @@ func (g *Group) settle() {
 	g.propose()
 	g.confirmBarriers()
 	g.drain()
-	if !g.applying && len(g.committed.entries) > 0 {
+	// Nobody waits for a follower to apply, so it gathers a batch first.
+	pressing := tick || g.role != raft.StateFollower || g.recovering || len(g.committed.waiting) > 0
+	if n := len(g.committed.entries); !g.applying && (n >= maxApplyBatch || n > 0 && pressing) {
 		g.applies <- g.committed
 		g.committed, g.applying = applyJob{}, true
 	}

@@ -1,9 +1,10 @@
 // Package replica hosts a meta node's Raft groups: their log, their state, and
 // the traffic between members. What a command means is a Machine's business.
 //
-// One goroutine, the loop, owns every group's Raft node and never waits for the
-// disk or the network. A writer syncs the log of all groups at once, and each
-// group applies its commands in a goroutine of its own.
+// The loop owns every group's Raft node and never waits for the disk or the
+// network. It runs on one goroutine at a time, usually the one that brought it
+// work. A writer syncs the log of all groups at once, and each group applies its
+// commands in a goroutine of its own: a follower in batches, up to two ticks late.
 //
 // Invariants:
 //   - A vote or an acknowledgement leaves only when what it promises is synced.
@@ -107,6 +108,8 @@ type Host struct {
 	announced sync.Once
 	workers   sync.WaitGroup
 	events    chan func()   // Work for the loop.
+	baton     chan struct{} // Full while Run runs and nobody is in the loop.
+	relief    chan struct{} // Asks keepTime to take over.
 	joined    chan struct{} // Closed once the cluster's id is known.
 	sending   chan struct{} // A slot for each outgoing state transfer.
 	// trusted is the set of members that an operator has told it to make do with.
@@ -172,6 +175,8 @@ func open(config Config) (*Host, error) {
 		log:       config.Log,
 		run:       nonce(),
 		events:    make(chan func(), maxEvents),
+		baton:     make(chan struct{}, 1),
+		relief:    make(chan struct{}, 1),
 		joined:    make(chan struct{}),
 		sending:   make(chan struct{}, maxTransfers),
 		awaits:    "a first answer from the other meta nodes",
@@ -221,7 +226,7 @@ func (h *Host) Run(ctx context.Context) error {
 	for _, g := range h.groups {
 		h.workers.Go(g.applyCommitted)
 	}
-	h.loop()
+	h.keepTime()
 	for _, g := range h.groups {
 		g.stepDown()
 		g.leader.Store(0)

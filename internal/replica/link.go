@@ -42,10 +42,10 @@ type link struct {
 	address string
 	tenure  uint64
 
-	outbox []*pb.RaftMessage
-	urgent bool // Otherwise the outbox waits for company, or for the next tick.
-	sent   uint64
-	acked  map[uint32]entryID // By group, the term and index last acknowledged.
+	outbox  []*pb.RaftMessage
+	urgent  bool // Otherwise the outbox waits for company, or for the next tick.
+	sent    uint64
+	reached map[uint32]entryID // By group, the term and index last sent or acknowledged.
 
 	// From the peer's latest batch.
 	run, polls, challenge, echo uint64
@@ -80,21 +80,22 @@ func (l *link) enqueue(g *Group, m *raftpb.Message) {
 	}
 }
 
-// routine reports whether a message tells the leader nothing that it waits for.
+// routine reports whether a message tells nothing that anybody waits for.
 func (l *link) routine(m *pb.RaftMessage) bool {
 	switch raftpb.MessageType(m.Type) {
 	case raftpb.MsgHeartbeatResp:
-		return len(m.Context) == 0 && l.acked[m.Group].term == m.Term
-	case raftpb.MsgAppResp:
+		return len(m.Context) == 0 && l.reached[m.Group].term == m.Term
+	case raftpb.MsgApp, raftpb.MsgAppResp:
+		// Most appends that reach no further only say that more is committed.
 		if m.Reject {
 			return false
 		}
-		if l.acked == nil {
-			l.acked = map[uint32]entryID{}
+		if l.reached == nil {
+			l.reached = map[uint32]entryID{}
 		}
-		previous := l.acked[m.Group]
-		l.acked[m.Group] = entryID{m.Term, m.Index}
-		return previous == l.acked[m.Group]
+		previous := l.reached[m.Group]
+		l.reached[m.Group] = entryID{m.Term, m.Index + uint64(len(m.Entries))}
+		return previous == l.reached[m.Group] && len(m.Entries) == 0
 	default:
 		return false
 	}
@@ -232,7 +233,7 @@ func (h *Host) shakeHands(l *link, batch *pb.RaftBatch) {
 	}
 	changed := batch.Challenge != l.challenge || batch.Echo != l.echo
 	if batch.Challenge != l.challenge || batch.Echo != h.challenge {
-		l.urgent, l.acked = true, nil
+		l.urgent, l.reached = true, nil
 	}
 	l.run, l.received, l.polls, l.challenge, l.echo = batch.Run, batch.Number, batch.Polls, batch.Challenge, batch.Echo
 	if changed && l.echo == h.challenge {
@@ -256,7 +257,7 @@ func (h *Host) forgetPromises() {
 		g.drain()
 	}
 	for _, l := range h.links {
-		l.outbox, l.urgent, l.acked = nil, true, nil
+		l.outbox, l.urgent, l.reached = nil, true, nil
 	}
 }
 

@@ -19,22 +19,31 @@ const (
 	electionTicks = 5
 
 	maxEvents = 1024
+	// maxTurns is how many turns in a row a caller takes for the sake of others.
+	maxTurns = 2
 	// maxBacklog is how much log may wait for the disk before no more is taken.
 	maxBacklog = 32 << 20
 	// maxLogBytes is how far a group's log may grow for a follower's sake.
 	maxLogBytes = 1 << 30
 )
 
-// post hands work to the loop.
+// post hands work to the loop. The loop is no goroutine but a baton: whoever posts
+// while it lies free takes the turn, which spares a hand-over and the waking of a
+// thread for each step of a commit.
 func (h *Host) post(ctx context.Context, event func()) error {
 	select {
-	case h.events <- event:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-h.life.Done():
-		return wire.Unavailable("%v", errStopped)
+	case h.events <- event: // This is much cheaper than the full select.
+	default:
+		select {
+		case h.events <- event:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-h.life.Done():
+			return wire.Unavailable("%v", errStopped)
+		}
 	}
+	h.takeTurns()
+	return nil
 }
 
 // report is post for the host's own goroutines, which stop when the loop does.
@@ -61,7 +70,49 @@ func inLoop[T any](ctx context.Context, h *Host, f func() T) (value T, err error
 	return wait(ctx, h, result)
 }
 
-func (h *Host) loop() {
+// takeTurns works while there are events and the baton is free.
+func (h *Host) takeTurns() {
+	for turns := 0; len(h.events) > 0 && h.life.Err() == nil; turns++ {
+		if turns == maxTurns {
+			select {
+			case h.relief <- struct{}{}:
+			default:
+			}
+			return
+		}
+		select {
+		case <-h.baton:
+			h.turn(false)
+		default:
+			return // Its holder looks again after giving it back.
+		}
+	}
+}
+
+// keepTime takes the turns that posters leave, and the ticks. When it returns it
+// has the baton for good.
+func (h *Host) keepTime() {
+	h.baton <- struct{}{}
+	// Members that start together must not time out together.
+	ticker := time.NewTimer(rand.N(tickEvery))
+	defer ticker.Stop()
+	for {
+		h.takeTurns()
+		select {
+		case <-h.relief:
+		case <-ticker.C:
+			ticker.Reset(tickEvery)
+			<-h.baton
+			h.turn(true)
+		case <-h.life.Done():
+			<-h.baton
+			return
+		}
+	}
+}
+
+// turn is one round of the loop. It gives back the baton.
+func (h *Host) turn(tick bool) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -70,34 +121,23 @@ func (h *Host) loop() {
 		default:
 			panic(cause)
 		}
+		h.baton <- struct{}{}
 	}()
-	// Members that start together must not time out together.
-	ticker := time.NewTimer(rand.N(tickEvery))
-	defer ticker.Stop()
-	for {
-		tick := false
-		select {
-		case event := <-h.events:
-			event()
-		case <-ticker.C:
-			ticker.Reset(tickEvery)
-			tick = true
-		case <-h.life.Done():
-			return
-		}
-		// Whatever has queued up shares one write and one batch to each peer.
-		for range len(h.events) {
-			(<-h.events)()
-		}
-		if tick {
-			h.tick()
-		}
-		h.settle()
-		for _, l := range h.links {
-			h.flushLink(l, tick)
-		}
-		h.writer.submit()
+	if h.life.Err() != nil {
+		return
 	}
+	// Whatever has queued up shares one write and one batch to each peer.
+	for range len(h.events) {
+		(<-h.events)()
+	}
+	if tick {
+		h.tick()
+	}
+	h.settle(tick)
+	for _, l := range h.links {
+		h.flushLink(l, tick)
+	}
+	h.writer.submit()
 }
 
 func (h *Host) tick() {
@@ -112,9 +152,9 @@ func (h *Host) tick() {
 }
 
 // settle lets each group that something has happened to do what follows.
-func (h *Host) settle() {
+func (h *Host) settle(tick bool) {
 	for _, g := range h.touched {
-		g.settle()
+		g.settle(tick)
 		g.touched = false
 	}
 	h.touched = h.touched[:0]
