@@ -1,0 +1,87 @@
+package roster
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+func found(metas, shards, seats int) (*pb.Cluster, error) {
+	return Found(strings.Split("abcdefghijklm"[:metas], ""), shards, seats)
+}
+
+func TestFound(t *testing.T) {
+	for _, c := range []struct {
+		metas, shards, seats int
+		want                 string
+	}{
+		{1, 2, 0, "a[0 1 2] "},
+		{3, 2, 0, "abc[0 1 2] "},
+		{5, 2, 0, "abcde[0 1 2] "},
+		{5, 2, 3, "abc[0 1 2] "},
+		{7, 2, 0, "abc[0 2] def[1] "},
+		{13, 2, 0, "abc[0] def[1] ghi[2] "},
+		{10, 2, 5, "abcde[0 2] fghij[1] "},
+		{2, 2, 0, "1, 3, 5 or 7"},
+		{6, 2, 4, "1, 3, 5 or 7"},
+		{6, 2, -1, "1, 3, 5 or 7"},
+		{3, 2, 5, "needs 5 to"},
+	} {
+		cluster, err := found(c.metas, c.shards, c.seats)
+		got := ""
+		for _, crew := range cluster.GetCrews() {
+			got += fmt.Sprint(strings.Join(Addresses(crew), ""), crew.Groups, " ")
+		}
+		if err == nil && got != c.want || err != nil && !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%+v gave %q, %v", c, got, err)
+		}
+	}
+}
+
+// Each letter is one node: up, leading, recovering, with an earlier tenure, silent or dead.
+func TestR15ASeatMovesOnlyWhenTheRestCanMakeUpForIt(t *testing.T) {
+	for _, c := range []struct {
+		seats         int
+		nodes, drains string
+		want          string
+	}{
+		{3, "uuuu", "", ""},
+		{3, "usuu", "", ""},
+		{3, "uduu", "", "b to d"},
+		{3, "udus", "", ""},
+		{3, "uduu", "d", ""},
+		{3, "sduu", "", ""},
+		{3, "rduu", "", ""},
+		{3, "eduu", "", ""},
+		{3, "dduuu", "", ""},
+		{3, "uuuu", "c", "c to d"},
+		{3, "uulu", "c", ""},
+		{5, "dduuuuu", "", "a to f"},
+		{5, "rduuuuu", "", ""},
+		{5, "ddduuuu", "", ""},
+	} {
+		cluster, _ := found(len(c.nodes), 1, c.seats)
+		cluster.Draining = strings.Fields(c.drains)
+		health := Health{}
+		for i, address := range cluster.Metas {
+			report := &pb.MetaReport{Tenure: Tenure(cluster, address), Recovering: c.nodes[i] == 'r'}
+			switch c.nodes[i] {
+			case 'l':
+				report.Leads = []uint32{1}
+			case 'e':
+				report.Tenure = 0
+			}
+			health[address] = Heard{report, map[byte]time.Duration{'s': 5 * time.Second, 'd': time.Hour}[c.nodes[i]]}
+		}
+		got := ""
+		if changed, from, to := Replace(cluster, health, time.Minute); changed != nil && Check(changed) == nil {
+			got = from + " to " + to
+		}
+		if got != c.want {
+			t.Errorf("%+v gave %q", c, got)
+		}
+	}
+}
