@@ -36,21 +36,21 @@ func (j *judge) mustExist(s *snapshot, e *Event) bool {
 	return s != nil && s.final.add(j.Skew) < e.Start && e.End.add(j.Skew) < s.doomed
 }
 
-// within reports whether name is dir or lies below it.
-func within(name, dir string) bool {
+// Within reports whether name is dir or lies below it.
+func Within(name, dir string) bool {
 	return dir == "." || name == dir || strings.HasPrefix(name, dir+"/")
 }
 
 func below(entries map[string]Entry, dir string) map[string]Entry {
 	out := maps.Clone(entries)
-	maps.DeleteFunc(out, func(name string, _ Entry) bool { return name == dir || !within(name, dir) })
+	maps.DeleteFunc(out, func(name string, _ Entry) bool { return name == dir || !Within(name, dir) })
 	return out
 }
 
 // judgeReview checks P3, and for what has not been read before, P1 and P2.
 func (j *judge) judgeReview(e *Event) {
 	s := j.snapshots[e.Name]
-	if s == nil || !within(e.Path, s.request.Path) {
+	if s == nil || !Within(e.Path, s.request.Path) {
 		j.violated(Names, e.Start, "%v: nobody asked for this snapshot there", e)
 		return
 	}
@@ -63,7 +63,7 @@ func (j *judge) judgeReview(e *Event) {
 	}
 	known := false
 	for _, first := range s.firsts {
-		covered := within(e.Path, first.Path)
+		covered := Within(e.Path, first.Path)
 		changed := differences(below(e.Entries, first.Path), below(first.Entries, e.Path))
 		if len(changed) > 0 {
 			j.violated("P3", e.Start, "%v differs from %v:\n%s", e, first, excerpt(changed))
@@ -147,7 +147,7 @@ func (j *judge) byOwner(e *Event) map[string]map[string]Entry {
 		owned[owner][name] = entry
 	}
 	for _, dir := range Dirs() {
-		if _, ok := e.Entries[dir]; !ok && dir != e.Path && within(dir, e.Path) {
+		if _, ok := e.Entries[dir]; !ok && dir != e.Path && Within(dir, e.Path) {
 			j.violated(Names, e.Start, "%v lacks the directory %s", e, dir)
 		}
 	}
@@ -213,12 +213,12 @@ func (j *judge) judgeList(e *Event) {
 	for _, name := range e.Names {
 		listed[name] = true
 		s := j.snapshots[name]
-		if s == nil || !within(e.Path, s.request.Path) || s.gone.add(j.Skew) < e.Start {
+		if s == nil || !Within(e.Path, s.request.Path) || s.gone.add(j.Skew) < e.Start {
 			j.violated(Names, e.Start, "%v shows %s, which does not exist there", e, name)
 		}
 	}
 	for name, s := range j.snapshots {
-		if j.mustExist(s, e) && within(e.Path, s.request.Path) && !listed[name] {
+		if j.mustExist(s, e) && Within(e.Path, s.request.Path) && !listed[name] {
 			j.violated("P3", e.Start, "%v lacks %v", e, s.request)
 		}
 	}

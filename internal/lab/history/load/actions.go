@@ -135,7 +135,7 @@ func (w *writer) patch() {
 func (w *writer) rename(from, to string) {
 	w.name(&history.Event{Kind: history.Rename, Path: from, To: to})
 	moved := func(name string) string {
-		if name == from || strings.HasPrefix(name, from+"/") {
+		if history.Within(name, from) {
 			return to + name[len(from):]
 		}
 		return name
@@ -202,7 +202,7 @@ func (w *writer) tendDirs() {
 	}
 	switch dir := pick(w.random, w.dirs); {
 	case luck < 16:
-		if !strings.HasPrefix(to, dir+"/") {
+		if !history.Within(to, dir) {
 			w.rename(dir, to)
 		}
 	case luck < 18:
@@ -226,7 +226,7 @@ func (w *writer) dropSnapshot(i int) {
 
 // removeBelow removes what the writer has in a directory, and that if it is its own.
 func (w *writer) removeBelow(dir string) {
-	inside := func(name string) bool { return dir == "." || name == dir || strings.HasPrefix(name, dir+"/") }
+	inside := func(name string) bool { return history.Within(name, dir) }
 	for i := len(w.own) - 1; i >= 0; i-- {
 		if inside(w.own[i].dir) {
 			w.dropSnapshot(i)

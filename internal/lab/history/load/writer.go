@@ -101,6 +101,8 @@ func promptWriter(ctx context.Context, c *client, random *rand.Rand) {
 		select {
 		case <-ctx.Done():
 		case dir := <-c.taken:
+			// Those further down are likely to be on other shards.
+			dir = pick(random, slices.DeleteFunc(history.Dirs(), func(d string) bool { return !history.Within(d, dir) }))
 			w.name(&history.Event{Kind: history.Chmod, Path: mine(dir), Mode: history.FileMode | uint32(w.calls%0o100)})
 		}
 	})
