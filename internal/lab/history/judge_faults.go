@@ -199,7 +199,7 @@ func (j *judge) judgeDelay(e *Event) {
 // silence, and which a snapshot after the fence lacked, never turns up.
 func (j *judge) judgeFences(w *writer) {
 	for _, silence := range j.faults.silences {
-		if j.UnknownFaults || !slices.Contains(silence.Nodes, w.steps[0].Mount) {
+		if j.UnknownFaults || w.roams || !slices.Contains(silence.Nodes, w.steps[0].Mount) {
 			continue
 		}
 		limit := sighting{most: w.last()}

@@ -109,6 +109,9 @@ func (j *judge) judgeTree(e *Event, s *snapshot) {
 		}
 		seen := sighting{s, prefixes[0], prefixes[len(prefixes)-1]}
 		w.sightings = append(w.sightings, seen)
+		if w.roams {
+			continue
+		}
 		p, moments := process{w.steps[0].Mount, w.steps[0].Epoch}, w.moments(prefixes)
 		if earlier, ok := cuts[p]; ok {
 			moments = moments.intersect(earlier)

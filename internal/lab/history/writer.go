@@ -20,7 +20,8 @@ type writer struct {
 	confirmed []Time
 	failed    Time // When its first call that did not succeed began.
 	retired   Time // When somebody began to remove its files.
-	shares    bool // It appends to a log, so it may have to wait for others.
+	shares    bool // It writes files that other mounts write, so it may have to wait.
+	roams     bool // It uses several mounts, so it says nothing of the order in one.
 	sightings []sighting
 }
 
@@ -52,7 +53,8 @@ func newWriter(calls []*Event) (*writer, error) {
 				return nil, err
 			}
 		}
-		w.shares = w.shares || call.Kind == OpenLog
+		w.roams = w.roams || call.Mount != first.Mount || call.Epoch != first.Epoch
+		w.shares = w.shares || w.roams || call.Kind == OpenLog
 		if !call.succeeded() {
 			w.failed = min(w.failed, call.Start)
 			continue
@@ -121,7 +123,7 @@ func (w *writer) window(start, end Time) (lo, hi int) {
 // accepted, unless the writer has been told of a loss.
 func (w *writer) windowOf(s *snapshot, skew time.Duration) (lo, hi int) {
 	lo, hi = w.window(s.request.Start.add(-skew), s.final.add(skew))
-	if first := w.steps[0]; first.Mount == s.request.Mount && first.Epoch == s.request.Epoch && w.failed > s.final {
+	if first := w.steps[0]; !w.roams && first.Mount == s.request.Mount && first.Epoch == s.request.Epoch && w.failed > s.final {
 		for lo < hi && w.steps[lo+1].End < s.request.Start {
 			lo++
 		}

@@ -82,7 +82,8 @@ func Run(ctx context.Context, config Config) error {
 	var stream uint64
 	for _, m := range l.mounts {
 		jobs := []func(context.Context, *client, *mathrand.Rand){
-			busyWriter, busyWriter, idleWriter, promptWriter, takeSnapshot, reviewFresh, reviewAny, deleteSnapshot, peek, retire,
+			busyWriter, busyWriter, idleWriter, promptWriter, roamingWriter,
+			takeSnapshot, reviewFresh, reviewAny, deleteSnapshot, peek, retire,
 		}
 		for _, dir := range history.LogDirs() {
 			jobs = append(jobs, logWriter(dir))

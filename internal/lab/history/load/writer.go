@@ -108,6 +108,19 @@ func promptWriter(ctx context.Context, c *client, random *rand.Rand) {
 	})
 }
 
+// roamingWriter does each thing on another mount, whose kernel remembers the names
+// as they were. It leaves nothing unconfirmed, and does without chmod, which
+// docs/semantics.md allows to follow an old name.
+func roamingWriter(ctx context.Context, c *client, random *rand.Rand) {
+	w := newWriter(c, random)
+	w.live(ctx, pace, func() {
+		if next := pick(random, c.load.mounts).attach(ctx); next != nil {
+			w.client = next
+		}
+		pick(random, []func(){w.save, w.saveAside, w.moveFile, w.link, w.exchange, w.removeFile, w.tendDirs, w.tendDirs})()
+	})
+}
+
 // logWriter shares a file with the other mounts. It holds no other, since it
 // may have to wait for a mount that is gone.
 func logWriter(dir string) func(context.Context, *client, *rand.Rand) {
