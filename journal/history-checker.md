@@ -1,0 +1,31 @@
+# The history checker
+
+**The problem.** To say that a snapshot is right, one has to know what it may contain, and under
+faults many calls have no known outcome. A general search for a legal order of concurrent calls is
+exponential, and says little when it fails.
+
+**What we did.** Every name has one writer, which makes one call at a time and retires at its first
+error. Its history is then a line, whatever was lost, and a snapshot has to equal a model after some
+prefix of it. The times of the calls bound that prefix (P1), and the writers of one mount must agree
+on a moment (P2). Bytes name the call that wrote them, so a violation reads "holds call 12 but not
+call 11" and not "wrong checksum".
+
+Considered and not built: letting a writer carry on after an error, from what it reads back. A
+commit of a killed mount may still arrive after that reading, so the model would have to branch.
+
+**Partitions.** One namespace for each node needs addresses, a bridge and a way in for the tools.
+One namespace for the cluster, with a group id for each node and nftables marking the connections
+that it opens, needs none of that and cuts single directions. Relays would turn silence into resets.
+
+**Disks.** Killing a process loses nothing that it had written. Shutting down an ext4 on a loop
+device without a flush does, and it caught a store that did not sync in a run of 25 s.
+
+**Wrong guesses.**
+
+- We thought that a heavy load would notice a snapshot that takes effect late. It did not, even at
+  50 ms: a busy mount hears of every snapshot within a millisecond or two, and then R3 hides the bug.
+  And `mkdir` in `.snap` itself waits for the top directory's shard. The bug showed once the load
+  had lulls, and a writer that changes a file further down the moment that a snapshot returns.
+- The judge first demanded that a file stay usable after its last name has gone, even through a
+  fence. The cluster cannot keep a file for a client that it has given up. The judge now allows
+  ESTALE for just that case: no name, and a fence since it was opened.
