@@ -18,16 +18,10 @@ import (
 )
 
 const (
-	// suspectAfter is how long a call may go unanswered before the router asks
-	// around for a new leader. A paused leader closes no connection, and a plain
-	// timeout could not tell it from a long poll.
-	suspectAfter = 250 * time.Millisecond
-	// attemptLimit ends a call whose request or reply was lost.
-	attemptLimit = 2*LongPoll + time.Second
-	probeLimit   = 200 * time.Millisecond
-	gossipEvery  = time.Second
-	minBackoff   = 2 * time.Millisecond
-	maxBackoff   = 200 * time.Millisecond
+	probeLimit  = 200 * time.Millisecond
+	gossipEvery = time.Second
+	minBackoff  = 2 * time.Millisecond
+	maxBackoff  = 200 * time.Millisecond
 )
 
 // Router sends calls to the leaders of Raft groups, wherever they are now.
@@ -39,20 +33,22 @@ type Router struct {
 
 	mu       sync.Mutex
 	routes   map[realm.Shard]*route
+	contacts map[string]contact
+	attempts map[*attempt]bool
+	watching bool // A call of watch is due.
 	gossiped time.Time
 }
 
 // route is a guess at a group's leader. It is replaced, never changed.
 type route struct {
+	group   realm.Shard
 	address string
-	wrong   context.Context // Ends when the guess is given up.
-	giveUp  context.CancelFunc
-	heard   time.Time // Of the last answer or probe; guarded by Router.mu.
+	heard   time.Time // Of the last answer; guarded by Router.mu.
 }
 
 // NewRouter returns a router that starts from a roster, which may be empty.
 func NewRouter(node *Node, seeds []string, known *pb.Cluster) *Router {
-	r := &Router{Node: node, seeds: seeds, routes: map[realm.Shard]*route{}}
+	r := &Router{Node: node, seeds: seeds, routes: map[realm.Shard]*route{}, contacts: map[string]contact{}, attempts: map[*attempt]bool{}}
 	r.roster.Store(known)
 	return r
 }
@@ -140,17 +136,17 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 	if err := r.Find(ctx, group); err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithCancel(ctx) // Ends the searches.
+	defer cancel()
 	for backoff := (Backoff{}); ; {
-		route := r.route(group)
-		attempt, done := r.watch(ctx, group, route)
-		reply, err := m.Call(attempt, r.Node, route.address, build())
-		done()
-		if err == nil || !Passing(err) {
-			r.confirm(route)
+		a := r.begin(ctx, group)
+		reply, err := m.Call(a.ctx, r.Node, a.route.address, build())
+		final := err == nil || !Passing(err)
+		if r.end(a, final); final {
 			return reply, err
 		}
 		if ctx.Err() == nil {
-			r.reroute(ctx, group, route, err)
+			r.reroute(ctx, a.route, err)
 		}
 		if backoff.Wait(ctx) != nil {
 			return nil, fmt.Errorf("%w: %w", context.Cause(ctx), err)
@@ -164,79 +160,44 @@ func Passing(err error) bool {
 }
 
 // Leader returns the present guess at the address of a group's leader.
-func (r *Router) Leader(group realm.Shard) string { return r.route(group).address }
-
-func (r *Router) route(group realm.Shard) *route {
+func (r *Router) Leader(group realm.Shard) string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.route(group).address
+}
+
+// route needs mu held.
+func (r *Router) route(group realm.Shard) *route {
 	if r.routes[group] == nil {
 		known := r.Cluster()
 		if crew := roster.CrewOf(known, group); crew != nil {
-			r.routes[group] = newRoute(crew.Seats[roster.Preferred(known, crew, group)].Address)
+			r.routes[group] = &route{group: group, address: crew.Seats[roster.Preferred(known, crew, group)].Address}
 		} else {
-			r.routes[group] = newRoute(r.seeds[0])
+			r.routes[group] = &route{group: group, address: r.seeds[0]}
 		}
 	}
 	return r.routes[group]
 }
 
-func newRoute(address string) *route {
-	wrong, giveUp := context.WithCancel(context.Background())
-	return &route{address: address, wrong: wrong, giveUp: giveUp}
-}
-
-func (r *Router) confirm(route *route) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	route.heard = time.Now()
-}
-
-// watch returns the context of one attempt. It ends early if the leader turns
-// out to be elsewhere.
-func (r *Router) watch(ctx context.Context, group realm.Shard, route *route) (attempt context.Context, done func()) {
-	attempt, cancel := context.WithTimeout(ctx, attemptLimit)
-	unhook := context.AfterFunc(route.wrong, cancel)
-	timer := time.AfterFunc(suspectAfter, func() {
-		for attempt.Err() == nil {
-			if r.claimProbe(route) && !r.leads(attempt, group, route.address) {
-				r.search(attempt, group, route)
-			}
-			_ = Sleep(attempt, suspectAfter)
-		}
-	})
-	return attempt, func() { timer.Stop(); unhook(); cancel() }
-}
-
-// claimProbe lets one of the calls that wait on a silent route probe it.
-func (r *Router) claimProbe(route *route) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if time.Since(route.heard) < suspectAfter {
-		return false
-	}
-	route.heard = time.Now()
-	return true
-}
-
-func (r *Router) reroute(ctx context.Context, group realm.Shard, from *route, cause error) {
+func (r *Router) reroute(ctx context.Context, from *route, cause error) {
 	if e, _ := errors.AsType[*Error](cause); slices.Contains(r.Cluster().Metas, e.Leader) {
-		r.replace(group, from, e.Leader)
-	} else if from.wrong.Err() == nil {
-		r.search(ctx, group, from)
+		r.replace(from, e.Leader)
+	} else if r.Leader(from.group) == from.address {
+		go r.search(ctx, from) // A paused node among those asked must not delay the next try.
 	}
 }
 
 // search asks the rest of a group's crew at once whether they lead it.
-func (r *Router) search(ctx context.Context, group realm.Shard, from *route) {
+func (r *Router) search(ctx context.Context, from *route) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var probes sync.WaitGroup
 	probes.Go(func() { r.gossip(ctx) })
-	for _, address := range roster.Addresses(roster.CrewOf(r.Cluster(), group)) {
+	for _, address := range roster.Addresses(roster.CrewOf(r.Cluster(), from.group)) {
 		if address != from.address {
 			probes.Go(func() {
-				if r.leads(ctx, group, address) {
-					r.replace(group, from, address)
+				if r.leads(ctx, from.group, address) {
+					r.replace(from, address)
 					cancel()
 				}
 			})
@@ -291,12 +252,17 @@ func (r *Router) leads(ctx context.Context, group realm.Shard, address string) b
 	return err == nil
 }
 
-func (r *Router) replace(group realm.Shard, from *route, address string) {
+func (r *Router) replace(from *route, address string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.routes[group] == from && address != from.address {
-		r.routes[group] = newRoute(address)
-		from.giveUp()
+	if r.routes[from.group] != from || address == from.address {
+		return
+	}
+	r.routes[from.group] = &route{group: from.group, address: address}
+	for a := range r.attempts {
+		if a.route == from {
+			a.cancel()
+		}
 	}
 }
 

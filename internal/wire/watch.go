@@ -1,0 +1,109 @@
+package wire
+
+import (
+	"context"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+// A paused leader closes no connection, and a plain timeout could not tell it from
+// a long poll. So while calls wait, the router looks at them now and then, probes
+// the nodes that have been silent, and asks around if a probe goes unanswered. It
+// waits for none of that, or the paused node would hold up its own replacement.
+
+const (
+	watchEvery = 100 * time.Millisecond
+	// A node is probed after suspectAfter of silence. One that answers for other
+	// groups will say so itself when it stops leading, so it has doubtAfter.
+	suspectAfter = 2 * watchEvery
+	doubtAfter   = time.Second
+	// attemptLimit ends a call whose request or reply was lost.
+	attemptLimit = 2*LongPoll + time.Second
+)
+
+// attempt is a call that is under way.
+type attempt struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	route  *route
+	began  time.Time
+}
+
+// contact is what the router has lately heard of a node.
+type contact struct {
+	heard  time.Time
+	probed bool // Since then.
+}
+
+// begin starts an attempt, whose context ends early if the leader turns out to be
+// elsewhere. All share one timer, since setting a timer may wake a thread.
+func (r *Router) begin(ctx context.Context, group realm.Shard) *attempt {
+	a := &attempt{began: time.Now()}
+	a.ctx, a.cancel = context.WithCancel(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a.route, r.attempts[a] = r.route(group), true
+	if !r.watching {
+		r.watching = true
+		time.AfterFunc(watchEvery, r.watch)
+	}
+	return a
+}
+
+func (r *Router) end(a *attempt, answered bool) {
+	a.cancel()
+	r.mu.Lock()
+	delete(r.attempts, a)
+	r.mu.Unlock()
+	if answered {
+		r.confirm(a.route)
+	}
+}
+
+func (r *Router) confirm(route *route) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	route.heard = time.Now()
+	r.contacts[route.address] = contact{heard: route.heard}
+}
+
+// watch starts goroutines that end with the attempt for whose sake they run.
+func (r *Router) watch() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now, oldest := time.Now(), map[*route]*attempt{}
+	for a := range r.attempts {
+		if now.Sub(a.began) >= attemptLimit {
+			a.cancel()
+		} else if other := oldest[a.route]; other == nil || a.began.Before(other.began) {
+			oldest[a.route] = a
+		}
+	}
+	probed := map[string]bool{}
+	for route, a := range oldest {
+		node, waited := r.contacts[route.address], now.Sub(a.began)
+		if node.probed {
+			go r.search(a.ctx, route)
+		}
+		if min(waited, now.Sub(route.heard)) >= doubtAfter ||
+			min(waited, now.Sub(node.heard)) >= suspectAfter && !probed[route.address] {
+			probed[route.address] = true
+			go r.probe(a.ctx, route)
+		}
+	}
+	for address := range probed {
+		r.contacts[address] = contact{heard: r.contacts[address].heard, probed: true}
+	}
+	if r.watching = len(r.attempts) > 0; r.watching {
+		time.AfterFunc(watchEvery, r.watch)
+	}
+}
+
+func (r *Router) probe(ctx context.Context, route *route) {
+	if r.leads(ctx, route.group, route.address) {
+		r.confirm(route)
+	} else if ctx.Err() == nil {
+		r.search(ctx, route)
+	}
+}
