@@ -63,6 +63,8 @@ type Records struct {
 	filed     map[realm.Position]uint64 // Deleted snapshots included.
 	deleted   []realm.Position          // Those that wait for trimming, ascending.
 
+	recent recent
+
 	linksMu sync.Mutex // Readers share the cache.
 	links   map[realm.Ino]link
 }
@@ -141,14 +143,22 @@ func decode[M any](v value) *M {
 // to the caller.
 type Reader struct {
 	*Records
-	state pebble.Reader
+	state   pebble.Reader
+	writing bool
 }
 
 // Read returns a reader of a state that agrees with r.
-func (r *Records) Read(state pebble.Reader) Reader { return Reader{r, state} }
+func (r *Records) Read(state pebble.Reader) Reader { return Reader{Records: r, state: state} }
 
-func (r Reader) live(k kind, id kv.Key) (v value) {
-	kv.Read(r.state, r.liveKey(k, id), func(stored []byte) { v = bytes.Clone(stored) })
+func (r Reader) live(k kind, id kv.Key) value {
+	key := r.liveKey(k, id)
+	v, known := r.recent.get(key)
+	if !known {
+		kv.Read(r.state, key, func(stored []byte) { v = bytes.Clone(stored) })
+		if r.writing {
+			r.recent.set(key, v)
+		}
+	}
 	return v
 }
 

@@ -26,7 +26,7 @@ type Writer struct {
 
 // Write returns a writer to a batch that agrees with r.
 func (r *Records) Write(batch *pebble.Batch, now realm.Position) *Writer {
-	return &Writer{Reader: r.Read(batch), batch: batch, Now: now}
+	return &Writer{Reader: Reader{Records: r, state: batch, writing: true}, batch: batch, Now: now}
 }
 
 // Finish writes what the command's changes add up to.
@@ -42,7 +42,15 @@ func (w *Writer) Finish() {
 }
 
 func (w *Writer) put(k kind, id kv.Key, message proto.Message) {
-	kv.Set(w.batch, w.liveKey(k, id), kv.Encode(kv.Key(nil).Uint(uint64(w.Now)), message))
+	key, v := w.liveKey(k, id), kv.Encode(kv.Key(nil).Uint(uint64(w.Now)), message)
+	kv.Set(w.batch, key, v)
+	w.recent.set(key, v)
+}
+
+func (w *Writer) remove(k kind, id kv.Key) {
+	key := w.liveKey(k, id)
+	kv.Delete(w.batch, key)
+	w.recent.set(key, nil)
 }
 
 func (w *Writer) until(v value) realm.Span { return realm.Span{Born: v.born(), Died: w.Now} }
@@ -95,7 +103,7 @@ func (w *Writer) Put(inode *pb.Inode) {
 
 // Drop removes an inode that came from Edit.
 func (w *Writer) Drop(inode *pb.Inode) {
-	kv.Delete(w.batch, w.liveKey(inodeKind, idOf(realm.Ino(inode.Ino))))
+	w.remove(inodeKind, idOf(realm.Ino(inode.Ino)))
 }
 
 // SetEntry gives a name in a directory to an inode, or to none if the type is 0.
@@ -105,7 +113,7 @@ func (w *Writer) SetEntry(dir realm.Ino, entry *pb.Entry) {
 		w.keep(entryKind, id, v, w.holder(entryKind, id, v, w.until(v)))
 	}
 	if entry.Type == 0 {
-		kv.Delete(w.batch, w.liveKey(entryKind, id))
+		w.remove(entryKind, id)
 	} else {
 		w.put(entryKind, id, &pb.Entry{Ino: entry.Ino, Type: entry.Type})
 	}
@@ -119,7 +127,7 @@ func (w *Writer) Move(move *pb.Decision_Move) {
 		w.keep(linkKind, id, v, w.holder(linkKind, id, v, w.until(v)))
 	}
 	if move.Parent == 0 {
-		kv.Delete(w.batch, w.liveKey(linkKind, id))
+		w.remove(linkKind, id)
 	} else {
 		w.put(linkKind, id, &pb.TreeLink{Parent: move.Parent, Name: move.Name, Moved: v != nil})
 	}
@@ -130,9 +138,12 @@ func (w *Writer) Move(move *pb.Decision_Move) {
 // if its length is 0. It returns what was there, and whether a snapshot keeps that.
 func (w *Writer) SetObject(file *pb.Inode, object *pb.Object) (replaced *pb.Object, kept bool) {
 	id := idOf(realm.Ino(file.Ino)).Uint(object.Index)
-	v := w.live(objectKind, id)
+	var v value
+	if file.Allocated > 0 {
+		v = w.live(objectKind, id)
+	}
 	if object.Length == 0 {
-		kv.Delete(w.batch, w.liveKey(objectKind, id))
+		w.remove(objectKind, id)
 	} else {
 		w.put(objectKind, id, object)
 		key := w.versionKey(object.Version)
