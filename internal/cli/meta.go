@@ -38,10 +38,12 @@ encrypted nor authenticated, so listen only on a network that you trust.`,
 				return fmt.Errorf("--shards must be from 1 to %d", realm.MaxShards)
 			}
 			network := transport.New()
+			network.Self = flags.advertise
 			defer network.Close()
 			return flags.run(cmd, func(log *slog.Logger) error {
 				config.Network, config.FS, config.Dir, config.Log = network, vfs.Default, flags.data, log
 				config.Listen, config.Advertise, config.Metas = flags.listen, flags.advertise, flags.metas
+				defer steerGarbage(cmd.Context(), metaGarbage)()
 				err := meta.Run(cmd.Context(), config)
 				if errors.Is(err, meta.ErrRemoved) {
 					log.Info("stopping", "reason", err)

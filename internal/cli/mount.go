@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -73,12 +72,9 @@ func serveMount(ctx context.Context, connect client.Config, config mount.Config,
 	if config.Client, err = client.Connect(connecting, connect); err != nil {
 		return err
 	}
-	serving, served := context.WithCancel(ctx)
-	var steering sync.WaitGroup
-	steering.Go(func() { limitGarbage(serving) })
+	stopSteering := steerGarbage(ctx, mountGarbage)
 	err = mount.Run(ctx, config)
-	served()
-	steering.Wait()
+	stopSteering()
 	closing, stop := context.WithTimeout(context.WithoutCancel(ctx), lastFlush)
 	defer stop()
 	if closeErr := config.Client.Close(closing); closeErr != nil {

@@ -58,7 +58,8 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 			}
 		}
 	})
-	return func() { cancel(); listener.Close(); s.running.Wait() }, nil
+	n.own.Store(s)
+	return func() { n.own.Store(nil); cancel(); listener.Close(); s.running.Wait() }, nil
 }
 
 // caller is the serving end of one connection.

@@ -15,6 +15,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -35,6 +36,11 @@ type Network struct {
 	ctx     context.Context // Ends with Close.
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+
+	// Self, if it is set before any use, is what others call this network's listener.
+	// Its own calls to that address then run on the caller's goroutine and context.
+	Self string
+	own  atomic.Pointer[server]
 
 	mu    sync.Mutex
 	links map[peer]*link
@@ -92,6 +98,9 @@ func CheckAddress(address string) error {
 func (n *Network) Call(ctx context.Context, address string, request wire.Request) (wire.Reply, error) {
 	if err := errors.Join(CheckAddress(address), checkSizes(len(request.Message), total(request.Bulk))); err != nil {
 		return wire.Failed(wire.Malformed("%v", err)), nil
+	}
+	if s := n.own.Load(); s != nil && address == n.Self && len(request.Bulk) == 0 {
+		return s.handler(ctx, request), nil
 	}
 	answer := make(chan wire.Reply, 1)
 	l, call := n.begin(peer{address: address, lane: request.Lane}, answer)
