@@ -43,9 +43,13 @@ type link struct {
 	tenure  uint64
 
 	outbox  []*pb.RaftMessage
-	urgent  bool // Otherwise the outbox waits for company, or for the next tick.
+	urgency urgency // Of the outbox.
 	sent    uint64
 	reached map[uint32]entryID // By group, the term and index last sent or acknowledged.
+
+	decisive uint64 // Host.majorities, when it last completed one.
+	flushed  time.Time
+	waiting  bool // For the end of a pace.
 
 	// From the peer's latest batch.
 	run, polls, challenge, echo uint64
@@ -53,6 +57,15 @@ type link struct {
 	heard                       uint64 // The tick of the last batch that counted.
 	early                       []*pb.RaftBatch
 }
+
+// urgency says how soon a message must go.
+type urgency int
+
+const (
+	routine urgency = iota // Nobody waits for it: with the next batch or tick.
+	paced                  // See pace.go.
+	urgent
+)
 
 func (h *Host) linkTo(m member) *link {
 	for _, l := range h.links {
@@ -75,35 +88,48 @@ func (l *link) enqueue(g *Group, m *raftpb.Message) {
 		out.Entries = append(out.Entries, &pb.RaftMessage_Entry{Term: e.GetTerm(), Command: e.Data})
 	}
 	l.outbox = append(l.outbox, out)
-	if !l.routine(out) {
-		l.urgent = true
-	}
+	l.urgency = max(l.urgency, l.weigh(out))
 }
 
-// routine reports whether a message tells nothing that anybody waits for.
-func (l *link) routine(m *pb.RaftMessage) bool {
+func (l *link) weigh(m *pb.RaftMessage) urgency {
 	switch raftpb.MessageType(m.Type) {
+	case raftpb.MsgHeartbeat:
+		return paced
 	case raftpb.MsgHeartbeatResp:
-		return len(m.Context) == 0 && l.reached[m.Group].term == m.Term
-	case raftpb.MsgApp, raftpb.MsgAppResp:
+		if len(m.Context) == 0 && l.reached[m.Group].term == m.Term {
+			return routine
+		}
+	case raftpb.MsgApp:
 		// Most appends that reach no further only say that more is committed.
-		if m.Reject {
-			return false
+		if !l.reach(m) && len(m.Entries) == 0 {
+			return routine
 		}
-		if l.reached == nil {
-			l.reached = map[uint32]entryID{}
+		return paced
+	case raftpb.MsgAppResp:
+		if !m.Reject && !l.reach(m) {
+			return routine
 		}
-		previous := l.reached[m.Group]
-		l.reached[m.Group] = entryID{m.Term, m.Index + uint64(len(m.Entries))}
-		return previous == l.reached[m.Group] && len(m.Entries) == 0
 	default:
-		return false
 	}
+	return urgent
+}
+
+// reach notes how far an append or its acknowledgement goes, and reports whether
+// that is news.
+func (l *link) reach(m *pb.RaftMessage) (news bool) {
+	if l.reached == nil {
+		l.reached = map[uint32]entryID{}
+	}
+	previous := l.reached[m.Group]
+	l.reached[m.Group] = entryID{m.Term, m.Index + uint64(len(m.Entries))}
+	return previous != l.reached[m.Group]
 }
 
 func (h *Host) flushLink(l *link, tick bool) {
-	l.urgent = l.urgent || tick && (len(l.outbox) > 0 || l.echo != h.challenge)
-	for h.started && l.urgent {
+	if tick && (len(l.outbox) > 0 || l.echo != h.challenge) {
+		l.urgency = urgent
+	}
+	for h.started && h.due(l) {
 		n := 0
 		for size := 0; n < len(l.outbox) && size < batchBytes; n++ {
 			size += entryOverhead
@@ -111,14 +137,14 @@ func (h *Host) flushLink(l *link, tick bool) {
 				size += entryOverhead + len(e.Command)
 			}
 		}
-		l.sent++
+		l.sent, l.flushed = l.sent+1, time.Now()
 		id := h.identity()
 		batch := &pb.RaftBatch{
 			Cluster: id.Cluster, Era: id.Era, Tenure: id.Tenure, Run: h.run, Number: l.sent,
 			Polls: h.polls, Challenge: h.challenge, Echo: l.challenge, Messages: l.outbox[:n:n],
 		}
 		if l.outbox = l.outbox[n:]; len(l.outbox) == 0 {
-			l.outbox, l.urgent = nil, false
+			l.outbox, l.urgency = nil, routine
 		}
 		sendBatch.Send(h.config.Node, l.address, batch) // Raft makes up for a loss.
 	}
@@ -220,10 +246,14 @@ func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
 		return
 	}
 	l.heard = h.ticks
+	majorities := h.majorities
 	for _, m := range batch.Messages {
 		if g := h.Group(realm.Shard(m.Group)); g != nil { // A new one may not be known yet.
 			g.receive(l.peer, m)
 		}
+	}
+	if h.majorities > majorities {
+		l.decisive = h.majorities
 	}
 }
 
@@ -233,7 +263,7 @@ func (h *Host) shakeHands(l *link, batch *pb.RaftBatch) {
 	}
 	changed := batch.Challenge != l.challenge || batch.Echo != l.echo
 	if batch.Challenge != l.challenge || batch.Echo != h.challenge {
-		l.urgent, l.reached = true, nil
+		l.urgency, l.reached = urgent, nil
 	}
 	l.run, l.received, l.polls, l.challenge, l.echo = batch.Run, batch.Number, batch.Polls, batch.Challenge, batch.Echo
 	if changed && l.echo == h.challenge {
@@ -257,7 +287,7 @@ func (h *Host) forgetPromises() {
 		g.drain()
 	}
 	for _, l := range h.links {
-		l.outbox, l.urgent, l.reached = nil, true, nil
+		l.outbox, l.urgency, l.reached = nil, urgent, nil
 	}
 }
 
