@@ -61,7 +61,7 @@ var (
 	List        = Method[pb.ListRequest, pb.ListReply]{ID: 42}
 	Snapshots   = Method[pb.SnapshotsRequest, pb.SnapshotsReply]{ID: 43}
 	Acquire     = Method[pb.AcquireRequest, pb.AcquireReply]{ID: 44}
-	Attend      = Method[pb.AttendRequest, pb.AttendReply]{ID: 45}
+	Attend      = Method[pb.AttendRequest, pb.AttendReply]{ID: 45, Patient: true}
 	Commit      = Method[pb.CommitRequest, pb.CommitReply]{ID: 46}
 	Judge       = Method[pb.JudgeRequest, pb.JudgeReply]{ID: 47}
 	Named       = Method[pb.NamedRequest, pb.NamedReply]{ID: 48}

@@ -139,7 +139,7 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 	ctx, cancel := context.WithCancel(ctx) // Ends the searches.
 	defer cancel()
 	for backoff := (Backoff{}); ; {
-		a := r.begin(ctx, group)
+		a := r.begin(ctx, group, m.Patient)
 		reply, err := m.Call(a.ctx, r.Node, a.route.address, build())
 		final := err == nil || !Passing(err)
 		if r.end(a, final); final {

@@ -15,19 +15,21 @@ import (
 const (
 	watchEvery = 100 * time.Millisecond
 	// A node is probed after suspectAfter of silence. One that answers for other
-	// groups will say so itself when it stops leading, so it has doubtAfter.
+	// groups will say so itself when it stops leading, so it has doubtAfter, as has
+	// one for which only patient calls wait.
 	suspectAfter = 2 * watchEvery
-	doubtAfter   = time.Second
+	doubtAfter   = HeartbeatEvery + suspectAfter
 	// attemptLimit ends a call whose request or reply was lost.
 	attemptLimit = 2*LongPoll + time.Second
 )
 
 // attempt is a call that is under way.
 type attempt struct {
-	ctx    context.Context
-	cancel context.CancelFunc
-	route  *route
-	began  time.Time
+	ctx     context.Context
+	cancel  context.CancelFunc
+	route   *route
+	began   time.Time
+	patient bool
 }
 
 // contact is what the router has lately heard of a node.
@@ -38,8 +40,8 @@ type contact struct {
 
 // begin starts an attempt, whose context ends early if the leader turns out to be
 // elsewhere. All share one timer, since setting a timer may wake a thread.
-func (r *Router) begin(ctx context.Context, group realm.Shard) *attempt {
-	a := &attempt{began: time.Now()}
+func (r *Router) begin(ctx context.Context, group realm.Shard, patient bool) *attempt {
+	a := &attempt{began: time.Now(), patient: patient}
 	a.ctx, a.cancel = context.WithCancel(ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -68,26 +70,30 @@ func (r *Router) confirm(route *route) {
 	r.contacts[route.address] = contact{heard: route.heard}
 }
 
+func (a *attempt) suspects(now time.Time, node contact) bool {
+	waited, silent := now.Sub(a.began), now.Sub(node.heard)
+	if a.patient {
+		return min(waited, silent) >= doubtAfter
+	}
+	return min(waited, silent) >= suspectAfter || min(waited, now.Sub(a.route.heard)) >= doubtAfter
+}
+
 // watch starts goroutines that end with the attempt for whose sake they run.
 func (r *Router) watch() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now, oldest := time.Now(), map[*route]*attempt{}
+	now, searched, probed := time.Now(), map[*route]bool{}, map[string]bool{}
 	for a := range r.attempts {
+		route, node := a.route, r.contacts[a.route.address]
 		if now.Sub(a.began) >= attemptLimit {
 			a.cancel()
-		} else if other := oldest[a.route]; other == nil || a.began.Before(other.began) {
-			oldest[a.route] = a
+			continue
 		}
-	}
-	probed := map[string]bool{}
-	for route, a := range oldest {
-		node, waited := r.contacts[route.address], now.Sub(a.began)
-		if node.probed {
+		if node.probed && !searched[route] {
+			searched[route] = true
 			go r.search(a.ctx, route)
 		}
-		if min(waited, now.Sub(route.heard)) >= doubtAfter ||
-			min(waited, now.Sub(node.heard)) >= suspectAfter && !probed[route.address] {
+		if !probed[route.address] && a.suspects(now, node) {
 			probed[route.address] = true
 			go r.probe(a.ctx, route)
 		}

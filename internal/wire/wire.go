@@ -97,6 +97,9 @@ func (n *Node) Serve(ctx context.Context, request Request) Reply {
 type Method[Q, R any] struct {
 	ID   uint16
 	Lane Lane
+	// Patient marks a long poll that every client keeps open, so that its wait
+	// raises no suspicion.
+	Patient bool
 }
 
 // Call makes one attempt at a call. Every error is an *Error.
