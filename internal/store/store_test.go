@@ -293,13 +293,16 @@ func TestFullIsReportedAtOnceAndEndsByItself(t *testing.T) {
 			r.t.Fatal(reply, err)
 		}
 		versions = append(versions, underWay.Version)
-		for range 5 {
+		// The margin is 4 MiB, of which the write that made the store full took a part.
+		for i := range 5 {
 			w := r.prepare(nil, realm.ObjectSize)
-			_, err = r.send(w, 1)
+			if _, err = r.send(w, 1); i < 2 && err != nil {
+				r.t.Fatalf("write %d into the margin: %v", i, err)
+			}
 			versions = append(versions, w.Version)
 		}
-		if !wire.Is(err, pb.Failure_NO_SPACE) {
-			r.t.Fatalf("got %v", err)
+		if status := r.status(1); !wire.Is(err, pb.Failure_NO_SPACE) || status.DiskBytes >= status.CapacityBytes {
+			r.t.Fatalf("got %v, and %v", err, status)
 		}
 		r.release(versions, 1)
 		time.Sleep(3 * time.Second)

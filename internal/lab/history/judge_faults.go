@@ -143,8 +143,8 @@ func (j *judge) judgeError(e *Event) {
 		}
 	case "ESTALE":
 		// A fenced client no longer keeps alive the files that have lost their names.
-		opened, orphan := j.byName[e.Who].orphan(e)
-		excused = fenced && e.Kind == Peek || orphan && (j.UnknownFaults || f.fenced[e.Mount].touches(opened, e.End))
+		since, orphan := j.byName[e.Who].orphan(e)
+		excused = fenced && e.Kind == Peek || orphan && (j.UnknownFaults || f.fenced[e.Mount].touches(since, e.End))
 	case errnoNoSpace:
 		excused = full && !slices.Contains([]Kind{Unlink, Rmdir, Delete, Retire, Close, Fsync, Review, Peek, List, Readdir}, e.Kind)
 	case ShortWrite:

@@ -265,6 +265,18 @@ var stories = []struct {
 		s.now += 100 * second
 		s.write("a", 1, 1).Err = "ESTALE"
 	}},
+	{Errors, "an open file goes with its name, long after a fence", func(s *story, bad bool) {
+		s.saved("a")
+		if !bad {
+			s.call("a", Event{Kind: Unlink, Path: "a.f1"})
+		}
+		s.fault(LongPause, 45, "mount.0")
+		s.now += 100 * second
+		if bad {
+			s.call("a", Event{Kind: Unlink, Path: "a.f1"})
+		}
+		s.write("a", 1, 1).Err = "ESTALE"
+	}},
 	{Errors, "an open file goes with its name, without a fence", func(s *story, bad bool) {
 		s.saved("a")
 		s.call("a", Event{Kind: Unlink, Path: "a.f1"})

@@ -102,13 +102,16 @@ func (w *writer) confirm(prefix int, at Time) {
 func (w *writer) last() int { return len(w.steps) - 1 }
 
 // orphan reports whether a call that failed was on a file without a name, and
-// when that was opened. There may be no writer.
-func (w *writer) orphan(e *Event) (opened Time, ok bool) {
+// when the call began that took the last one. There may be no writer.
+func (w *writer) orphan(e *Event) (since Time, ok bool) {
 	if w == nil || w.model.handles[e.Handle] == nil {
 		return 0, false
 	}
-	i := slices.IndexFunc(w.steps, func(step *Event) bool { return step.Handle == e.Handle })
-	return w.steps[i].Start, w.model.handles[e.Handle].states.at(w.last()).Links == 0
+	states := &w.model.handles[e.Handle].states
+	for step := w.last(); step > 0 && states.at(step).Links == 0; step-- {
+		since, ok = w.steps[step].Start, true
+	}
+	return since, ok
 }
 
 // window returns the prefixes that a reader may see: no less than what was

@@ -208,7 +208,7 @@ func (r *rig) randomStep() {
 }
 
 func TestRandomWritesSurviveCrashesAndCompaction(t *testing.T) {
-	for range 2 {
+	for range 4 {
 		seed := rand.Uint64()
 		t.Logf("seed %d", seed)
 		synctest.Test(t, func(t *testing.T) {
