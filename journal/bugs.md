@@ -124,3 +124,17 @@ root got EACCES from every path of a mount.
 **Cause.** One request set the top directory's mode to 0 and its owner to -1. Linux gives root no
 privilege over an inode whose owner is not a valid id.
 **Fix.** Shards refuse that id with EINVAL. Test: `TestNoInodeGetsTheOwnerMinusOne`.
+
+## An idle store with tiny files compacted for ever
+
+**Symptom.** Found by reading, then seen: with 4,000 versions of 10 bytes, an idle store wrote 17 MB a minute.
+**Cause.** Compaction copied 64 blobs to a batch, and a batch is padded to a page. The padding was
+over a quarter of the new segment, which made that the next victim.
+**Fix.** A batch goes on until its padding is under 1/32. Test: `TestCompactionOfTinyVersionsEnds`.
+
+## A store that knew of damage called itself caught up
+
+**Symptom.** Found by reading, then seen on a full store. It lasted until the next reconciliation.
+**Cause.** A repeated write checks the bytes that are there, and marks them if they are damaged. If
+writing them anew then failed, nobody told repair, and the scrub skips what is marked.
+**Fix.** A failed write looks for the mark. Test: `TestDamageFoundByARepeatedWriteThatFailsIsWanted`.

@@ -147,6 +147,9 @@ func (s *store) stage(w *engine.Write) error {
 		s.ledger.report.ring()
 	}
 	if err != nil {
+		if s.engine.Damaged(w.ID) { // A repeat may have found that just now.
+			s.ledger.want([]engine.ID{w.ID}, 0)
+		}
 		return err
 	}
 	if cloned {

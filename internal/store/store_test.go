@@ -468,3 +468,19 @@ func FuzzRequests(f *testing.F) {
 		})
 	})
 }
+
+func TestDamageFoundByARepeatedWriteThatFailsIsWanted(t *testing.T) {
+	inRig(t, func(r *rig) {
+		w := r.prepare(nil, realm.ObjectSize)
+		r.write(w, 1)
+		r.rot(1, "segments", 1000, every)
+		for err := error(nil); err == nil; {
+			_, err = r.send(r.prepare(nil, realm.ObjectSize), 1)
+		}
+		if _, err := r.send(w, 1); !wire.Is(err, pb.Failure_NO_SPACE) {
+			r.t.Fatalf("got %v", err)
+		}
+		time.Sleep(2 * minReportGap)
+		r.wantCaughtUp(1, false)
+	})
+}

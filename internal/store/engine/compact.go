@@ -189,7 +189,7 @@ func (e *Engine) compact(ctx context.Context, victim segmentID, hurry bool) erro
 	for len(ids) > 0 && err == nil {
 		start := time.Now()
 		var moves []*appending
-		for size := 0; len(ids) > 0 && size < moveBytes && len(moves) < 64 && err == nil; ids = ids[1:] {
+		for size := 0; len(ids) > 0 && !enoughMoves(len(moves), size) && err == nil; ids = ids[1:] {
 			var move *appending
 			if move, err = e.planMove(ids[0], victim); move != nil {
 				moves, size = append(moves, move), size+move.size()
@@ -210,6 +210,12 @@ func (e *Engine) compact(ctx context.Context, victim segmentID, hurry bool) erro
 		e.mu.Unlock()
 	}
 	return err
+}
+
+// enoughMoves ends a batch, which writes wait for. It goes on until its padding is
+// small: padding is garbage, and would have tiny blobs copied again and again.
+func enoughMoves(count, size int) bool {
+	return size >= moveBytes || count >= 64 && roundUp(size)-size <= size/32
 }
 
 // blobsOf lists the blobs that were first written to a segment, or moved into it.

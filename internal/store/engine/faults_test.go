@@ -368,3 +368,18 @@ func TestCompactionLeavesTheLastSpaceToTheIndex(t *testing.T) {
 		}
 	})
 }
+
+func TestCompactionOfTinyVersionsEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, vfs.NewMem(), "", 0)
+		for range 4000 {
+			r.create(10)
+		}
+		r.idle(time.Minute)
+		before := r.Stats().WrittenBytes
+		if r.idle(time.Minute); r.Stats().WrittenBytes != before {
+			t.Fatalf("an idle store wrote %d bytes in a minute", r.Stats().WrittenBytes-before)
+		}
+		r.check()
+	})
+}

@@ -231,6 +231,12 @@ func (e *Engine) Sound(id ID) (bool, error) {
 	return err == nil && l != nil && l.marks&markDamaged == 0, err
 }
 
+// Damaged reports whether a version is here, and known to be damaged.
+func (e *Engine) Damaged(id ID) bool {
+	l, err := get(e, e.db, versionKey(id), decodeLayout)
+	return err == nil && l != nil && l.marks&markDamaged != 0
+}
+
 // Held is a version that is here.
 type Held struct {
 	ID
