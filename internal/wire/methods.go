@@ -72,7 +72,7 @@ var (
 // Served by stores.
 var (
 	Write       = Method[pb.WriteRequest, pb.WriteReply]{ID: 80, Lane: Bulk}
-	Read        = Method[pb.ReadRequest, pb.ReadReply]{ID: 81, Lane: Bulk}
+	Read        = Method[pb.ReadRequest, pb.ReadReply]{ID: 81, Lane: Bulk, Pooled: true}
 	Notify      = Method[pb.Notices, pb.Empty]{ID: 82}
 	StoreStatus = Method[pb.Empty, pb.StoreStatus]{ID: 83}
 	Inventory   = Method[pb.InventoryRequest, pb.InventoryReply]{ID: 84}

@@ -37,6 +37,7 @@ type Reply struct {
 	Failed  bool // Message is a pb.Failure.
 	Message []byte
 	Bulk    []byte // The receiver owns it.
+	Pooled  bool   // The serving Network may give Bulk to ReturnBuffer once it is sent.
 }
 
 // Handler answers a request, whose Bulk has at most one piece. The Network may
@@ -100,6 +101,8 @@ type Method[Q, R any] struct {
 	// Patient marks a long poll that every client keeps open, so that its wait
 	// raises no suspicion.
 	Patient bool
+	// Pooled says that the handler's bytes come from TakeBuffer, and that it gives them up.
+	Pooled bool
 }
 
 // Call makes one attempt at a call. Every error is an *Error.
@@ -154,7 +157,7 @@ func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byt
 		if err != nil {
 			return Failed(err)
 		}
-		return Reply{Message: message, Bulk: out}
+		return Reply{Message: message, Bulk: out, Pooled: m.Pooled}
 	}
 }
 

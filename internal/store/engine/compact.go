@@ -237,7 +237,7 @@ func (e *Engine) planMove(id blobID, from segmentID) (*appending, error) {
 	if err != nil || b == nil || b.at.segment() != from {
 		return nil, err
 	}
-	run, err := e.readAt(from, b.at.offset()+int64(b.header), b.size(b.present), true)
+	run, err := e.readAt(from, b.at.offset()+int64(b.header), b.size(b.present), &Pass{})
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ import (
 
 // Piece is part of a version.
 type Piece struct {
-	Data    []byte
+	Data    []byte   // From wire.TakeBuffer.
 	Sums    []uint32 // wire.Checksums of Data.
 	Length  uint32   // Of the whole version.
 	Context Context
@@ -92,13 +92,14 @@ func (e *Engine) Read(id ID, r Range) (*Piece, error) {
 	defer v.close()
 	r.Length = min(r.end(), v.length) - min(r.Offset, v.length)
 	piece := &Piece{Length: v.length, Context: v.context, Family: v.family()}
-	whole := len(v.parts) == 1 && v.parts[0].Range == r
+	whole := len(v.parts) == 1 && v.parts[0].Range == r && v.parts[0].from%blockSize == 0
 	if !whole {
-		piece.Data = make([]byte, r.Length)
+		piece.Data = wire.TakeBuffer(int(r.Length))
+		clear(piece.Data)
 	}
 	for blobID, set := range v.used {
 		b := v.blobs[blobID]
-		run, err := e.load(b, set, false)
+		run, err := e.load(b, set, nil)
 		if err != nil {
 			return nil, e.readFailed(id, err)
 		}
@@ -114,6 +115,9 @@ func (e *Engine) Read(id ID, r Range) (*Piece, error) {
 				piece.Sums = b.sums[first : set.last()+1] // The writer's own.
 			}
 		}
+		if !whole {
+			wire.ReturnBuffer(run)
+		}
 	}
 	if piece.Sums == nil {
 		piece.Sums = wire.Checksums(piece.Data)
@@ -124,7 +128,10 @@ func (e *Engine) Read(id ID, r Range) (*Piece, error) {
 // Pass is one round of checks. It remembers the shared blocks that it has found
 // sound, so that a thousand clones do not cost a thousand reads. The zero value
 // is ready.
-type Pass struct{ sound map[blobID]blocks }
+type Pass struct {
+	sound  map[blobID]blocks
+	buffer []byte // Each read overwrites the last.
+}
 
 func (p *Pass) remember(id blobID, set blocks) {
 	if p.sound == nil || len(p.sound) >= 1<<16 {
@@ -149,7 +156,7 @@ func (e *Engine) Verify(id ID, pass *Pass) (int, error) {
 		if set &^= pass.sound[blobID]; set == 0 {
 			continue
 		}
-		run, err := e.load(v.blobs[blobID], set, true)
+		run, err := e.load(v.blobs[blobID], set, pass)
 		if err != nil {
 			return size, e.readFailed(id, err)
 		}
@@ -176,10 +183,10 @@ var errChecksum = errors.New("a checksum failed")
 
 // load returns a blob's present blocks from the first of a set to its last, and
 // checks those in the set.
-func (e *Engine) load(b *blob, set blocks, uncached bool) ([]byte, error) {
+func (e *Engine) load(b *blob, set blocks, pass *Pass) ([]byte, error) {
 	start := b.position(set.first())
 	length := b.position(set.last()) + b.blockLength(set.last()) - start
-	run, err := e.readAt(b.at.segment(), b.at.offset()+int64(b.header)+int64(start), length, uncached)
+	run, err := e.readAt(b.at.segment(), b.at.offset()+int64(b.header)+int64(start), length, pass)
 	if err == nil && !b.check(run, set) {
 		err = errChecksum
 	}
@@ -203,8 +210,9 @@ func (c *contents) check(run []byte, set blocks) bool {
 }
 
 // readAt opens the segment each time: that takes microseconds, and a large store
-// has more segments than a process may have open files.
-func (e *Engine) readAt(id segmentID, offset int64, length int, uncached bool) ([]byte, error) {
+// has more segments than a process may have open files. With a pass it reads past
+// the kernel's cache, into the pass's buffer.
+func (e *Engine) readAt(id segmentID, offset int64, length int, pass *Pass) ([]byte, error) {
 	file, err := e.config.FS.Open(e.segmentPath(id), vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
@@ -212,12 +220,16 @@ func (e *Engine) readAt(id segmentID, offset int64, length int, uncached bool) (
 	defer file.Close()
 	var buffer []byte
 	skip := 0
-	if uncached {
+	if pass != nil {
 		bypassCache(file)
 		skip = int(offset % pageSize)
-		buffer = alignedBuffer(roundUp(skip + length))
+		size := roundUp(skip + length)
+		if len(pass.buffer) < size {
+			pass.buffer = alignedBuffer(size)
+		}
+		buffer = pass.buffer[:size]
 	} else {
-		buffer = make([]byte, length)
+		buffer = wire.TakeBuffer(length)
 	}
 	if n, err := file.ReadAt(buffer, offset-int64(skip)); n < skip+length {
 		return nil, err

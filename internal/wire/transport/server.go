@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/bits"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -125,10 +124,10 @@ func (s *server) receive(c *caller, h header) error {
 		return err
 	}
 	request := wire.Request{Method: h.method, Lane: h.lane, Cluster: h.cluster, Message: make([]byte, h.message)}
-	buffer := takeBuffer(h.bulk)
-	bulk := (*buffer)[:h.bulk:h.bulk]
+	var bulk []byte
 	if h.bulk > 0 {
-		request.Bulk = [][]byte{bulk}
+		bulk = wire.TakeBuffer(h.bulk)
+		request.Bulk = [][]byte{bulk[:h.bulk:h.bulk]}
 	}
 	if err := c.readPromptly(request.Message, bulk); err != nil {
 		used.Add(-cost)
@@ -139,11 +138,15 @@ func (s *server) receive(c *caller, h header) error {
 	c.calls[h.call] = cancel
 	c.mu.Unlock()
 	s.start(func() {
-		if reply := s.handler(ctx, request); ctx.Err() == nil {
+		reply := s.handler(ctx, request)
+		if ctx.Err() == nil {
 			c.reply(h.call, reply)
 		}
 		c.finish(h.call)
-		returnBuffer(buffer)
+		wire.ReturnBuffer(bulk)
+		if reply.Pooled {
+			wire.ReturnBuffer(reply.Bulk)
+		}
 		used.Add(-cost)
 	})
 	return nil
@@ -203,17 +206,3 @@ func (s *server) next() (job func()) {
 	}
 	return job
 }
-
-// buffers holds the bulk of requests, by powers of two.
-var buffers [bits.UintSize]sync.Pool
-
-func sizeClass(size int) int { return bits.Len(uint(max(size, 1) - 1)) }
-
-func takeBuffer(size int) *[]byte {
-	if buffer, ok := buffers[sizeClass(size)].Get().(*[]byte); ok {
-		return buffer
-	}
-	return new(make([]byte, 1<<sizeClass(size)))
-}
-
-func returnBuffer(buffer *[]byte) { buffers[sizeClass(len(*buffer))].Put(buffer) }
