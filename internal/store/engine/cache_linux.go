@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"io/fs"
+	"syscall"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +22,14 @@ func forgetCache(file vfs.File) {
 	if fd := file.Fd(); fd != vfs.InvalidFd {
 		_ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED)
 	}
+}
+
+// allocated returns what a file takes on the disk, past its end too, or 0.
+func allocated(info fs.FileInfo) int64 {
+	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
+		return stat.Blocks * 512
+	}
+	return 0
 }
 
 func alignedBuffer(size int) []byte {

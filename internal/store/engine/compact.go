@@ -23,6 +23,8 @@ const (
 	// moveBytes is copied at a time, and may delay a client's write by that much.
 	moveBytes = 1 << 20
 	maxSpares = 8
+	// sparesFor is how much writing, at the present rate, the spares should last for.
+	sparesFor = 2 * time.Second
 )
 
 // keeper is the state of Run.
@@ -31,6 +33,9 @@ type keeper struct {
 	changes      uint64 // Engine.changes at the last checkpoint.
 	written      int64  // Engine.written, likewise.
 	drops        uint64 // Engine.drops when the index was last compacted.
+	measured     time.Time
+	writtenThen  int64   // Engine.written, when it was measured.
+	rate         float64 // Bytes written a second, lately.
 
 	mu sync.Mutex
 	// spares are dead segments that wait to be written over: that takes the file
@@ -132,7 +137,7 @@ func (e *Engine) survey(full bool) chores {
 	e.mu.RLock()
 	defer e.mu.RUnlock()
 	plan := chores{changes: e.changes, drops: e.drops, versions: e.head.versions}
-	best := worth
+	best, now := worth, time.Now()
 	for id, s := range e.segments {
 		// Room that the active segment has yet to use is no garbage, unless it is
 		// much, as in a large spare that was reused just before the writes stopped.
@@ -141,15 +146,15 @@ func (e *Engine) survey(full bool) chores {
 			size = s.end
 		}
 		live := float64(s.footprint()) / float64(max(size, 1))
-		ripe := size-s.footprint() >= minGarbage && (time.Since(s.changed) >= settleFor || s.sealed && (full || live < 0.1))
+		ripe := size-s.footprint() >= minGarbage && (now.Sub(s.changed) >= settleFor || s.sealed && (full || live < 0.1))
 		switch {
 		case !s.sealed:
-			plan.seal = ripe && live < worth || s.footprint() == 0 && time.Since(s.changed) >= settleFor
+			plan.seal = ripe && live < worth || s.footprint() == 0 && now.Sub(s.changed) >= settleFor
 		case s.footprint() == 0:
 			if s.readers.Load() == 0 {
 				plan.dead = append(plan.dead, id)
 			}
-		case ripe && live < best && s.needed <= s.size && time.Since(s.changed) >= 0:
+		case ripe && live < best && s.needed <= s.end && !now.Before(s.changed):
 			plan.victim, best = id, live
 		}
 	}
@@ -164,12 +169,7 @@ func (e *Engine) remove(dead []segmentID) error {
 		delete(e.segments, id)
 	}
 	e.mu.Unlock()
-	keep := 0
-	if e.wroteWithin(settleFor) {
-		// Spares must never be what makes the disk look full.
-		keep = int(min(maxSpares, e.space.stats().FreeBytes/e.space.segmentSize()/4))
-	}
-	for {
+	for keep := e.sparesWanted(); ; {
 		s, ok := e.keeper.takeSpareBeyond(keep)
 		if !ok {
 			return nil
@@ -180,6 +180,22 @@ func (e *Engine) remove(dead []segmentID) error {
 		}
 		e.space.took(-s.size)
 	}
+}
+
+func (e *Engine) sparesWanted() int {
+	k := &e.keeper
+	if since := time.Since(k.measured); since >= tendEvery {
+		written := e.written.Load()
+		// It falls slowly, so that a lull costs no segments that are soon made again.
+		k.rate = max(k.rate*0.9, float64(written-k.writtenThen)/since.Seconds())
+		k.measured, k.writtenThen = time.Now(), written
+	}
+	if !e.wroteWithin(settleFor) {
+		return 0
+	}
+	size := e.space.segmentSize()
+	// Spares must never be what makes the disk look full.
+	return int(min(1+int64(k.rate*sparesFor.Seconds())/size, maxSpares, e.space.stats().FreeBytes/size/4))
 }
 
 // compact copies a segment's live blocks to the end of the log, which leaves it

@@ -86,7 +86,7 @@ type Engine struct {
 type segment struct {
 	usage
 	size    int64 // Taken on the disk.
-	end     int64 // Of the last record, or the size if that is not known.
+	end     int64 // Of the last record, or of the file if that is not known.
 	sealed  bool  // All its records are in the index, and it gets no more.
 	changed time.Time
 	readers atomic.Int32 // Rises only under Engine.mu, by way of a live blob.

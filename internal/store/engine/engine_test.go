@@ -382,3 +382,19 @@ func TestReadersWritersAndCompactionTogether(t *testing.T) {
 		own.check()
 	}
 }
+
+func TestPreallocatedSpaceComesBackAfterARestart(t *testing.T) {
+	r := newRig(t, vfs.Default, t.TempDir(), 256<<20)
+	for range 4 { // Fills the first segment, so that the second is allocated whole.
+		r.drop(r.create(realm.ObjectSize))
+	}
+	r.create(10)
+	if info, err := r.config.FS.Stat(r.segmentPath(2)); err != nil || allocated(info) < 4<<20 {
+		t.Skip("this file system does not preallocate", err)
+	}
+	r.close()
+	r.open()
+	if victim := r.survey(false).victim; victim != 2 {
+		t.Fatalf("the segment to compact is %d", victim)
+	}
+}

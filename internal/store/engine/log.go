@@ -33,6 +33,7 @@ type appender struct {
 	id      segmentID
 	end     int64
 	size    int64
+	filled  bool // The last segment was sealed for being full.
 	scratch []byte
 }
 
@@ -169,8 +170,9 @@ func (e *Engine) writeFailed(err error) error {
 func (e *Engine) makeRoom(size int64) error {
 	l := &e.log
 	limit := e.space.segmentSize()
-	if l.end >= limit { // Never earlier, which would waste what is preallocated.
+	if l.file != nil && l.end >= limit { // Never earlier, which would waste what is preallocated.
 		e.seal()
+		l.filled = true
 	}
 	if l.file == nil {
 		if err := e.startSegment(); err != nil {
@@ -180,9 +182,14 @@ func (e *Engine) makeRoom(size int64) error {
 	if l.end+size <= l.size {
 		return nil
 	}
-	// Grow by doubling: a store with little data should take little disk.
+	// Grow by doubling: a store with little data should take little disk. But a file
+	// in many pieces has a block that lists them, which each sync must write too.
+	step := min(max(l.size, 256<<10), 8<<20)
+	if l.filled && e.space.stats().FreeBytes > 4*limit {
+		step = limit
+	}
 	most := l.size + e.space.forSegments()
-	target := max(l.end+size, min(l.size+min(max(l.size, 256<<10), 8<<20), limit, most))
+	target := max(l.end+size, min(l.size+step, limit, most))
 	if target > most {
 		return syscall.ENOSPC
 	}
@@ -233,7 +240,7 @@ func (e *Engine) seal() {
 		return
 	}
 	_ = l.file.Close() // All that counts in it has been synced.
-	l.file = nil
+	l.file, l.filled = nil, false
 	if !e.Busy() {
 		l.scratch = nil
 	}

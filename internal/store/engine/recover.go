@@ -34,9 +34,9 @@ func (e *Engine) recover() (err error) {
 		segment := e.segments[id]
 		e.log.id = max(e.log.id, id)
 		e.space.took(segment.size)
-		cut = cut || segment.needed > segment.size
-		if start := max(from, placeAt(id, 0)); start < placeAt(id, segment.size) {
-			if err := e.replay(start, segment.size); err != nil {
+		cut = cut || segment.needed > segment.end
+		if start := max(from, placeAt(id, 0)); start < placeAt(id, segment.end) {
+			if err := e.replay(start, segment.end); err != nil {
 				return fmt.Errorf("replaying %s: %w", e.segmentPath(id), err)
 			}
 		}
@@ -62,8 +62,8 @@ func (e *Engine) findSegments() error {
 		if err != nil {
 			return err
 		}
-		size := min(info.Size(), math.MaxInt32)
-		e.segments[id] = &segment{size: size, end: size, sealed: true, changed: time.Now()}
+		end := min(info.Size(), math.MaxInt32)
+		e.segments[id] = &segment{size: max(end, allocated(info)), end: end, sealed: true, changed: time.Now()}
 	}
 	return e.scan([]byte{'s'}, []byte{'s' + 1}, func(key, value []byte) (bool, error) {
 		d := decoder{rest: key[1:]}
@@ -158,7 +158,7 @@ func (e *Engine) markCutOff() error {
 			}
 			v.close()
 			for _, b := range v.blobs {
-				if b.at.offset()+int64(b.header)+int64(b.size(b.present)) > e.segments[b.at.segment()].size {
+				if b.at.offset()+int64(b.header)+int64(b.size(b.present)) > e.segments[b.at.segment()].end {
 					lost = append(lost, held.ID)
 				}
 			}
