@@ -222,7 +222,7 @@ func (e *Engine) startSegment() (err error) {
 		return err
 	}
 	bypassCache(file)
-	l.file, l.id, l.end, l.size = file, id, 0, spare.size
+	l.file, l.id, l.end, l.size = quicken(file), id, 0, spare.size
 	e.mu.Lock()
 	e.segments[id] = &segment{size: spare.size, changed: time.Now()}
 	e.mu.Unlock()
