@@ -116,6 +116,12 @@ Test: `TestReleasedVersionOfAnIdleSessionDoesNotComeBack`.
   Reads now take time.
 - A meta that reads rot in its state is meant to panic, and start again empty. That ended the test's
   process, so those files are no longer corrupted in the simulation. `realmfs torture` corrupts real disks.
+- One seed lost confirmed snapshots, by going beyond P4. It flipped bits in one meta's Raft log, took
+  the node's "healthy" for "repaired", and then did the same to a second while the third had a slow
+  disk. A power cut followed. Rot in a meta now counts as unrepaired for the rest of the seed.
+  **What it shows about the system is still open:** nothing scrubs a meta's files, so rot there waits
+  unseen; and at the next start these two logs were cut short with no warning, like old disks, so the
+  cluster carried on from an earlier position instead of waiting for an operator.
 
 ## A nonsensical request locked root out of the top directory
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -267,7 +268,7 @@ func (f *fault) fill(ctx context.Context) {
 func (f *fault) destroy(ctx context.Context, server *Server, damage func()) {
 	damaged, repaired := &f.storeDamaged, f.storesSound
 	if slices.Contains(f.Metas, server) {
-		damaged, repaired = &f.metaDamaged, f.MetasHealthy
+		damaged, repaired = &f.metaDamaged, f.metasSound
 	}
 	if !damaged.CompareAndSwap(false, true) {
 		return
@@ -280,6 +281,15 @@ func (f *fault) destroy(ctx context.Context, server *Server, damage func()) {
 	if Await(limited, repaired) == nil {
 		damaged.Store(false)
 	}
+}
+
+// metasSound never passes after rot. Nothing scrubs a meta's files, so it can look
+// healthy and yet lose its log at its next start.
+func (f *fault) metasSound(ctx context.Context) error {
+	if slices.ContainsFunc(f.Metas, func(s *Server) bool { return s.rotten.Load() }) {
+		return errors.New("a meta may have rot that it has not found")
+	}
+	return f.MetasHealthy(ctx)
 }
 
 // storesSound reads every version, since rot is not repaired before it is found.
