@@ -144,3 +144,12 @@ over a quarter of the new segment, which made that the next victim.
 **Cause.** A repeated write checks the bytes that are there, and marks them if they are damaged. If
 writing them anew then failed, nobody told repair, and the scrub skips what is marked.
 **Fix.** A failed write looks for the mark. Test: `TestDamageFoundByARepeatedWriteThatFailsIsWanted`.
+
+## An open that was held up used a name that had gone
+
+**Symptom.** The history checker saw a mount open a file by a name that another client had renamed
+away 0.2 s earlier. The mount was cut off from the metas for 4 s at that moment.
+**Cause.** A name that the kernel had cached was checked only until a second after it expired. The
+walk that had used it waited longer than that, and was then let through unchecked.
+**Fix.** Suspicion ends by a clock that stands still while any request is slow or the mount is paused
+(`internal/mount/horizon.go`). Test: "a walk that is held up is still checked".

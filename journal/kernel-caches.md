@@ -55,4 +55,4 @@ ways of causing a retry. A mount that is not allowed to read it caches no direct
 
 `chdir` and `O_PATH` send no request at all, so nothing can be checked; docs/semantics.md lists such cases.
 The kernel looks a name up before it creates it or renames onto it, which costs a save two reads at the shard.
-A thread that takes over a second between passing a name and sending its request escapes the check.
+A thread that the kernel itself does not run for two seconds, in the middle of a walk, escapes the check.

@@ -68,6 +68,9 @@ func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Statu
 	if err := r.lock(r.ctx, in, false); client.Errno(err) != syscall.EAGAIN {
 		return r.status(err)
 	}
+	// This wait holds up no walk.
+	f.table.walks.end(r.round)
+	defer func() { r.round = f.table.walks.begin() }()
 	waiting, stop := context.WithCancel(r.ctx)
 	defer stop()
 	go func() {

@@ -26,6 +26,7 @@ type request struct {
 	thread thread
 	caller fuse.Caller
 	node   *node
+	round  uint64 // Of the horizon.
 }
 
 // begin starts any request but a write, which tells that the caller's last
@@ -51,10 +52,11 @@ func (f *fileSystem) start(interrupt <-chan struct{}, header *fuse.InHeader) req
 			cancel()
 		}
 	})
-	return request{f, ctx, cancel, watch, caller, header.Caller, f.table.node(header.NodeId)}
+	return request{f, ctx, cancel, watch, caller, header.Caller, f.table.node(header.NodeId), f.table.walks.begin()}
 }
 
 func (r *request) end() {
+	r.table.walks.end(r.round)
 	r.watch.Stop()
 	r.cancel()
 }

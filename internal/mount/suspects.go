@@ -22,7 +22,7 @@ func (t *table) suspects(caller thread, nodes ...*node) []*edge {
 		}
 		seen = append(seen, n)
 		for _, e := range n.edges {
-			if !e.isSuspect(now) || t.isPardoned(caller, e, now) {
+			if !t.isSuspect(e) || t.isPardoned(caller, e, now) {
 				continue
 			}
 			if e.busy == 0 {

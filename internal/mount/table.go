@@ -16,8 +16,6 @@ import (
 const (
 	// tickSlack covers the kernel's rounding timeouts up to its clock tick.
 	tickSlack = 25 * time.Millisecond
-	// walkGrace is how long after a thread has passed a name its request may come.
-	walkGrace = time.Second
 	// retryTime is how long a thread that was turned back counts as retrying.
 	retryTime = time.Second
 	// hotTime is how long the kernel may not cache a name that another client changed.
@@ -78,7 +76,7 @@ type edge struct {
 }
 
 // isSuspect reports whether a request that comes now may have relied on the edge.
-func (e *edge) isSuspect(now time.Time) bool { return now.Before(e.expires.Add(walkGrace)) }
+func (t *table) isSuspect(e *edge) bool { return !t.walks.hasPassed(e.expires) }
 
 func (e *edge) isHeld() bool { return e.parent.dentries[e.name] == e }
 
@@ -104,6 +102,7 @@ type table struct {
 	cacheNames, cacheDirs bool
 	// Stale edges that the kernel still follows. If there is no room, they expire.
 	evictions chan *edge
+	walks     horizon
 
 	mu       sync.Mutex
 	last     uint64
@@ -175,7 +174,7 @@ func (t *table) enter(caller thread, dir *node, name string, attr client.Attr, o
 			}
 		}
 	}
-	child.edges = slices.DeleteFunc(child.edges, func(e *edge) bool { return !e.isHeld() && !e.isSuspect(now) })
+	child.edges = slices.DeleteFunc(child.edges, func(e *edge) bool { return !e.isHeld() && !t.isSuspect(e) })
 	e := dir.dentries[name]
 	if e == nil {
 		e = t.hold(dir, name, child)
@@ -183,7 +182,7 @@ func (t *table) enter(caller thread, dir *node, name string, attr client.Attr, o
 	e.stale, e.swallowed = false, nil
 
 	for _, other := range child.edges {
-		if caller != 0 && other.isSuspect(now) && (attr.Node.IsDir() || t.retrying.has(caller, now)) {
+		if caller != 0 && t.isSuspect(other) && (attr.Node.IsDir() || t.retrying.has(caller, now)) {
 			other.clear(caller)
 		}
 	}
@@ -193,6 +192,7 @@ func (t *table) enter(caller thread, dir *node, name string, attr client.Attr, o
 	if lifetime > 0 && t.mayCache(caller, e, now) {
 		out.SetEntryTimeout(lifetime)
 		e.expires, e.cleared = now.Add(lifetime+tickSlack), nil
+		t.walks.await(e.expires)
 	} else {
 		e.expire(now)
 	}
@@ -223,7 +223,7 @@ func (t *table) mayCache(caller thread, e *edge, now time.Time) bool {
 	}
 	cached := 0
 	for _, other := range e.child.edges {
-		if other != e && other.isSuspect(now) {
+		if other != e && t.isSuspect(other) {
 			cached++
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -158,4 +159,22 @@ func testKillDuringOutage(t *testing.T, cluster *local.Cluster) {
 	case <-ctx.Done():
 		t.Fatal("SIGTERM did not end ls")
 	}
+}
+
+// testHeldUpWalk has the kernel follow a cached name long before the mount hears
+// of the open.
+func testHeldUpWalk(t *testing.T, cluster *local.Cluster) {
+	a, b, node := cluster.MountPath(0), cluster.MountPath(1), local.Node{Kind: local.Mount, Index: 1}
+	write(t, a+"/draft", "old")
+	wantFile(t, b+"/draft", "old")
+	check(t, cluster.Pause(node))
+	check(t, os.Rename(a+"/draft", a+"/final"))
+	opened := make(chan error)
+	go func() {
+		_, err := os.ReadFile(b + "/draft")
+		opened <- err
+	}()
+	time.Sleep(3500 * time.Millisecond)
+	check(t, cluster.Resume(node))
+	wantErrno(t, <-opened, syscall.ENOENT)
 }
