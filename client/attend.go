@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/realmfs/realmfs/client/internal/objectmap"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -111,6 +112,7 @@ func (c *Client) report(s *session, shard realm.Shard, flushed uint64) *pb.Atten
 func (c *Client) heed(s *session, reply *pb.AttendReply) {
 	for _, push := range reply.Contexts {
 		c.counters.ContextPushes++
+		c.counters.LastPushUnixNano = time.Now().UnixNano()
 		// From here on, what is staged carries the new context: the fence.
 		n := c.inode(Node{Ino: push.Ino})
 		if n.learnContext(push.Context) && len(n.changes) > 0 && !n.changes[len(n.changes)-1].sealed {

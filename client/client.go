@@ -211,24 +211,25 @@ func (c *Client) StatFS(context.Context) (Space, error) {
 
 // Counters say what a client has done since it connected.
 type Counters struct {
-	Commits         uint64 `json:"commits"`
-	Steps           uint64 `json:"steps"`
-	CrossShardSteps uint64 `json:"cross_shard_steps"` // Of writes.
-	StagedObjects   uint64 `json:"staged_objects"`
-	StagedBytes     uint64 `json:"staged_bytes"` // One copy counted.
-	Restaged        uint64 `json:"restaged"`     // Objects whose holders no longer counted.
-	MovedWrites     uint64 `json:"moved_writes"` // Tried again under a new version number.
-	FetchedBytes    uint64 `json:"fetched_bytes"`
-	CacheHits       uint64 `json:"cache_hits"`
-	CacheMisses     uint64 `json:"cache_misses"`
-	HedgedReads     uint64 `json:"hedged_reads"`
-	MetaReads       uint64 `json:"meta_reads"`
-	Recalls         uint64 `json:"recalls"`
-	ContextPushes   uint64 `json:"context_pushes"`
-	SessionsLost    uint64 `json:"sessions_lost"`
-	DirtyBytes      int64  `json:"dirty_bytes"`
-	CachedBytes     int64  `json:"cached_bytes"`
-	Stuck           bool   `json:"stuck"` // Changes are refused until a loss is reported.
+	Commits          uint64 `json:"commits"`
+	Steps            uint64 `json:"steps"`
+	CrossShardSteps  uint64 `json:"cross_shard_steps"` // Of writes.
+	StagedObjects    uint64 `json:"staged_objects"`
+	StagedBytes      uint64 `json:"staged_bytes"` // One copy counted.
+	Restaged         uint64 `json:"restaged"`     // Objects whose holders no longer counted.
+	MovedWrites      uint64 `json:"moved_writes"` // Tried again under a new version number.
+	FetchedBytes     uint64 `json:"fetched_bytes"`
+	CacheHits        uint64 `json:"cache_hits"`
+	CacheMisses      uint64 `json:"cache_misses"`
+	HedgedReads      uint64 `json:"hedged_reads"`
+	MetaReads        uint64 `json:"meta_reads"`
+	Recalls          uint64 `json:"recalls"`
+	ContextPushes    uint64 `json:"context_pushes"`
+	LastPushUnixNano int64  `json:"last_push_unix_nano"` // When the newest of those came.
+	SessionsLost     uint64 `json:"sessions_lost"`
+	DirtyBytes       int64  `json:"dirty_bytes"`
+	CachedBytes      int64  `json:"cached_bytes"`
+	Stuck            bool   `json:"stuck"` // Changes are refused until a loss is reported.
 }
 
 // Counters returns the present counts.

@@ -73,7 +73,7 @@ func newRoot() *cobra.Command {
 
 	add(groupAdmin, "Looking after a cluster:", newStatus(), newFsck(), newClients(), newShards(), newMetas(), newForceRecovery())
 
-	add(groupLab, "Measuring and testing:", newBench(), newTorture())
+	add(groupLab, "Measuring and testing:", newBench(), newFarm(), newTorture())
 
 	return root
 }

@@ -51,7 +51,7 @@ func (t *Target) Connect(ctx context.Context, metas []string, count int) (discon
 			return nil, errors.Join(err, disconnect())
 		}
 		// A run that is interrupted still has to remove its files.
-		clients, t.Clients = append(clients, c), append(t.Clients, library{context.WithoutCancel(ctx), c.FS()})
+		clients, t.Clients = append(clients, c), append(t.Clients, Library(context.WithoutCancel(ctx), c, 0))
 	}
 	t.Status = func(ctx context.Context) (*admin.Report, error) {
 		network := transport.New()
@@ -61,12 +61,18 @@ func (t *Target) Connect(ctx context.Context, metas []string, count int) (discon
 	return disconnect, nil
 }
 
-type library struct {
-	ctx context.Context
-	fs  *client.FS
+// Library returns a client as an FS. What it makes lacks the permissions in umask.
+func Library(ctx context.Context, c *client.Client, umask uint32) FS {
+	return library{ctx, c.FS(), umask}
 }
 
-func (l library) Mkdir(name string) error      { return l.fs.Mkdir(l.ctx, name, 0o755) }
+type library struct {
+	ctx   context.Context
+	fs    *client.FS
+	umask uint32
+}
+
+func (l library) Mkdir(name string) error      { return l.fs.Mkdir(l.ctx, name, 0o755&^l.umask) }
 func (l library) Rmdir(name string) error      { return l.fs.Rmdir(l.ctx, name) }
 func (l library) Unlink(name string) error     { return l.fs.Unlink(l.ctx, name) }
 func (l library) Rename(from, to string) error { return l.fs.Rename(l.ctx, from, to, 0) }
@@ -82,7 +88,7 @@ func (l library) List(dir string) ([]Entry, error) {
 }
 
 func (l library) Open(name string, flag int) (File, error) {
-	f, err := l.fs.Open(l.ctx, name, flag, 0o644)
+	f, err := l.fs.Open(l.ctx, name, flag, 0o644&^l.umask)
 	return libraryFile{l.ctx, f}, err
 }
 
