@@ -19,6 +19,12 @@ const (
 	releaseGrace = 3 * time.Second
 	// notifyLimit ends a delivery to a store that is paused or cut off.
 	notifyLimit = 2 * time.Second
+
+	// Among hundreds of stores, each notice would be a call of its own and part of a
+	// command. So the stores take turns, this many in a tick, unless a turn would then
+	// come too seldom: a store that has had no word for 3 seconds asks for itself.
+	keepsPerTick, longestKeepRound       = 64, 2 * time.Second
+	releasesPerTick, longestReleaseRound = 16, 8 * time.Second
 )
 
 // queueID names a durable queue of notices. Each store has its own, so that one
@@ -97,6 +103,16 @@ type courier struct {
 	sent    map[queueID]uint64 // The store has confirmed all up to here.
 	removed map[queueID]uint64 // Only sendNotices uses this.
 	busy    map[queueID]bool
+	ticks   int
+	awaited int // Callers of uninformed, for whom no store waits its turn.
+}
+
+func (c *courier) hasTurn(id queueID, stores int) bool {
+	round := min(1+stores/keepsPerTick, ticksIn(longestKeepRound))
+	if id.releases {
+		round = min(1+stores/releasesPerTick, ticksIn(longestReleaseRound))
+	}
+	return (c.ticks+int(id.store))%round == 0 || c.awaited > 0 && !id.releases
 }
 
 // sendNotices starts a delivery for each queue that has something due, and
@@ -108,6 +124,7 @@ func (l *leader) sendNotices() {
 	l.group.View(func(pebble.Reader) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		c.ticks++
 		for id, q := range l.machine.queues {
 			if c.sent[id] > c.removed[id] {
 				confirmed = append(confirmed, &pb.ShardCommand_Delivered_Stretch{
@@ -118,7 +135,7 @@ func (l *leader) sendNotices() {
 			if id.releases {
 				due = min(due, graced)
 			}
-			if after := c.sent[id]; after < due && !c.busy[id] {
+			if after := c.sent[id]; after < due && !c.busy[id] && c.hasTurn(id, len(l.machine.cluster.Stores)) {
 				c.busy[id] = true
 				l.tasks.Go(func() { l.deliver(id, after, due) })
 			}
@@ -198,6 +215,12 @@ func (l *leader) send(store *pb.Store, notices *pb.Notices) error {
 	return nil
 }
 
+func (c *courier) await(more int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.awaited += more
+}
+
 // uninformed waits a while for the stores to hear of all that is committed now,
 // and returns those that have not.
 func (l *leader) uninformed(ctx context.Context, patience time.Duration) (stores []uint32) {
@@ -213,6 +236,8 @@ func (l *leader) uninformed(ctx context.Context, patience time.Duration) (stores
 	})
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	l.courier.await(1)
+	defer l.courier.await(-1)
 	for waiting := true; len(owed) > 0 && waiting; {
 		waiting = wire.Sleep(ctx, 10*time.Millisecond) == nil
 		l.courier.mu.Lock()

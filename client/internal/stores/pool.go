@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -23,6 +24,10 @@ const (
 	// favourites is how many groups get a client's new objects. It keeps the
 	// connections in a cluster from growing as clients times stores.
 	favourites = 16
+	// Among many groups, a client moves on to its next favourite only after so many
+	// bytes, so that an occasional small save finds its connections still open.
+	turnBytes   = realm.ObjectSize
+	minTurnCost = turnBytes / 32
 	// suspectFor is how long a store is avoided after it failed us. The map takes
 	// over if it stays away.
 	suspectFor = 3 * time.Second
@@ -45,8 +50,8 @@ type Pool struct {
 	suspects  map[uint32]time.Time // Until when.
 	behind    map[uint32]int       // Bytes of third copies still on their way, by store,
 	behindAll int                  // and in all.
-	turn      int
-	writeTime time.Duration // Moving averages.
+	turn      int                  // Bytes of new objects so far.
+	writeTime time.Duration        // Moving averages.
 	readTime  time.Duration
 }
 
@@ -160,7 +165,7 @@ func (p *Pool) working(v *view, store uint32, now time.Time) bool {
 // choose returns the group for a write, or nil if the map has none. The base's
 // group wins unless another is fitter; if the base would have to be read to
 // move, it wins whenever it can take the write.
-func (p *Pool) choose(v *view, base *pb.Group, needsBase bool) *pb.Group {
+func (p *Pool) choose(v *view, base *pb.Group, needsBase bool, bytes int) *pb.Group {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -185,8 +190,11 @@ func (p *Pool) choose(v *view, base *pb.Group, needsBase bool) *pb.Group {
 	if len(candidates) == 0 || base != nil && own >= best && own != broken {
 		return base
 	}
-	p.turn++
-	return candidates[p.turn%len(candidates)]
+	if best < healthy || len(v.ranked) <= 2*favourites {
+		bytes = turnBytes
+	}
+	p.turn += min(max(bytes, minTurnCost), turnBytes)
+	return candidates[p.turn/turnBytes%len(candidates)]
 }
 
 // judge records how a store has just done.

@@ -121,7 +121,7 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience
 	if w.Earlier != nil {
 		plan.Base, plan.Keep, plan.Extents = w.Earlier.Object.Version, int(w.Earlier.Object.Length), w.Since
 	}
-	group := p.choose(v, v.Group(plan.Base.GetGroup()), plan.Keep > 0)
+	group := p.choose(v, v.Group(plan.Base.GetGroup()), plan.Keep > 0, plan.Extents.Bytes())
 	if group == nil {
 		return nil, errors.New("the cluster has no replica group yet")
 	}
