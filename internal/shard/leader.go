@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,7 @@ type leader struct {
 	courier  courier
 
 	preparedTicks map[*pb.Prepared]int // Only abortStalled uses this.
+	firstOrphan   kv.Key               // None comes before it. Only reap uses this.
 
 	recentMu sync.Mutex
 	recent   []uint64 // The Raft index that had been applied at each of the last ticks.
@@ -48,7 +50,7 @@ type leader struct {
 
 func (s *Service) lead(ctx context.Context, term uint64) {
 	l := &leader{
-		Service: s, ctx: ctx, term: term,
+		Service: s, ctx: ctx, term: term, firstOrphan: s.machine.keys.orphans,
 		courier: courier{sent: map[queueID]uint64{}, removed: map[queueID]uint64{}, busy: map[queueID]bool{}},
 	}
 	s.group.View(func(pebble.Reader) {
@@ -140,7 +142,8 @@ func (l *leader) needsTrim() (needs bool) {
 // reap removes the orphans that have had their grace and that nobody has open.
 func (l *leader) reap() {
 	keys := l.machine.keys.orphans
-	for from, to := keys, keys.Uint(l.indexBefore(orphanGrace)+1); l.guests.complete(); {
+	from, to := l.firstOrphan, keys.Uint(l.indexBefore(orphanGrace)+1)
+	for first := true; l.guests.complete(); {
 		var doomed []*pb.ShardCommand_Orphan
 		seen := 0
 		l.group.View(func(state pebble.Reader) {
@@ -148,6 +151,10 @@ func (l *leader) reap() {
 				return
 			}
 			for key := range kv.Range(state, from, to) {
+				if first {
+					// Stepping over those that have been removed would keep commits waiting.
+					l.firstOrphan, first = slices.Clone(key), false
+				}
 				if l.guests.condemn(realm.Ino(key.LastUint()), l.machine.leases[realm.Ino(key.LastUint())].session) {
 					doomed = append(doomed, &pb.ShardCommand_Orphan{Since: key.UintAt(len(keys)), Ino: key.LastUint()})
 				}
