@@ -17,6 +17,8 @@ const (
 	opDelete         = "delete"
 	opRead           = "read"
 	opPublish        = "publish"
+	opMkdir          = "mkdir"
+	opCreate         = "create"
 	opStream         = "stream"
 	opSnapshot       = "snapshot"
 	opSnapshotList   = "snapshot-list"

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -33,6 +34,7 @@ func scenarios() []scenario {
 		{"main", "the render farm: saves, asset reads, publishes, snapshots and reviews", save, 0, nil, steady},
 		{"small-files", "new 64 KiB files, saturated; server CPU per file", save, 0, smallFiles(32), steady},
 		{"one-directory", "the same, all in one directory", save, 0, smallFiles(1), steady},
+		{"directories", "new empty files, then new directories, saturated: the timeline's ceiling", opMkdir, 0, namesOnly, directories},
 		{"large-frames", "new frames of 8 to 64 MiB, saturated; server CPU per GiB", save, 0, largeFrames, steady},
 		{"memory", "each role's largest process, idle (start a fresh cluster) and then saturated", save, idleFirst, func(c *Config) { c.Saturate, c.Warmup = true, 0 }, steady},
 		{"snapshot-latency", "snapshot requests, idle and under load", snap, 0, frequentSnapshots, snapshotLatency},
@@ -107,6 +109,11 @@ func smallFiles(shots int) func(*Config) {
 	}
 }
 
+func namesOnly(c *Config) {
+	newFilesOnly(c)
+	c.Shots, c.Duration = 32, 10*time.Second
+}
+
 func largeFrames(c *Config) {
 	newFilesOnly(c)
 	c.Saturate, c.Size, c.MaxSize, c.Chunk, c.Workers, c.Limit = true, 8*mib, 64*mib, mib, 16, 4*gib
@@ -153,6 +160,37 @@ func churn(r *run, c Config) error {
 	}
 	r.measure("no snapshots", none)
 	r.measure("churn", c)
+	return nil
+}
+
+// directories compares a mkdir with the same work inside one shard.
+func directories(r *run, c Config) error {
+	var made atomic.Int64
+	names := func(op string, add func(client FS, name string) error) stream {
+		return stream{rate: math.Inf(1), workers: c.Workers, do: func(w *worker, i int) error {
+			name := fmt.Sprint(r.shots[i%len(r.shots)].path, "/", op, made.Add(1))
+			return w.timed(op, 0, func() error { return add(w.own(), name) })
+		}}
+	}
+	r.measure("files", c.idle(), names(opCreate, func(client FS, name string) error {
+		file, err := client.Open(name, os.O_RDONLY|os.O_CREATE|os.O_EXCL)
+		if err != nil {
+			return err
+		}
+		return file.Close()
+	}))
+	r.measure("directories", c.idle(), names(opMkdir, FS.Mkdir))
+	listed := 0
+	for _, s := range r.shots {
+		entries, err := r.Clients[r.clients-1].List(s.path)
+		if err != nil {
+			return err
+		}
+		listed += len(entries)
+	}
+	if r.recorder.checked.Add(1); int64(listed) != made.Load() {
+		r.recorder.note(fmt.Errorf("%w: %d names were made, and %d are listed", errWrong, made.Load(), listed))
+	}
 	return nil
 }
 
