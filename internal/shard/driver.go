@@ -46,9 +46,6 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 			return nil, err
 		}
 	}
-	if err := l.awaitOthers(ctx); err != nil {
-		return nil, err
-	}
 	reply := &pb.CommitReply{Outcomes: done.outcomes}
 	l.group.View(func(pebble.Reader) { reply.Position = l.machine.totals.Position })
 	for _, outcome := range done.outcomes {
@@ -59,24 +56,6 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 		}
 	}
 	return reply, nil
-}
-
-// awaitOthers holds a confirmation back until every shard has the newest snapshot,
-// so that whoever hears of the commit, by any means, writes after that snapshot too.
-func (l *leader) awaitOthers(ctx context.Context) error {
-	milestone := &pb.Milestone{}
-	l.group.View(func(pebble.Reader) { milestone.Position = l.machine.created })
-	if milestone.Position <= l.settled.Load() {
-		return nil
-	}
-	for shard := range l.router.Cluster().Open {
-		milestone.Shards = append(milestone.Shards, shard+1)
-	}
-	_, err := wire.Reach.Ask(ctx, l.router, realm.Timeline, milestone)
-	if err == nil {
-		l.settled.Store(milestone.Position)
-	}
-	return err
 }
 
 // drive makes one attempt at a commit's first step across shards (R4). It fails

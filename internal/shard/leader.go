@@ -35,7 +35,6 @@ type leader struct {
 	tasks sync.WaitGroup
 
 	position atomic.Uint64 // The shard has applied at least this.
-	settled  atomic.Uint64 // Every shard has applied at least this.
 	tries    atomic.Uint64
 	drivers  turns[realm.Session]
 	writers  turns[realm.Ino]

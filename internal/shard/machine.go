@@ -60,7 +60,6 @@ type Machine struct {
 	leases   map[realm.Ino]lease
 	queues   map[queueID]queue
 	cluster  *placement.Map
-	created  uint64 // The position of the newest snapshot.
 }
 
 // lease is a copy of what a leased inode says, so that a snapshot can find its
@@ -90,7 +89,6 @@ func (m *Machine) load(state pebble.Reader) {
 	if m.totals = kv.Get[pb.ShardTotals](state, m.keys.totals); m.totals == nil {
 		m.totals = &pb.ShardTotals{}
 	}
-	m.created = m.totals.Position
 	m.sessions = loadBySession[pb.ShardSession](state, m.keys.sessions)
 	m.prepared = loadBySession[pb.Prepared](state, m.keys.prepared)
 	m.leases = map[realm.Ino]lease{}
@@ -164,7 +162,6 @@ func (u *update) advance(events []*pb.Event) {
 		switch what := event.What.(type) {
 		case *pb.Event_Created:
 			u.CreateSnapshot(what.Created)
-			u.created = event.Position
 		case *pb.Event_Deleted:
 			u.DeleteSnapshot(realm.Position(what.Deleted))
 		case *pb.Event_Opened:
