@@ -92,6 +92,7 @@ type store struct {
 	reads   slots
 	fetches slots
 	kin     kin
+	pacer   pacer
 
 	repaired, damaged, clones atomic.Uint64
 	toldFull                  atomic.Bool
