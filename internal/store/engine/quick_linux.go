@@ -12,18 +12,21 @@ import (
 const (
 	// quickCall is the longest that a call may take for the next to be made raw.
 	quickCall = 5 * time.Millisecond
+	// quickBytes is the largest raw write. Larger ones gain nothing by it.
+	quickBytes = 512 << 10
 	// minProcs leaves processors to receive the next batch meanwhile.
 	minProcs = 4
 )
 
-// quickFile writes and syncs without telling Go's scheduler, for as long as the
+// quickFile writes and syncs small batches without telling Go's scheduler, while the
 // disk answers quickly. A call that the scheduler knows of wakes its monitor, which
 // polls until it can pass the processor to another thread, and that costs more
 // than the write. The price: the collector waits for a raw call, and all else then
 // waits for the collector. So a disk that hangs makes the store look paused.
 type quickFile struct {
 	vfs.File
-	slow bool // The last call was.
+	slow  bool // The last call was.
+	large bool // The last write was.
 }
 
 func quicken(file vfs.File) vfs.File {
@@ -34,6 +37,7 @@ func quicken(file vfs.File) vfs.File {
 }
 
 func (f *quickFile) Write(b []byte) (done int, err error) {
+	f.large = len(b) > quickBytes
 	for done < len(b) && err == nil {
 		var n int
 		n, err = f.call(unix.SYS_WRITE, b[done:])
@@ -51,7 +55,7 @@ func (f *quickFile) call(trap uintptr, b []byte) (int, error) {
 	start, fd := time.Now(), f.Fd()
 	n, errno := uintptr(0), unix.EINTR
 	for errno == unix.EINTR {
-		if f.slow {
+		if f.slow || f.large {
 			n, _, errno = unix.Syscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
 		} else {
 			n, _, errno = unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
