@@ -83,6 +83,27 @@ func TestASmallFrameWithItsHeaderIsStagedOnce(t *testing.T) {
 	})
 }
 
+func TestAFrameThatIsCutInTwoDoesNotWaitForItsFirstHalf(t *testing.T) {
+	run(t, func(w *world) {
+		f, frame, gate := w.open(w.a, "frame", create), noise(1, mib), make(chan struct{})
+		intercept(w, wire.Commit, func(*pb.CommitRequest, simnet.Call) simnet.Fate { return simnet.Fate{HoldRequest: gate} })
+		w.write(f, 0, frame[:mib/2])
+		cutting := background(func() error { return w.a.Sync(w.ctx) })
+		time.Sleep(10 * time.Millisecond)
+		w.write(f, mib/2, frame[mib/2:])
+		w.write(f, 8, []byte("header"))
+		closing := background(func() error { return f.Close(w.ctx) })
+		time.Sleep(50 * time.Millisecond)
+		w.equal("versions staged", w.a.Counters().StagedObjects, 2)
+		close(gate)
+		w.ok(cutting())
+		w.ok(closing())
+		copy(frame[8:], "header")
+		w.holds(w.b, "frame", frame)
+		w.equal("dirty bytes", w.a.Counters().DirtyBytes, 0)
+	})
+}
+
 func TestAnAnswerThatOvertakesOurOwnCommitCostsNoWrite(t *testing.T) {
 	run(t, func(w *world) {
 		f, reply := w.open(w.a, "f", create), make(chan struct{})

@@ -87,20 +87,27 @@ func (c *Client) stageEarly(s *session, ch *change, index uint64) {
 }
 
 // stageRest stages what is left of a sealed change. A patch that builds on an
-// object which an earlier change alters waits until that one is committed. So a
-// base is always in the shard's map, whatever is staged again or moved.
+// object which an earlier change alters takes that one's bytes along, or else waits
+// until it is committed. So a base is always in the shard's map, whatever is staged
+// again or moved.
 func (c *Client) stageRest(s *session, ch *change) {
-	earlier := ch.inode.changes[:slices.Index(ch.inode.changes, ch)]
+	var earlier []*oplog.Delta
+	for _, e := range ch.inode.changes[:slices.Index(ch.inode.changes, ch)] {
+		earlier = append(earlier, e.Delta)
+	}
+	cost := ch.Cost
 	ch.deferred = false
 	for index, patch := range ch.Patches {
+		touches := func(d *oplog.Delta) bool { return d.Touches(index) }
 		switch {
 		case patch.Sent && len(patch.Since) == 0:
-		case ch.NeedsBase(index) && slices.ContainsFunc(earlier, func(e *change) bool { return e.Touches(index) }):
+		case ch.NeedsBase(index) && slices.ContainsFunc(earlier, touches) && !ch.Underlay(index, earlier):
 			ch.deferred = true
 		default:
 			c.startJob(s, ch, index)
 		}
 	}
+	c.backlog.dirty += ch.Cost - cost
 }
 
 func (c *Client) startJob(s *session, ch *change, index uint64) {

@@ -13,6 +13,8 @@ const (
 	extentCost = 1 << 10
 
 	maxArena = 256 << 10
+	// maxUnderlay is how many times larger a patch may get, to need no base.
+	maxUnderlay = 4
 )
 
 // Delta is all that one stretch of the log did to one file: the first Kept
@@ -95,6 +97,23 @@ func (d *Delta) Touches(index uint64) bool {
 // NeedsBase reports whether earlier bytes may show through a patch.
 func (d *Delta) NeedsBase(index uint64) bool {
 	return !d.Patches[index].All.Covers(0, Share(d.Kept, index))
+}
+
+// Underlay frees a patch of its base, if earlier deltas wrote all that shows through
+// it and that is not much more than the patch itself. It reports whether it did.
+func (d *Delta) Underlay(index uint64, earlier []*Delta) bool {
+	whole := View{Index: index, To: realm.ObjectSize}
+	for _, delta := range earlier {
+		whole.Apply(delta)
+	}
+	whole.Apply(d)
+	own, all := d.Patches[index].All.Bytes(), whole.Dirty.Bytes()
+	if !whole.Dirty.Covers(0, Share(d.Kept, index)) || all > maxUnderlay*own {
+		return false
+	}
+	*d.Patches[index] = Patch{All: whole.Dirty}
+	d.Cost += int64(all - own)
+	return true
 }
 
 // Ripe reports whether a whole object's worth of the patch waits to be staged.
