@@ -75,6 +75,7 @@ type Client struct {
 	changed  signal // The session, the backlog or the holds have changed.
 	ticks    uint64 // See stamp.
 	backlog  backlog
+	waiters  waiters
 	holds    map[*File]*hold
 	silent   map[*File]bool // Handles that lost a write and have yet to say so.
 

@@ -39,6 +39,7 @@ type File struct {
 	closed          bool
 	lost            error  // Set for good once it has lost a write or a lock.
 	writes, flushed uint64 // How many changes it has logged, and how many are confirmed.
+	unconfirmed     int64  // Bytes written since the last confirmation.
 	reads           readPattern
 }
 
@@ -206,7 +207,7 @@ func (f *File) confirm(ctx context.Context, done bool) error {
 		return f.lost
 	}
 	if err == nil {
-		f.flushed = max(f.flushed, writes)
+		f.flushed, f.unconfirmed = max(f.flushed, writes), 0
 	}
 	return err
 }

@@ -197,6 +197,8 @@ func (c *Client) follow(ctx context.Context, s *session, e *entry) error {
 	s.open.blocked = append(s.open.blocked, e)
 	c.cut(s)
 	if !e.over {
+		c.waiters.enter()
+		defer c.waiters.leave()
 		if err := c.await(ctx, e.done); !e.over {
 			e.orphaned = e.op != nil
 			return err

@@ -95,6 +95,7 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	} else if h != nil {
 		h.busy = true
 	}
+	f.giveWay(ctx, len(w.Data))
 	s, err := f.prepare(ctx, w.More)
 	if offset = uint64(w.Offset); w.Append {
 		offset = n.size()

@@ -1,0 +1,47 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+// Whoever waits for the log waits for all that was written before, so a stream
+// beside a save would be paid for by the save. Streams therefore give way.
+const (
+	// streamBytes is how much a handle writes without confirming any, to be a stream.
+	streamBytes = 64 << 20
+	// lull is how long nobody must have waited. It spans the gaps within a save.
+	lull = 2 * time.Millisecond
+	// maxGiveWay is the longest wait for each object, so that no stream starves.
+	maxGiveWay = 10 * time.Millisecond
+)
+
+// waiters tracks the callers who wait for the log.
+type waiters struct {
+	count int
+	left  time.Time // When the last one did.
+}
+
+func (w *waiters) enter() { w.count++ }
+
+func (w *waiters) leave() { w.count, w.left = w.count-1, time.Now() }
+
+func (w *waiters) about() bool { return w.count > 0 || time.Since(w.left) < lull }
+
+// giveWay is called, with Client.mu held, before a handle writes so many bytes.
+func (f *File) giveWay(ctx context.Context, bytes int) {
+	c, before := f.client, f.unconfirmed
+	f.unconfirmed += int64(bytes)
+	// Those who wait may be waiting for the end of this very write().
+	if before < streamBytes || before/realm.ObjectSize == f.unconfirmed/realm.ObjectSize || c.holds[f] != nil {
+		return
+	}
+	for start := time.Now(); c.waiters.about() && time.Since(start) < maxGiveWay && ctx.Err() == nil; {
+		c.mu.Unlock()
+		_ = wire.Sleep(ctx, lull/2)
+		c.mu.Lock()
+	}
+}
