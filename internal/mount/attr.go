@@ -115,8 +115,10 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	attr, err := r.setAttr(in)
 	if err == nil {
 		f.table.answer(r.node, attr, out)
+	} else if _, byHandle := in.GetFh(); !byHandle {
+		err = orMissing(err)
 	}
-	return r.finish(orMissing(err))
+	return r.finish(err)
 }
 
 func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
