@@ -247,6 +247,22 @@ func TestAFullClusterRefusesWritesBeforeAcceptingThem(t *testing.T) {
 	})
 }
 
+func TestWritesThatFindNoRoomDoNotBlockDeletionsForEver(t *testing.T) {
+	run(t, func(w *world) {
+		w.save(w.a, "old", noise(1, 100))
+		f := w.open(w.a, "f", create)
+		w.write(f, 0, noise(2, 500_000))
+		for _, store := range w.Stores { // As if another program had filled the disks.
+			store.Disk().SetCapacity(1)
+		}
+		time.Sleep(time.Minute)
+		w.equal("sessions lost while nobody deletes", w.a.Counters().SessionsLost, 0)
+		w.within(time.Second, func() { w.fails(w.a.FS().Unlink(w.ctx, "old"), syscall.EIO) })
+		w.fails(f.Close(w.ctx), syscall.EIO)
+		w.ok(w.a.FS().Unlink(w.ctx, "old"))
+	})
+}
+
 func TestAFastWriterHearsOfAFullDiskBeforeItsNextHeartbeat(t *testing.T) {
 	run(t, func(w *world) {
 		for _, store := range w.Stores {

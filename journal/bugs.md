@@ -153,3 +153,23 @@ away 0.2 s earlier. The mount was cut off from the metas for 4 s at that moment.
 walk that had used it waited longer than that, and was then let through unchecked.
 **Fix.** Suspicion ends by a clock that stands still while any request is slow or the mount is paused
 (`internal/mount/horizon.go`). Test: "a walk that is held up is still checked".
+
+## Writes without room blocked the deletion that would make some
+
+**Symptom.** Found by reading, then seen in the simulation. If the disks filled under accepted writes,
+every later call of that client waited for good, `rm` too.
+**Cause.** A deletion may not overtake a write (P2), and the write was tried for ever.
+**Fix.** A write that has found no room for 30 s is given up, as in a fence, but only if a deletion
+waits behind it. Test: `TestWritesThatFindNoRoomDoNotBlockDeletionsForEver`.
+
+## A writer's extended attributes lagged without limit
+
+**Symptom.** Found by reading: while a client held a file's lease, it never saw others' `setxattr`.
+**Cause.** A shortcut for the kernel's question before each write, which the mount answers by itself.
+**Fix.** The shortcut is gone. Test: `TestAWriterSeesAnotherClientsAttributesInTime`.
+
+## ftruncate on a lost file gave ENOENT
+
+**Symptom.** The history checker saw it after a fence, on an open file without a name. ESTALE is promised.
+**Cause.** SETATTR turned ESTALE into ENOENT, which is right only for a call by path.
+**Fix.** It is left alone when the request names a handle. The history checker is the test.
