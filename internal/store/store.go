@@ -121,7 +121,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory) (err err
 	defer func() { err = errors.Join(err, s.engine.Close()) }()
 	s.ledger = newLedger()
 
-	wire.Write.HandleBulk(s.node, s.forward)
+	wire.Write.HandleBulk(s.node, s.write)
 	wire.Read.HandleBulk(s.node, s.read)
 	wire.Notify.Handle(s.node, s.notify)
 	wire.StoreStatus.Handle(s.node, s.serveStatus)

@@ -152,39 +152,7 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience
 		ended:  make(map[uint32]chan struct{}, placement.Replicas),
 	}
 	out := &sending{pool: p, staged: staged, earlier: plan.Earlier, request: request, bulk: bulk, bytes: plan.Extents.Bytes()}
-	return staged, out.relay(ctx, v, patience)
-}
-
-// relay sends the write to one member, which forwards it.
-func (s *sending) relay(ctx context.Context, v *view, patience time.Duration) error {
-	p, started := s.pool, time.Now()
-	members := p.sources(v, s.request.Version)
-	for _, store := range members[1:] {
-		if slices.Contains(v.Group(s.request.Version.Group).GetMembers(), store) {
-			s.request.ForwardTo = append(s.request.ForwardTo, v.Store(store).GetAddress())
-		}
-	}
-	call, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	reply, _, err := wire.Write.CallBulk(call, p.node, v.Store(members[0]).GetAddress(), s.request, s.bulk)
-	if ctx.Err() == nil && !final(err) {
-		p.judge(members[0], err == nil)
-	}
-	if err != nil && call.Err() != nil {
-		return errStuck
-	} else if err != nil {
-		return err
-	}
-	for ; reply != nil; reply = reply.Second {
-		if reply.Full {
-			p.noteFull(reply.Store)
-		}
-		s.staged.holders = append(s.staged.holders, &pb.Staged_Holder{Store: reply.Store, Incarnation: reply.Incarnation})
-	}
-	p.observe(&p.writeTime, time.Since(started))
-	p.StagedObjects.Add(1)
-	p.StagedBytes.Add(uint64(s.bytes))
-	return nil
+	return staged, out.run(ctx, v, group, patience)
 }
 
 // probe fails unless enough of the stores can be reached to deserve such patience.

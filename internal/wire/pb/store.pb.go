@@ -29,17 +29,15 @@ const (
 // durable. A repeat succeeds. A store that lacks a base that it needs (keep > 0)
 // fetches it from the group, or fails with LACKS.
 type WriteRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Version     *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
-	Base        *Version               `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"` // Unset for a new object; otherwise of the same group.
-	Keep        uint32                 `protobuf:"varint,3,opt,name=keep,proto3" json:"keep,omitempty"`
-	Length      uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
-	Extents     []*WriteRequest_Extent `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"`
-	Context     *Context               `protobuf:"bytes,6,opt,name=context,proto3" json:"context,omitempty"`
-	Checksums   []uint32               `protobuf:"fixed32,7,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`                // wire.Checksums of the bulk.
-	MapPosition uint64                 `protobuf:"varint,8,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"` // A store with an older map refreshes it if it must.
-	// The store passes the write on to these, and answers once one of them has too.
-	ForwardTo     []string `protobuf:"bytes,9,rep,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Base          *Version               `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"` // Unset for a new object; otherwise of the same group.
+	Keep          uint32                 `protobuf:"varint,3,opt,name=keep,proto3" json:"keep,omitempty"`
+	Length        uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	Extents       []*WriteRequest_Extent `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"`
+	Context       *Context               `protobuf:"bytes,6,opt,name=context,proto3" json:"context,omitempty"`
+	Checksums     []uint32               `protobuf:"fixed32,7,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`                // wire.Checksums of the bulk.
+	MapPosition   uint64                 `protobuf:"varint,8,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"` // A store with an older map refreshes it if it must.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,19 +128,11 @@ func (x *WriteRequest) GetMapPosition() uint64 {
 	return 0
 }
 
-func (x *WriteRequest) GetForwardTo() []string {
-	if x != nil {
-		return x.ForwardTo
-	}
-	return nil
-}
-
 type WriteReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Full          bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`    // As in StoreStatus. A fast writer cannot wait for the map to say so.
-	Second        *WriteReply            `protobuf:"bytes,4,opt,name=second,proto3" json:"second,omitempty"` // With forward_to.
+	Full          bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"` // As in StoreStatus. A fast writer cannot wait for the map to say so.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,13 +186,6 @@ func (x *WriteReply) GetFull() bool {
 		return x.Full
 	}
 	return false
-}
-
-func (x *WriteReply) GetSecond() *WriteReply {
-	if x != nil {
-		return x.Second
-	}
-	return nil
 }
 
 // Read answers with exactly that version, or fails with LACKS. The bulk is
@@ -752,7 +735,7 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\arealmfs\x1a\vtypes.proto\"\x8a\x03\n" +
+	"\vstore.proto\x12\arealmfs\x1a\vtypes.proto\"\xeb\x02\n" +
 	"\fWriteRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x12\n" +
@@ -761,18 +744,15 @@ const file_store_proto_rawDesc = "" +
 	"\aextents\x18\x05 \x03(\v2\x1c.realmfs.WriteRequest.ExtentR\aextents\x12*\n" +
 	"\acontext\x18\x06 \x01(\v2\x10.realmfs.ContextR\acontext\x12\x1c\n" +
 	"\tchecksums\x18\a \x03(\aR\tchecksums\x12!\n" +
-	"\fmap_position\x18\b \x01(\x04R\vmapPosition\x12\x1d\n" +
-	"\n" +
-	"forward_to\x18\t \x03(\tR\tforwardTo\x1a8\n" +
+	"\fmap_position\x18\b \x01(\x04R\vmapPosition\x1a8\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\rR\x06length\"\x85\x01\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\"X\n" +
 	"\n" +
 	"WriteReply\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
-	"\x04full\x18\x03 \x01(\bR\x04full\x12+\n" +
-	"\x06second\x18\x04 \x01(\v2\x13.realmfs.WriteReplyR\x06second\"i\n" +
+	"\x04full\x18\x03 \x01(\bR\x04full\"i\n" +
 	"\vReadRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
@@ -847,22 +827,21 @@ var file_store_proto_depIdxs = []int32{
 	9,  // 1: realmfs.WriteRequest.base:type_name -> realmfs.Version
 	8,  // 2: realmfs.WriteRequest.extents:type_name -> realmfs.WriteRequest.Extent
 	10, // 3: realmfs.WriteRequest.context:type_name -> realmfs.Context
-	1,  // 4: realmfs.WriteReply.second:type_name -> realmfs.WriteReply
-	9,  // 5: realmfs.ReadRequest.version:type_name -> realmfs.Version
-	10, // 6: realmfs.ReadReply.context:type_name -> realmfs.Context
-	9,  // 7: realmfs.ReadReply.family:type_name -> realmfs.Version
-	9,  // 8: realmfs.Notices.keep:type_name -> realmfs.Version
-	9,  // 9: realmfs.Notices.freeze:type_name -> realmfs.Version
-	9,  // 10: realmfs.Notices.release:type_name -> realmfs.Version
-	9,  // 11: realmfs.InventoryRequest.after:type_name -> realmfs.Version
-	9,  // 12: realmfs.InventoryReply.versions:type_name -> realmfs.Version
-	9,  // 13: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
-	9,  // 14: realmfs.InventoryReply.resume:type_name -> realmfs.Version
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 4: realmfs.ReadRequest.version:type_name -> realmfs.Version
+	10, // 5: realmfs.ReadReply.context:type_name -> realmfs.Context
+	9,  // 6: realmfs.ReadReply.family:type_name -> realmfs.Version
+	9,  // 7: realmfs.Notices.keep:type_name -> realmfs.Version
+	9,  // 8: realmfs.Notices.freeze:type_name -> realmfs.Version
+	9,  // 9: realmfs.Notices.release:type_name -> realmfs.Version
+	9,  // 10: realmfs.InventoryRequest.after:type_name -> realmfs.Version
+	9,  // 11: realmfs.InventoryReply.versions:type_name -> realmfs.Version
+	9,  // 12: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
+	9,  // 13: realmfs.InventoryReply.resume:type_name -> realmfs.Version
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
