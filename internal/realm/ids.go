@@ -59,7 +59,7 @@ func (i Ino) IsDir() bool { return i&dirBit != 0 }
 
 const (
 	// ObjectSize is the length of the slices into which files are cut.
-	ObjectSize = 1 << 18
+	ObjectSize = 1 << 20
 	// MaxFileSize keeps offsets far from overflow.
 	MaxFileSize = 1 << 50
 	// MaxName is the longest name in a directory.
