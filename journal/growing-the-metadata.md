@@ -65,3 +65,20 @@ held against a client while any crew lacks a leader, which the timeline tells ea
 node loses its seat after 2 s of silence, so that it is often alive and unaware. We also took out five
 rules, one at a time. Four have a test that then fails. The fifth, refusing batches by tenure, has none:
 a former occupant is no longer told the challenge, which shuts it out as well.
+
+## An idle meta node
+
+The aim is 0.5% of a core and 30 MiB. These are three metas with five groups, six stores and two
+mounts, over 15 s on a 32-core machine with a load of 50, one or two runs each:
+
+| | Share of a core | Resident |
+|---|--:|--:|
+| Raft batches as calls with replies | 2.2 to 2.7% | 33 MiB |
+| Batches sent one way | 1.0 to 1.4% | 33 MiB |
+| **And an idle crew leaves out every other tick** | 0.7 to 1.1% | 31 to 33 MiB |
+| And the shards' chores aligned to one clock | no better, so dropped | |
+
+So both aims are missed. Of the memory, 22 MiB are the program's own pages, which all nodes on a
+machine share. In 900 simulated pauses of an idle leader, another led after 0.57 s in the median
+and 0.99 s at worst; with every tick it was 0.56 s and 0.90 s. Sleeping until a client comes
+would save more, but would start the election only when that client had lost patience. We did not build it.

@@ -102,6 +102,9 @@ func TestEveryMetaIsReplacedAndAShardAddedUnderLoad(t *testing.T) {
 	}
 	awaitHealth(t, "--metas", heir)
 	succeeds(t, "fsck", "--metas", heir)
+	for _, node := range cluster.Nodes(local.Mount) {
+		check(t, cluster.Stop(node)) // While there are metas to take leave of.
+	}
 }
 
 func TestAShardThatIsDownDelaysNoSnapshotOfOtherRealms(t *testing.T) {

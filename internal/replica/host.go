@@ -114,6 +114,7 @@ type Host struct {
 	sending   chan struct{} // A slot for each outgoing state transfer.
 	// trusted is the set of members that an operator has told it to make do with.
 	trusted atomic.Uint64
+	pause   atomic.Int64 // Until the next tick.
 
 	// The rest belongs to the loop.
 	groups      []*Group // In the crew's order.
@@ -123,6 +124,7 @@ type Host struct {
 	writer      logWriter
 	touched     []*Group // May have work that settle has yet to see.
 	ticks       uint64
+	lastWrite   uint64   // The writer's number at the last tick.
 	started     bool     // A poll has succeeded, so the groups have Raft nodes.
 	awaits      string   // Why the last poll did not.
 	nextWarning uint64   // The tick before which that is not logged again.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -101,9 +102,9 @@ func (h *Host) keepTime() {
 		select {
 		case <-h.relief:
 		case <-ticker.C:
-			ticker.Reset(tickEvery)
 			<-h.baton
 			h.turn(true)
+			ticker.Reset(time.Duration(h.pause.Load()))
 		case <-h.life.Done():
 			<-h.baton
 			return
@@ -131,6 +132,7 @@ func (h *Host) turn(tick bool) {
 		(<-h.events)()
 	}
 	if tick {
+		h.pace()
 		h.tick()
 	}
 	h.settle(tick)
@@ -138,6 +140,25 @@ func (h *Host) turn(tick bool) {
 		h.flushLink(l, tick)
 	}
 	h.writer.submit()
+}
+
+// pace sets the time until the next tick. Waking up is all that an idle crew
+// costs, so it leaves out every other one. A follower that then misses a heartbeat
+// makes up for the tick, and campaigns no later than it would have.
+func (h *Host) pace() {
+	missed := slices.ContainsFunc(h.groups, func(g *Group) bool {
+		l := h.linkTo(g.preferred)
+		return g.recovering || g.leader.Load() != g.preferred.raftID() || l != nil && l.heard < h.ticks
+	})
+	if missed && time.Duration(h.pause.Load()) > tickEvery {
+		h.tick()
+	}
+	pause := 2 * tickEvery
+	if missed || h.lastWrite != h.writer.number {
+		pause = tickEvery
+	}
+	h.pause.Store(int64(pause))
+	h.lastWrite = h.writer.number
 }
 
 func (h *Host) tick() {
