@@ -35,8 +35,4 @@ take them as rough.
 | 16 | 10,700 | 1.3 ms | 4.3 ms | 29,000 | 0.44 ms | 2.9 ms |
 | 256 | 43,000 | 3.9 ms | 35 ms | 104,000 | 2.0 ms | 7.3 ms |
 
-An idle meta node, with 5 groups and 3 stores reporting to it, took 2.4% of a core and 44 MiB,
-16 of them anonymous, on a machine with a load of 100. That misses our aim of 0.5%. The profile
-shows mostly wake-ups and calls: there are ten batches a second to each peer. Groups do not
-sleep when idle, since those heartbeats are what replaces a paused leader within a second.
-In the same 35 s there was no needless election.
+What an idle meta node costs is in [growing-the-metadata.md](growing-the-metadata.md).

@@ -164,3 +164,21 @@ func TestR14NobodyIsFencedWhileAnotherCrewHoldsUpItsLog(t *testing.T) {
 		must(holds(ctx, rival, "/far/first", "holder"))
 	})
 }
+
+func TestSnapshotOutlastsAPausedLeaderInAnIdleCluster(t *testing.T) {
+	directed(t, Options{Metas: 6, Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
+		fs := c.Connect("render").FS()
+		for i := range 6 {
+			time.Sleep(5*time.Second + time.Duration(i)*370*time.Millisecond)
+			leader := c.Metas[i%2*3].Name // The timeline's, and the shard's.
+			c.Net.Pause(leader)
+			began := time.Now()
+			must(fs.Mkdir(ctx, fmt.Sprint("/.snap/", i), 0o755))
+			t.Log(leader, time.Since(began))
+			if took := time.Since(began); took > 1500*time.Millisecond {
+				t.Errorf("with %s paused, a snapshot took %v", leader, took)
+			}
+			c.Net.Resume(leader)
+		}
+	})
+}
