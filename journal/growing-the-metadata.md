@@ -79,6 +79,7 @@ mounts, over 15 s on a 32-core machine with a load of 50, one or two runs each:
 | And the shards' chores aligned to one clock | no better, so dropped | |
 
 So both aims are missed. Of the memory, 22 MiB are the program's own pages, which all nodes on a
-machine share. In 900 simulated pauses of an idle leader, another led after 0.57 s in the median
-and 0.99 s at worst; with every tick it was 0.56 s and 0.90 s. Sleeping until a client comes
+machine share. In some 900 simulated pauses of an idle leader, another led after 0.57 s in the median
+and 0.99 s at worst; with every tick it was 0.56 s and 0.90 s. A snapshot that had to wait for a
+shard's paused leader took 0.90 s in the median either way, and at worst 1.30 s against 1.21 s. Sleeping until a client comes
 would save more, but would start the election only when that client had lost patience. We did not build it.

@@ -174,7 +174,6 @@ func TestSnapshotOutlastsAPausedLeaderInAnIdleCluster(t *testing.T) {
 			c.Net.Pause(leader)
 			began := time.Now()
 			must(fs.Mkdir(ctx, fmt.Sprint("/.snap/", i), 0o755))
-			t.Log(leader, time.Since(began))
 			if took := time.Since(began); took > 1500*time.Millisecond {
 				t.Errorf("with %s paused, a snapshot took %v", leader, took)
 			}
