@@ -173,3 +173,22 @@ waits behind it. Test: `TestWritesThatFindNoRoomDoNotBlockDeletionsForEver`.
 **Symptom.** The history checker saw it after a fence, on an open file without a name. ESTALE is promised.
 **Cause.** SETATTR turned ESTALE into ENOENT, which is right only for a call by path.
 **Fix.** It is left alone when the request names a handle. The history checker is the test.
+
+## The cluster stood still when a paused meta node woke
+
+**Symptom.** Under the history checker a follower was paused for 71 s. When it woke, no group had a
+leader for 16 s.
+**Cause.** Its sockets held thousands of heartbeats, one for each read, and it answered them all.
+For each answer from a follower that it is probing, Raft reads and sends another 512 KiB of log, so
+the leader's loop did nothing else.
+**Fix.** Such a follower is probed once a tick. A silent one gets one batch a tick, with one
+heartbeat for each group. Test: `TestFloodOfOldAnswersBringsNoFloodOfLog`.
+
+## A save took over 2 s when a leader was paused
+
+**Symptom.** 2.4 s in the benchmark's `leader-paused`, though the election takes under 1 s.
+**Cause.** A caller probed the paused node and waited up to 0.8 s for it before it asked the others.
+If the heir then said "taking over", it searched again, and waited for the paused node once more.
+Each group paid this by itself.
+**Fix.** Probes and searches run beside the call, and silence is noted for the node, not the group
+(`wire/watch.go`). Test: `TestPausedLeaderDoesNotDelayTheWayToItsHeir`.

@@ -70,6 +70,7 @@ type reign struct {
 	readers   int          // How many barriers are in reads.
 
 	transfers  uint64 // The members to which the state is on its way.
+	probed     uint64 // The members that have been probed in this tick.
 	lastCommit uint64 // As of the last tick.
 	keptUp     int    // For how many ticks the preferred leader has.
 }
@@ -159,6 +160,7 @@ func (g *Group) tick() {
 	g.touch()
 	g.drain()
 	if g.reign != nil {
+		g.reign.probed = 0
 		g.raft.Tick()
 		g.drain()
 		g.balance()

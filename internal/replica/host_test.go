@@ -15,7 +15,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -348,4 +350,35 @@ func flipByte(t *testing.T, disk vfs.FS, path string, at float64) bool {
 		t.Fatal(err)
 	}
 	return true
+}
+
+// A follower that wakes from a pause answers all the heartbeats that have piled up.
+func TestFloodOfOldAnswersBringsNoFloodOfLog(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.up()
+		c.net.Pause("C")
+		time.Sleep(time.Second)
+		c.fill(0, 20, 1000)
+		var sent atomic.Int64
+		c.net.SetHook(func(call simnet.Call) simnet.Fate {
+			if call.To == "C" {
+				sent.Add(int64(len(call.Request.Message)))
+			}
+			return simnet.Fate{}
+		})
+		c.inLoop(0, func(g *Group) {
+			g.forgetPromises() // Raft now has to probe for the end of C's log.
+			g.drain()
+		})
+		c.fill(0, 1, 10_000)
+		for range 1000 {
+			c.inLoop(0, func(g *Group) { g.receive(cc, &pb.RaftMessage{Type: int32(raftpb.MsgHeartbeatResp), Term: g.log.term}) })
+		}
+		time.Sleep(tickEvery)
+		if sent.Load() > 200_000 {
+			c.t.Errorf("the leader sent %d bytes, and its log has about 30,000", sent.Load())
+		}
+		c.net.Resume("C")
+		c.verify(c.all()...)
+	})
 }

@@ -7,7 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -28,6 +30,7 @@ import (
 const (
 	batchBytes = 1 << 20
 	maxOutbox  = 1 << 14
+	lookBack   = 64 // How many messages are searched for one that a new one replaces.
 	// A batch that overtakes another waits gapWait for it, maxEarly at a time.
 	// Raft can take any order, but pays a round trip for each append out of turn.
 	gapWait  = 10 * time.Millisecond
@@ -87,8 +90,15 @@ func (l *link) enqueue(g *Group, m *raftpb.Message) {
 	for _, e := range m.Entries {
 		out.Entries = append(out.Entries, &pb.RaftMessage_Entry{Term: e.GetTerm(), Command: e.Data})
 	}
-	l.outbox = append(l.outbox, out)
 	l.urgency = max(l.urgency, l.weigh(out))
+	if m.GetType() == raftpb.MsgHeartbeat { // It stands for the one before it.
+		recent := l.outbox[max(0, len(l.outbox)-lookBack):]
+		if i := slices.IndexFunc(recent, func(m *pb.RaftMessage) bool { return m.Group == out.Group && m.Type == out.Type }); i >= 0 {
+			recent[i] = out
+			return
+		}
+	}
+	l.outbox = append(l.outbox, out)
 }
 
 func (l *link) weigh(m *pb.RaftMessage) urgency {
@@ -291,6 +301,19 @@ func (h *Host) forgetPromises() {
 	}
 }
 
+// probesAgain reports whether an answer to a heartbeat would make Raft probe a
+// follower for the second time in a tick. Each probe reads and sends a stretch of
+// the log, and a follower that wakes from a pause has thousands to answer.
+func (g *Group) probesAgain(follower member) (again bool) {
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == follower.raftID() && progress.State == tracker.StateProbe {
+			again = g.reign.probed&follower.bit() != 0
+			g.reign.probed |= follower.bit()
+		}
+	})
+	return again
+}
+
 // receive gives Raft a peer's message, unless R15 forbids it, or it claims what
 // cannot be, which Raft would answer with a panic.
 func (g *Group) receive(from member, in *pb.RaftMessage) {
@@ -310,6 +333,9 @@ func (g *Group) receive(from member, in *pb.RaftMessage) {
 		}
 	case raftpb.MsgHeartbeatResp:
 		if len(in.Context) > 0 && (g.reign == nil || binary.LittleEndian.Uint64(in.Context) > g.reign.readsMade) {
+			return
+		}
+		if g.reign != nil && g.probesAgain(from) {
 			return
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:

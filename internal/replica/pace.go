@@ -24,8 +24,13 @@ func (h *Host) inFront(l *link) bool {
 // due reports whether a link's outbox should go now, and if it should go later,
 // sees to that.
 func (h *Host) due(l *link) bool {
-	if l.urgency != paced || h.inFront(l) {
-		return l.urgency != routine
+	switch {
+	case l.urgency != paced:
+		return l.urgency == urgent
+	case h.ticks-l.heard > electionTicks:
+		return false // Ticks will do. If it is paused, all that it is sent piles up.
+	case h.inFront(l):
+		return true
 	}
 	wait := pace - time.Since(l.flushed)
 	if wait > 0 && !l.waiting {
