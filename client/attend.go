@@ -17,6 +17,7 @@ type interest struct {
 	// active is set by each use. The poll goes on until one passes without any, so
 	// that saving file after file does not start and stop it each time.
 	active bool
+	voided uint64 // The latest that the shard has told of.
 }
 
 func (c *Client) interest(shard realm.Shard) *interest {
@@ -81,6 +82,7 @@ func (c *Client) poll(s *session, shard realm.Shard) {
 		}
 		if err == nil && !s.ended {
 			c.heed(s, reply)
+			c.yieldLeases(shard, reply.Voided)
 			if reply.Flush != 0 && c.flushFor(s) == nil {
 				flushed = reply.Flush
 			}

@@ -34,6 +34,7 @@ type File struct {
 	writable    bool
 	synchronous bool
 	created     bool
+	opened      uint64 // The position that the client had heard of.
 
 	// Guarded by Client.mu.
 	closed          bool
@@ -52,7 +53,7 @@ func (f *File) Created() bool { return f.created }
 func (c *Client) newFile(n *inode, options OpenOptions) *File {
 	f := &File{
 		client: c, inode: n, writable: options.has(os.O_WRONLY | os.O_RDWR),
-		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC),
+		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC), opened: c.position.Load(),
 	}
 	if n.handles++; f.writable {
 		n.writers++

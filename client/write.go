@@ -156,6 +156,8 @@ func (f *File) prepare(ctx context.Context, mayHold bool) (*session, error) {
 		case f.closed || f.lost != nil:
 			continue
 		case err != nil:
+		case n.record.Voided > f.opened:
+			err = errVoided
 		case !admitted && !c.hasRoom(s, f, mayHold):
 			err = c.await(ctx, c.changed.next())
 		case n.lease.state == held:

@@ -25,6 +25,9 @@ const (
 
 // amend changes an inode's attributes.
 func (u *update) amend(ino uint64, time int64, change func(*pb.Inode)) (*pb.Outcome, error) {
+	if len(u.restores) > 0 && u.frozen(u.Inode(realm.Ino(ino), realm.Live)) {
+		return nil, syscall.EBUSY
+	}
 	inode := u.Edit(realm.Ino(ino))
 	if inode == nil {
 		return nil, syscall.ESTALE

@@ -137,6 +137,7 @@ func (l *leader) prepareAll(ctx context.Context, plan *namespace.Plan, decision 
 			decision.HoldersChecked = position // The shard was at least this far.
 		}
 	}
+	decision.Planned = position
 	decision.Moves, decision.Reaches, decision.Made = plan.Moves, plan.Reaches, plan.Made
 	return nil
 }

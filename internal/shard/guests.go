@@ -31,6 +31,7 @@ type guests struct {
 	recalls  map[realm.Ino]*recall
 	unheard  int // Guests whose open files are not known.
 	flushes  uint64
+	voided   uint64 // See pb.AttendReply.
 }
 
 type guest struct {
@@ -57,7 +58,7 @@ func newGuests(m *Machine) *guests {
 	g := &guests{
 		sessions: map[realm.Session]*guest{}, pinned: map[realm.Ino]int{},
 		doomed: map[realm.Ino]bool{}, recalls: map[realm.Ino]*recall{},
-		unheard: len(m.sessions),
+		unheard: len(m.sessions), voided: m.totals.Voided,
 		flushes: m.totals.Index << 20, // Above what any earlier leader asked for.
 	}
 	for id := range m.sessions {
@@ -173,6 +174,18 @@ func (g *guests) push(id realm.Session, ino realm.Ino, context *pb.Context) {
 	s.tell()
 }
 
+// announce tells everyone if a rollback has voided leases. It does not know whose.
+func (g *guests) announce(voided uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if voided > g.voided {
+		g.voided = voided
+		for _, s := range g.sessions {
+			s.tell()
+		}
+	}
+}
+
 // attend takes a session's report, and returns its news once there is any.
 func (g *guests) attend(ctx context.Context, request *pb.AttendRequest) *pb.AttendReply {
 	id := realm.Session(request.Header.Session)
@@ -191,7 +204,7 @@ func (g *guests) attend(ctx context.Context, request *pb.AttendRequest) *pb.Atte
 			break
 		}
 	}
-	reply := &pb.AttendReply{}
+	reply := &pb.AttendReply{Voided: g.voided}
 	for ino, recall := range g.recalls {
 		if recall.holder == id {
 			reply.Recalls = append(reply.Recalls, uint64(ino))

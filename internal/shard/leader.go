@@ -113,6 +113,7 @@ func (l *leader) follow() {
 		l.group.View(func(state pebble.Reader) {
 			l.position.Store(l.machine.totals.Position)
 			l.pushContexts(state, news.Events)
+			l.guests.announce(l.machine.totals.Voided)
 		})
 	}
 }

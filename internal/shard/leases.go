@@ -38,7 +38,7 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 		}
 		wanted = l.writers.crowded(ino)
 	}
-	command := &pb.ShardCommand_Acquire{Session: uint64(session), Ino: request.Ino, Claim: request.Claim}
+	command := &pb.ShardCommand_Acquire{Session: uint64(session), Ino: request.Ino, Claim: request.Claim, Position: request.Header.Position}
 	if err := l.run(ctx, &pb.ShardCommand{What: &pb.ShardCommand_Acquire_{Acquire: command}}); err != nil {
 		return nil, err
 	}

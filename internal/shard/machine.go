@@ -19,6 +19,7 @@
 //	K session ino              empty: the session has locks on the file
 //	x index ino                pb.Remains: an orphan since that Raft index
 //	q store releases index     pb.Notices that the store has not yet confirmed
+//	j number                   pb.Restore: a rollback or a clone that is under way
 //	m ...                      the cluster map (see package saved)
 package shard
 
@@ -45,7 +46,7 @@ const trimBudget = 64
 
 // keys holds the prefixes that the package comment lists.
 type keys struct {
-	records, totals, sessions, prepared, leases, locks, lockers, orphans, queues, cluster kv.Key
+	records, totals, sessions, prepared, leases, locks, lockers, orphans, queues, cluster, restores kv.Key
 }
 
 // Machine is a shard's replicated state.
@@ -60,6 +61,7 @@ type Machine struct {
 	leases   map[realm.Ino]lease
 	queues   map[queueID]queue
 	cluster  *placement.Map
+	restores map[uint64]*pb.Restore
 }
 
 // lease is a copy of what a leased inode says, so that a snapshot can find its
@@ -75,6 +77,7 @@ func NewMachine(id realm.Shard) *Machine {
 	return &Machine{id: id, keys: keys{
 		records: p.Byte('r'), totals: p.Byte('c'), sessions: p.Byte('s'), prepared: p.Byte('p'), leases: p.Byte('l'),
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
+		restores: p.Byte('j'),
 	}}
 }
 
@@ -97,6 +100,7 @@ func (m *Machine) load(state pebble.Reader) {
 		m.leases[realm.Ino(inode.Ino)] = lease{realm.Session(inode.Writer), inode.Parents}
 	}
 	m.loadQueues(state)
+	m.loadRestores(state)
 	m.cluster = saved.Map(state, m.keys.cluster)
 }
 
@@ -132,7 +136,12 @@ func (m *Machine) Apply(state *pebble.Batch, index uint64, encoded []byte) any {
 	case *pb.ShardCommand_Prepare:
 		return u.prepare(what.Prepare)
 	case *pb.ShardCommand_Acquire_:
+		if err := u.checkRestored(what.Acquire); err != nil {
+			return err
+		}
 		return u.acquire(realm.Session(what.Acquire.Session), realm.Ino(what.Acquire.Ino), what.Acquire.Claim)
+	case *pb.ShardCommand_Edits:
+		return u.applyEdits(what.Edits)
 	case *pb.ShardCommand_Reap_:
 		u.reap(what.Reap.Orphans)
 	case *pb.ShardCommand_Trim:
@@ -170,6 +179,8 @@ func (u *update) advance(events []*pb.Event) {
 			u.endSession(realm.Session(what.Ended))
 		case *pb.Event_Decision:
 			u.decided(what.Decision)
+		case *pb.Event_Restoring:
+			u.restoring(what.Restoring)
 		case *pb.Event_Map:
 			u.cluster = u.cluster.With(what.Map)
 			saved.Change(u.state, u.keys.cluster, what.Map)

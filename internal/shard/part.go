@@ -23,6 +23,9 @@ func (u *update) check(session realm.Session, part *pb.Part) error {
 			return errLocked
 		}
 	}
+	if u.touchesFrozen(part) {
+		return syscall.EBUSY
+	}
 	for _, edit := range part.GetEntries() {
 		dir := realm.Ino(edit.Dir)
 		if edit.Entry == nil || realm.CheckName(edit.Entry.Name) != 0 {
@@ -156,7 +159,7 @@ func (u *update) editEntry(edit *pb.Part_EntryEdit, made *pb.Inode, time int64) 
 func (u *update) editLink(edit *pb.Part_LinkEdit, time int64) *pb.Inode {
 	ino := realm.Ino(edit.Ino)
 	inode := u.Edit(ino)
-	inode.Ctime = time
+	inode.Ctime, inode.Name = time, edit.Name
 	if i := slices.Index(inode.Parents, edit.From); i >= 0 {
 		inode.Parents = slices.Delete(inode.Parents, i, i+1)
 	}

@@ -97,6 +97,9 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 	reply = &pb.LookupReply{}
 	at := realm.Position(request.Snapshot)
 	reply.Position, err = l.read(ctx, request.Snapshot, func(r records.Reader) (err error) {
+		if err := l.machine.checkSettled(r, request.Place.GetDir(), at); err != nil {
+			return err
+		}
 		reply.Entry, err = lookup(r, request.Place, at)
 		if ino := realm.Ino(reply.Entry.GetIno()); ino.Shard() == l.machine.id {
 			if reply.Inode, err = stat(r, ino, nil, at); err != nil {
@@ -114,6 +117,9 @@ func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.S
 	reply = &pb.StatReply{}
 	ino, at := realm.Ino(request.Ino), realm.Position(request.Snapshot)
 	reply.Position, err = l.read(ctx, request.Snapshot, func(r records.Reader) (err error) {
+		if err := l.machine.checkSettled(r, request.Ino, at); err != nil {
+			return err
+		}
 		if reply.Inode, err = stat(r, ino, request.Trail, at); err != nil {
 			return err
 		}
@@ -131,6 +137,9 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 	}
 	limit := int(min(request.Limit-1, maxListEntries-1)) + 1 // No limit means the largest.
 	reply.Position, err = l.read(ctx, request.Snapshot, func(r records.Reader) (err error) {
+		if err := l.machine.checkSettled(r, request.Dir, at); err != nil {
+			return err
+		}
 		if reply.Dir, err = stat(r, dir, request.Trail, at); err != nil {
 			return err
 		}

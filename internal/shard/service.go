@@ -58,6 +58,9 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.Named, (*leader).named)
 	handle(d, wire.ShardStatus, (*leader).status)
 	handle(d, wire.Audit, (*leader).audit)
+	handle(d, wire.Edits, (*leader).edits)
+	handle(d, wire.ChangedInodes, (*leader).changedInodes)
+	handle(d, wire.ChangedEntries, (*leader).changedEntries)
 	return d
 }
 

@@ -29,7 +29,8 @@ func (u update) decide(decision *pb.Decision) *pb.Milestone {
 		// A store that restarted after the prepare may already have listed what
 		// it must hold, so its acknowledgement must not count.
 		stale := decision.HoldersChecked != 0 && decision.HoldersChecked < u.totals.Reshuffled
-		decision.Commit = decision.Errno == 0 && !stale
+		// What was prepared before a tree was frozen may be in that tree (R16).
+		decision.Commit = decision.Errno == 0 && !stale && decision.Planned >= u.totals.Frozen
 	}
 	if decision.Commit {
 		u.reshape(decision)

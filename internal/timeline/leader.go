@@ -47,6 +47,8 @@ type leader struct {
 	capacity uint64
 	metas    roster.Health
 
+	drivers drivers
+
 	seedMu  sync.Mutex // May be taken around a View.
 	seeding *seeding
 }
@@ -70,12 +72,14 @@ func (s *Service) lead(ctx context.Context, _ uint64) {
 		}
 	}
 	defer l.endSeeding()
+	defer l.drivers.wait()
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	for wire.Sleep(ctx, tick) == nil {
 		l.fenceSilent()
 		l.tendMap()
 		l.tendCrews()
+		l.driveRestores()
 		l.forgetEvents()
 	}
 }
@@ -287,6 +291,7 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 		m := l.machine
 		cluster = m.cluster
 		status = &pb.TimelineStatus{Position: m.totals.Position, Snapshots: m.totals.Snapshots, Sessions: uint64(len(m.sessions))}
+		status.Restores = uint64(len(m.restores))
 	})
 	status.Map = cluster.Since(0)
 	status.Settled = l.plan(cluster) == nil &&

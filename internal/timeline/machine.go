@@ -17,6 +17,7 @@
 //	t session ticket     pb.SnapshotOutcome
 //	j store              the nonce of its last join
 //	m ...                the cluster map (see package saved)
+//	J number             pb.Restore: a rollback or a clone that is under way
 //	R                    pb.Cluster: the roster of meta nodes
 package timeline
 
@@ -44,6 +45,7 @@ var (
 	ticketKeys   = prefix.Byte('t')
 	joinKeys     = prefix.Byte('j')
 	mapKeys      = prefix.Byte('m')
+	restoreKeys  = prefix.Byte('J')
 	rosterKey    = prefix.Byte('R')
 )
 
@@ -62,6 +64,7 @@ type Machine struct {
 	nonces   map[uint64]realm.Session
 	cluster  *placement.Map
 	fenced   []*pb.Event
+	restores map[uint64]*pb.Restore
 }
 
 // Load implements replica.Machine.
@@ -75,6 +78,7 @@ func (m *Machine) Load(state pebble.Reader) error {
 		m.sessions[id], m.nonces[session.Nonce] = session, id
 	}
 	m.cluster, m.roster = saved.Map(state, mapKeys), kv.Get[pb.Cluster](state, rosterKey)
+	m.loadRestores(state)
 	return nil
 }
 
@@ -109,6 +113,10 @@ func (m *Machine) Apply(state *pebble.Batch, _ uint64, encoded []byte) any {
 		return u.once(what.Create.Ticket, func() *pb.SnapshotOutcome { return u.createSnapshot(what.Create.Snapshot) })
 	case *pb.TimelineCommand_Delete:
 		return u.once(what.Delete.Ticket, func() *pb.SnapshotOutcome { return u.deleteSnapshot(what.Delete) })
+	case *pb.TimelineCommand_Restore:
+		return u.once(what.Restore.Ticket, func() *pb.SnapshotOutcome { return u.beginRestore(what.Restore) })
+	case *pb.TimelineCommand_RestoreStep:
+		u.stepRestore(what.RestoreStep)
 	case *pb.TimelineCommand_Decide:
 		return u.decide(what.Decide)
 	case *pb.TimelineCommand_Join:

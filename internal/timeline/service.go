@@ -63,6 +63,8 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.Roster, (*leader).latestRoster)
 	handle(s, wire.ReportMeta, (*leader).reportMeta)
 	handle(s, wire.Arrange, (*leader).arrange)
+	handle(s, wire.Restore, (*leader).restore)
+	handle(s, wire.Spread, (*leader).spread)
 	return s
 }
 

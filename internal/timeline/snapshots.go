@@ -29,7 +29,9 @@ func (u update) once(ticket *pb.Ticket, do func() *pb.SnapshotOutcome) any {
 	}
 	outcome := kv.Get[pb.SnapshotOutcome](u.state, tickets.Uint(ticket.Number))
 	if outcome == nil {
-		outcome = do()
+		if outcome = do(); syscall.Errno(outcome.Errno) == syscall.EAGAIN {
+			return wire.Unavailable("a rollback or a clone is in the way")
+		}
 		kv.Put(u.state, tickets.Uint(ticket.Number), outcome)
 	}
 	return outcome
@@ -45,6 +47,9 @@ func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
 		// Whoever is told that it exists must be able to read it.
 		return &pb.SnapshotOutcome{Errno: uint32(syscall.EEXIST), Milestone: &pb.Milestone{Position: existing.Sequence, Shards: dir.Shards}}
 	}
+	if u.delaysSnapshotOf(snapshot.Dir) {
+		return &pb.SnapshotOutcome{Errno: uint32(syscall.EAGAIN)}
+	}
 	snapshot.Sequence = u.next()
 	kv.Put(u.state, key, snapshot)
 	u.totals.Snapshots++
@@ -57,6 +62,9 @@ func (u update) deleteSnapshot(request *pb.DeleteSnapshotRequest) *pb.SnapshotOu
 	snapshot := kv.Get[pb.Snapshot](u.state, key)
 	if snapshot == nil {
 		return &pb.SnapshotOutcome{Errno: uint32(syscall.ENOENT)}
+	}
+	if u.restoreNeeds(snapshot) {
+		return &pb.SnapshotOutcome{Errno: uint32(syscall.EBUSY)}
 	}
 	kv.Delete(u.state, key)
 	u.totals.Snapshots--

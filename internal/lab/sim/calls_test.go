@@ -37,6 +37,9 @@ var plans = []weighted{
 	{5, (*worker).planCreateSnapshot},
 	{3, (*worker).planDeleteSnapshot},
 	{2, (*worker).planReadSnapshot},
+	{3, (*worker).planRollback},
+	{1, (*worker).planClone},
+	{3, (*worker).planDiff},
 }
 
 func (w *worker) planAny() call {

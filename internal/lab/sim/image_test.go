@@ -38,7 +38,7 @@ func (t tree) image(top id) image {
 	seen := image{}
 	t.walk(top, "", func(i id, path string) {
 		n := t[i]
-		s := sight{id: i, mode: n.mode, gid: n.gid, sum: n.sum, size: len(n.data), atime: n.atime, target: n.target, xattrs: fmt.Sprint(n.xattrs)}
+		s := sight{id: n.uid, mode: n.mode, gid: n.gid, sum: n.sum, size: len(n.data), atime: n.atime, target: n.target, xattrs: fmt.Sprint(n.xattrs)}
 		if !n.isDir() {
 			s.links = n.links
 		}
@@ -50,14 +50,14 @@ func (t tree) image(top id) image {
 // liveImage adds what each .snap shows.
 func (m *model) liveImage(top id) image {
 	seen := m.nodes.image(top)
-	for path, s := range seen {
-		if m.nodes[s.id].isDir() {
-			for _, holder := range m.holders(s.id) {
-				s.snapshots += fmt.Sprint(holder.name, holder.dir == s.id, " ")
+	m.nodes.walk(top, "", func(i id, path string) {
+		if s := seen[path]; m.nodes[i].isDir() {
+			for _, holder := range m.holders(i) {
+				s.snapshots += fmt.Sprint(holder.name, holder.dir == i, " ")
 			}
 			seen[path] = s
 		}
-	}
+	})
 	return seen
 }
 

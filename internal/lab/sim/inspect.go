@@ -106,6 +106,15 @@ func (c *Cluster) StoresHealthy(ctx context.Context) error {
 	return nil
 }
 
+// NoRestores passes if no rollback or clone is under way. They outlive their clients.
+func (c *Cluster) NoRestores(ctx context.Context) error {
+	timeline, err := wire.TimelineStatus.Ask(ctx, c.Router, realm.Timeline, &pb.Empty{})
+	if timeline.GetRestores() > 0 {
+		return fmt.Errorf("%d rollbacks or clones are under way", timeline.Restores)
+	}
+	return err
+}
+
 // version is a pb.Version that can be a map's key.
 type version struct {
 	Group, Shard    uint32
@@ -134,7 +143,7 @@ type census struct {
 // sound on the three stores of its group, and there is no other, nor any lease,
 // lock, orphan or backlog. No file may be open or changing.
 func (c *Cluster) Tidy(ctx context.Context) error {
-	if err := c.Healthy(ctx); err != nil {
+	if err := errors.Join(c.Healthy(ctx), c.NoRestores(ctx)); err != nil {
 		return err
 	}
 	timeline, err := wire.TimelineStatus.Ask(ctx, c.Router, realm.Timeline, &pb.Empty{})

@@ -15,19 +15,21 @@ type model struct {
 	appended  int        // Records in the journal that all workers share.
 }
 
-// id names a node. It is also the real inode's uid, which is how the two are matched.
+// id names a node. It is also the uid of the real inode, and of its copies, which is
+// how they are matched.
 type id = uint32
 
 type tree map[id]*node
 
 type node struct {
-	mode, gid, links uint32
-	atime            int64
-	target           string
-	data             []byte
-	sum              uint32
-	xattrs           map[string]string
-	entries          map[string]id
+	uid, mode, gid, links uint32
+	rewrites              int
+	atime                 int64
+	target                string
+	data                  []byte
+	sum                   uint32
+	xattrs                map[string]string
+	entries               map[string]id
 }
 
 type snapshot struct {
@@ -97,7 +99,7 @@ func (t tree) holds(top, wanted id) (found bool) {
 }
 
 func (m *model) add(i id, mode uint32, target string) {
-	m.nodes[i] = &node{mode: mode, target: target, xattrs: map[string]string{}, entries: map[string]id{}}
+	m.nodes[i] = &node{uid: i, mode: mode, target: target, xattrs: map[string]string{}, entries: map[string]id{}}
 }
 
 func (m *model) make(p place, i id, mode uint32, target string) (r refusal) {
@@ -168,6 +170,7 @@ func (m *model) rewrite(i id, size, offset int, p []byte) {
 	copy(data, n.data)
 	copy(data[offset:], p)
 	n.data, n.sum = data, crc32.ChecksumIEEE(data)
+	n.rewrites++
 }
 
 func (m *model) findSnapshot(dir id, name string) int {

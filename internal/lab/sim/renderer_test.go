@@ -195,7 +195,7 @@ func (r *renderer) awaitNewSession(ctx context.Context) (crashed bool, err error
 		if r.session = r.client.Session(); r.client.Counters().Stuck {
 			return errors.New("the client is stuck")
 		}
-		return errors.Join(r.client.Sync(ctx), r.sessionOpen(ctx, r.session))
+		return errors.Join(r.client.Sync(ctx), r.sessionOpen(ctx, r.session), r.NoRestores(ctx))
 	})
 	return crashed, err
 }

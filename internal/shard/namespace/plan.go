@@ -102,7 +102,7 @@ func (p *Plan) setEntry(place *pb.Place, was, to *pb.Entry) {
 func (p *Plan) relink(ino uint64, from, to *pb.Place) {
 	shard := realm.Ino(ino).Shard()
 	part := p.part(shard)
-	part.Links = append(part.Links, &pb.Part_LinkEdit{Ino: ino, From: from.GetDir(), To: to.GetDir()})
+	part.Links = append(part.Links, &pb.Part_LinkEdit{Ino: ino, From: from.GetDir(), To: to.GetDir(), Name: to.GetName()})
 	if realm.Ino(ino).IsDir() {
 		p.Moves = append(p.Moves, &pb.Decision_Move{Dir: ino, Parent: to.GetDir(), Name: to.GetName()})
 	} else if to != nil && realm.Ino(to.Dir).Shard() != shard {
@@ -149,7 +149,7 @@ func (p *Plan) make(op *pb.Make, view View) error {
 	kind := op.Mode & syscall.S_IFMT
 	p.Made = &pb.Inode{
 		Mode: kind | op.Mode&0o7777, Uid: op.Uid, Gid: op.Gid, Links: 1, Parents: []uint64{op.Place.Dir},
-		Atime: p.time, Mtime: p.time, Ctime: p.time,
+		Atime: p.time, Mtime: p.time, Ctime: p.time, Name: op.Place.Name,
 	}
 	if parent.Mode&syscall.S_ISGID != 0 {
 		p.Made.Gid = parent.Gid

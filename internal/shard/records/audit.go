@@ -28,6 +28,7 @@ func Audit(state pebble.Reader, prefix kv.Key, shard realm.Shard) *pb.AuditReply
 	a.checkFiling()
 	a.checkVersions()
 	a.checkEntries()
+	a.checkAdded()
 	return a.AuditReply
 }
 

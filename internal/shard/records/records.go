@@ -19,6 +19,8 @@
 //	n snapshot               pb.Snapshot, while it is live
 //	d snapshot               deleted: the last key that trimming has dealt with
 //	v group session number   how many records name the data version
+//	a dir born name          empty: a version of the entry, written in a directory that a snapshot held
+//	L snapshot               empty: an inode with several links has been filed under it
 package records
 
 import (
@@ -49,6 +51,8 @@ const (
 	snapshotKeys = 'n'
 	deletedKeys  = 'd'
 	versionKeys  = 'v'
+	addedKeys    = 'a'
+	linkedKeys   = 'L'
 )
 
 // oldShift turns a kind into the first byte of its old versions' keys.

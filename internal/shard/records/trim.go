@@ -74,11 +74,17 @@ func (w *Writer) refile(oldKey kv.Key, deleted realm.Position) {
 	}
 	k, id, _ := w.splitOld(oldKey)
 	if holder := w.holder(k, id, v, realm.Span{Born: v.born(), Died: deleted}); holder != 0 {
-		w.file(oldKey, holder)
+		if w.file(oldKey, holder); k == inodeKind {
+			w.noteLinks(decode[pb.Inode](v), holder)
+		}
 		return
 	}
 	kv.Delete(w.batch, oldKey)
-	if k == objectKind {
+	switch k {
+	case objectKind:
 		w.unname(decode[pb.Object](v).Version)
+	case entryKind:
+		kv.Delete(w.batch, w.addedKey(id, v.born()))
+	default:
 	}
 }

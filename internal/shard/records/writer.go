@@ -35,6 +35,7 @@ func (w *Writer) Finish() {
 		if key := w.prefix.Byte(countKeys).Uint(uint64(sequence)); w.filed[sequence] == 0 {
 			delete(w.filed, sequence)
 			kv.Delete(w.batch, key)
+			kv.Delete(w.batch, w.linkedKey(sequence))
 		} else {
 			kv.PutUint(w.batch, key, w.filed[sequence])
 		}
@@ -90,6 +91,7 @@ func (w *Writer) Edit(ino realm.Ino) *pb.Inode {
 	}
 	if holder := w.inodeHolder(inode, w.until(v)); holder != 0 {
 		w.keep(inodeKind, idOf(ino), v, holder)
+		w.noteLinks(inode, holder)
 		inode.Context = w.Context(holder)
 	}
 	return inode
@@ -110,12 +112,18 @@ func (w *Writer) Drop(inode *pb.Inode) {
 func (w *Writer) SetEntry(dir realm.Ino, entry *pb.Entry) {
 	id := idOf(dir).Bytes(entry.Name)
 	if v := w.live(entryKind, id); v != nil {
-		w.keep(entryKind, id, v, w.holder(entryKind, id, v, w.until(v)))
+		holder := w.holder(entryKind, id, v, w.until(v))
+		if w.keep(entryKind, id, v, holder); holder == 0 {
+			kv.Delete(w.batch, w.addedKey(id, v.born()))
+		}
 	}
 	if entry.Type == 0 {
 		w.remove(entryKind, id)
 	} else {
 		w.put(entryKind, id, &pb.Entry{Ino: entry.Ino, Type: entry.Type})
+		if w.DirHolder(dir, realm.Span{Died: w.Now}) != 0 {
+			kv.Set(w.batch, w.addedKey(id, w.Now), nil)
+		}
 	}
 }
 

@@ -37,6 +37,7 @@ type Event struct {
 	//	*Event_Ended
 	//	*Event_Decision
 	//	*Event_Map
+	//	*Event_Restoring
 	What          isEvent_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -147,6 +148,15 @@ func (x *Event) GetMap() *MapChange {
 	return nil
 }
 
+func (x *Event) GetRestoring() *Restoring {
+	if x != nil {
+		if x, ok := x.What.(*Event_Restoring); ok {
+			return x.Restoring
+		}
+	}
+	return nil
+}
+
 type isEvent_What interface {
 	isEvent_What()
 }
@@ -175,6 +185,10 @@ type Event_Map struct {
 	Map *MapChange `protobuf:"bytes,8,opt,name=map,proto3,oneof"`
 }
 
+type Event_Restoring struct {
+	Restoring *Restoring `protobuf:"bytes,40,opt,name=restoring,proto3,oneof"`
+}
+
 func (*Event_Created) isEvent_What() {}
 
 func (*Event_Deleted) isEvent_What() {}
@@ -186,6 +200,61 @@ func (*Event_Ended) isEvent_What() {}
 func (*Event_Decision) isEvent_What() {}
 
 func (*Event_Map) isEvent_What() {}
+
+func (*Event_Restoring) isEvent_What() {}
+
+// Restoring is news of a rollback or a clone.
+type Restoring struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Restore       *Restore               `protobuf:"bytes,1,opt,name=restore,proto3" json:"restore,omitempty"`
+	Moves         []*Decision_Move       `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restoring) Reset() {
+	*x = Restoring{}
+	mi := &file_meta_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restoring) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restoring) ProtoMessage() {}
+
+func (x *Restoring) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restoring.ProtoReflect.Descriptor instead.
+func (*Restoring) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Restoring) GetRestore() *Restore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+func (x *Restoring) GetMoves() []*Decision_Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
 
 // Attempt names one try at one commit across shards. A session's attempts are
 // ordered by the other three fields, and deciding one aborts all before it.
@@ -201,7 +270,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_meta_proto_msgTypes[1]
+	mi := &file_meta_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +282,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[1]
+	mi := &file_meta_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +295,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{1}
+	return file_meta_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Attempt) GetSession() uint64 {
@@ -274,13 +343,14 @@ type Decision struct {
 	Reaches []*Decision_Reach `protobuf:"bytes,8,rep,name=reaches,proto3" json:"reaches,omitempty"` // Directories that gain an inode of another shard.
 	// If not 0, holders were checked against the cluster map as of this position.
 	HoldersChecked uint64 `protobuf:"varint,9,opt,name=holders_checked,json=holdersChecked,proto3" json:"holders_checked,omitempty"`
+	Planned        uint64 `protobuf:"varint,40,opt,name=planned,proto3" json:"planned,omitempty"` // The shards had applied this position when they prepared.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_meta_proto_msgTypes[2]
+	mi := &file_meta_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +362,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[2]
+	mi := &file_meta_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +375,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{2}
+	return file_meta_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Decision) GetAttempt() *Attempt {
@@ -371,6 +441,13 @@ func (x *Decision) GetHoldersChecked() uint64 {
 	return 0
 }
 
+func (x *Decision) GetPlanned() uint64 {
+	if x != nil {
+		return x.Planned
+	}
+	return 0
+}
+
 // Part is one shard's share of a step, with what it takes for granted. While it
 // is prepared, it is also the lock on those things.
 type Part struct {
@@ -385,7 +462,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_meta_proto_msgTypes[3]
+	mi := &file_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +474,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[3]
+	mi := &file_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +487,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{3}
+	return file_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Part) GetTime() int64 {
@@ -451,7 +528,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +540,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +553,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4}
+	return file_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Prepared) GetAttempt() *Attempt {
@@ -503,7 +580,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +592,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +605,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{5}
+	return file_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PrepareRequest) GetHeader() *Header {
@@ -556,7 +633,7 @@ type PrepareReply struct {
 
 func (x *PrepareReply) Reset() {
 	*x = PrepareReply{}
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +645,7 @@ func (x *PrepareReply) String() string {
 func (*PrepareReply) ProtoMessage() {}
 
 func (x *PrepareReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +658,7 @@ func (x *PrepareReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareReply.ProtoReflect.Descriptor instead.
 func (*PrepareReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{6}
+	return file_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PrepareReply) GetPosition() uint64 {
@@ -617,7 +694,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +706,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +719,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FollowRequest) GetShard() uint32 {
@@ -676,7 +753,7 @@ type Events struct {
 
 func (x *Events) Reset() {
 	*x = Events{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +765,7 @@ func (x *Events) String() string {
 func (*Events) ProtoMessage() {}
 
 func (x *Events) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +778,7 @@ func (x *Events) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Events.ProtoReflect.Descriptor instead.
 func (*Events) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Events) GetEvents() []*Event {
@@ -734,7 +811,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +823,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +836,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Seed) GetFrom() *Seed_Mark {
@@ -815,7 +892,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +904,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +917,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Milestone) GetPosition() uint64 {
@@ -868,7 +945,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +957,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +970,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FlushRequest) GetHeader() *Header {
@@ -923,6 +1000,8 @@ type TimelineCommand struct {
 	//	*TimelineCommand_Join
 	//	*TimelineCommand_Replan_
 	//	*TimelineCommand_Forget
+	//	*TimelineCommand_Restore
+	//	*TimelineCommand_RestoreStep
 	//	*TimelineCommand_Roster
 	What          isTimelineCommand_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
@@ -931,7 +1010,7 @@ type TimelineCommand struct {
 
 func (x *TimelineCommand) Reset() {
 	*x = TimelineCommand{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1022,7 @@ func (x *TimelineCommand) String() string {
 func (*TimelineCommand) ProtoMessage() {}
 
 func (x *TimelineCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1035,7 @@ func (x *TimelineCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineCommand.ProtoReflect.Descriptor instead.
 func (*TimelineCommand) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TimelineCommand) GetTime() int64 {
@@ -1045,6 +1124,24 @@ func (x *TimelineCommand) GetForget() uint64 {
 	return 0
 }
 
+func (x *TimelineCommand) GetRestore() *RestoreRequest {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
+func (x *TimelineCommand) GetRestoreStep() *RestoreStep {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_RestoreStep); ok {
+			return x.RestoreStep
+		}
+	}
+	return nil
+}
+
 func (x *TimelineCommand) GetRoster() *Cluster {
 	if x != nil {
 		if x, ok := x.What.(*TimelineCommand_Roster); ok {
@@ -1090,6 +1187,14 @@ type TimelineCommand_Forget struct {
 	Forget uint64 `protobuf:"varint,9,opt,name=forget,proto3,oneof"` // Events up to here, which every shard has applied.
 }
 
+type TimelineCommand_Restore struct {
+	Restore *RestoreRequest `protobuf:"bytes,40,opt,name=restore,proto3,oneof"`
+}
+
+type TimelineCommand_RestoreStep struct {
+	RestoreStep *RestoreStep `protobuf:"bytes,41,opt,name=restore_step,json=restoreStep,proto3,oneof"`
+}
+
 type TimelineCommand_Roster struct {
 	Roster *Cluster `protobuf:"bytes,30,opt,name=roster,proto3,oneof"` // Ignored unless its version is higher.
 }
@@ -1110,6 +1215,10 @@ func (*TimelineCommand_Replan_) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Forget) isTimelineCommand_What() {}
 
+func (*TimelineCommand_Restore) isTimelineCommand_What() {}
+
+func (*TimelineCommand_RestoreStep) isTimelineCommand_What() {}
+
 func (*TimelineCommand_Roster) isTimelineCommand_What() {}
 
 type TimelineTotals struct {
@@ -1119,13 +1228,15 @@ type TimelineTotals struct {
 	Snapshots     uint64                 `protobuf:"varint,3,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Spread        uint64                 `protobuf:"varint,4,opt,name=spread,proto3" json:"spread,omitempty"`         // Directories that were dealt out to shards in turn.
 	Reshuffled    uint64                 `protobuf:"varint,5,opt,name=reshuffled,proto3" json:"reshuffled,omitempty"` // The last change of members or incarnations.
+	Restores      uint64                 `protobuf:"varint,40,opt,name=restores,proto3" json:"restores,omitempty"`
+	Frozen        uint64                 `protobuf:"varint,41,opt,name=frozen,proto3" json:"frozen,omitempty"` // When the last of those began.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TimelineTotals) Reset() {
 	*x = TimelineTotals{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1248,7 @@ func (x *TimelineTotals) String() string {
 func (*TimelineTotals) ProtoMessage() {}
 
 func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1261,7 @@ func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineTotals.ProtoReflect.Descriptor instead.
 func (*TimelineTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TimelineTotals) GetPosition() uint64 {
@@ -1188,6 +1299,20 @@ func (x *TimelineTotals) GetReshuffled() uint64 {
 	return 0
 }
 
+func (x *TimelineTotals) GetRestores() uint64 {
+	if x != nil {
+		return x.Restores
+	}
+	return 0
+}
+
+func (x *TimelineTotals) GetFrozen() uint64 {
+	if x != nil {
+		return x.Frozen
+	}
+	return 0
+}
+
 type TimelineSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -1200,7 +1325,7 @@ type TimelineSession struct {
 
 func (x *TimelineSession) Reset() {
 	*x = TimelineSession{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1337,7 @@ func (x *TimelineSession) String() string {
 func (*TimelineSession) ProtoMessage() {}
 
 func (x *TimelineSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1350,7 @@ func (x *TimelineSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineSession.ProtoReflect.Descriptor instead.
 func (*TimelineSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TimelineSession) GetSession() *Session {
@@ -1267,7 +1392,7 @@ type TimelineDir struct {
 
 func (x *TimelineDir) Reset() {
 	*x = TimelineDir{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1404,7 @@ func (x *TimelineDir) String() string {
 func (*TimelineDir) ProtoMessage() {}
 
 func (x *TimelineDir) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1417,7 @@ func (x *TimelineDir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir.ProtoReflect.Descriptor instead.
 func (*TimelineDir) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TimelineDir) GetParent() uint64 {
@@ -1322,13 +1447,14 @@ type SnapshotOutcome struct {
 	Errno         uint32                 `protobuf:"varint,1,opt,name=errno,proto3" json:"errno,omitempty"`
 	Snapshot      *Snapshot              `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Milestone     *Milestone             `protobuf:"bytes,3,opt,name=milestone,proto3" json:"milestone,omitempty"`
+	Restore       uint64                 `protobuf:"varint,40,opt,name=restore,proto3" json:"restore,omitempty"` // The rollback or clone that must be over first.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotOutcome) Reset() {
 	*x = SnapshotOutcome{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1466,7 @@ func (x *SnapshotOutcome) String() string {
 func (*SnapshotOutcome) ProtoMessage() {}
 
 func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1479,7 @@ func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOutcome.ProtoReflect.Descriptor instead.
 func (*SnapshotOutcome) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotOutcome) GetErrno() uint32 {
@@ -1377,6 +1503,13 @@ func (x *SnapshotOutcome) GetMilestone() *Milestone {
 	return nil
 }
 
+func (x *SnapshotOutcome) GetRestore() uint64 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
+}
+
 type ShardCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to What:
@@ -1388,6 +1521,7 @@ type ShardCommand struct {
 	//	*ShardCommand_Reap_
 	//	*ShardCommand_Trim
 	//	*ShardCommand_Delivered_
+	//	*ShardCommand_Edits
 	What          isShardCommand_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1395,7 +1529,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1541,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1554,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardCommand) GetWhat() isShardCommand_What {
@@ -1493,6 +1627,15 @@ func (x *ShardCommand) GetDelivered() *ShardCommand_Delivered {
 	return nil
 }
 
+func (x *ShardCommand) GetEdits() *EditsRequest {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_Edits); ok {
+			return x.Edits
+		}
+	}
+	return nil
+}
+
 type isShardCommand_What interface {
 	isShardCommand_What()
 }
@@ -1525,6 +1668,10 @@ type ShardCommand_Delivered_ struct {
 	Delivered *ShardCommand_Delivered `protobuf:"bytes,7,opt,name=delivered,proto3,oneof"`
 }
 
+type ShardCommand_Edits struct {
+	Edits *EditsRequest `protobuf:"bytes,40,opt,name=edits,proto3,oneof"`
+}
+
 func (*ShardCommand_Advance) isShardCommand_What() {}
 
 func (*ShardCommand_Commit) isShardCommand_What() {}
@@ -1539,6 +1686,8 @@ func (*ShardCommand_Trim) isShardCommand_What() {}
 
 func (*ShardCommand_Delivered_) isShardCommand_What() {}
 
+func (*ShardCommand_Edits) isShardCommand_What() {}
+
 type ShardTotals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1547,15 +1696,16 @@ type ShardTotals struct {
 	Orphans       uint64                 `protobuf:"varint,4,opt,name=orphans,proto3" json:"orphans,omitempty"`
 	ContextClones uint64                 `protobuf:"varint,5,opt,name=context_clones,json=contextClones,proto3" json:"context_clones,omitempty"`
 	LateClones    uint64                 `protobuf:"varint,6,opt,name=late_clones,json=lateClones,proto3" json:"late_clones,omitempty"`
-	Index         uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`   // In the Raft log, of the last command applied.
-	Seeded        *Seed_Mark             `protobuf:"bytes,20,opt,name=seeded,proto3" json:"seeded,omitempty"` // While a new shard takes in its starting state.
+	Index         uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`    // In the Raft log, of the last command applied.
+	Voided        uint64                 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"` // When a rollback last took a lease.
+	Seeded        *Seed_Mark             `protobuf:"bytes,20,opt,name=seeded,proto3" json:"seeded,omitempty"`  // While a new shard takes in its starting state.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1717,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1730,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardTotals) GetPosition() uint64 {
@@ -1632,6 +1782,13 @@ func (x *ShardTotals) GetIndex() uint64 {
 	return 0
 }
 
+func (x *ShardTotals) GetVoided() uint64 {
+	if x != nil {
+		return x.Voided
+	}
+	return 0
+}
+
 func (x *ShardTotals) GetSeeded() *Seed_Mark {
 	if x != nil {
 		return x.Seeded
@@ -1653,7 +1810,7 @@ type ShardSession struct {
 
 func (x *ShardSession) Reset() {
 	*x = ShardSession{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1822,7 @@ func (x *ShardSession) String() string {
 func (*ShardSession) ProtoMessage() {}
 
 func (x *ShardSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1835,7 @@ func (x *ShardSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession.ProtoReflect.Descriptor instead.
 func (*ShardSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardSession) GetNumber() uint64 {
@@ -1735,7 +1892,7 @@ type TreeLink struct {
 
 func (x *TreeLink) Reset() {
 	*x = TreeLink{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1904,7 @@ func (x *TreeLink) String() string {
 func (*TreeLink) ProtoMessage() {}
 
 func (x *TreeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1917,7 @@ func (x *TreeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeLink.ProtoReflect.Descriptor instead.
 func (*TreeLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TreeLink) GetParent() uint64 {
@@ -1793,7 +1950,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1962,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1975,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -1839,7 +1996,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +2008,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +2021,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Remains) GetInode() *Inode {
@@ -1892,7 +2049,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2061,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2074,7 @@ func (x *Decision_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision_Move.ProtoReflect.Descriptor instead.
 func (*Decision_Move) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{2, 0}
+	return file_meta_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *Decision_Move) GetDir() uint64 {
@@ -1951,7 +2108,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2120,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2133,7 @@ func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision_Reach.ProtoReflect.Descriptor instead.
 func (*Decision_Reach) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{2, 1}
+	return file_meta_proto_rawDescGZIP(), []int{3, 1}
 }
 
 func (x *Decision_Reach) GetDir() uint64 {
@@ -2004,7 +2161,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2173,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2186,7 @@ func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part_EntryEdit.ProtoReflect.Descriptor instead.
 func (*Part_EntryEdit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{3, 0}
+	return file_meta_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *Part_EntryEdit) GetDir() uint64 {
@@ -2058,13 +2215,14 @@ type Part_LinkEdit struct {
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
 	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"` // The directory that loses a link to it, or 0.
 	To            uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`     // The one that gains one, or 0.
+	Name          []byte                 `protobuf:"bytes,40,opt,name=name,proto3" json:"name,omitempty"` // Of the new link.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2234,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2247,7 @@ func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part_LinkEdit.ProtoReflect.Descriptor instead.
 func (*Part_LinkEdit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{3, 1}
+	return file_meta_proto_rawDescGZIP(), []int{4, 1}
 }
 
 func (x *Part_LinkEdit) GetIno() uint64 {
@@ -2113,6 +2271,13 @@ func (x *Part_LinkEdit) GetTo() uint64 {
 	return 0
 }
 
+func (x *Part_LinkEdit) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
 type Seed_Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -2123,7 +2288,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2300,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2313,7 @@ func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed_Mark.ProtoReflect.Descriptor instead.
 func (*Seed_Mark) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9, 0}
+	return file_meta_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Seed_Mark) GetPosition() uint64 {
@@ -2175,7 +2340,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2352,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2365,7 @@ func (x *Seed_Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed_Session.ProtoReflect.Descriptor instead.
 func (*Seed_Session) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9, 1}
+	return file_meta_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *Seed_Session) GetId() uint64 {
@@ -2227,7 +2392,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2404,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2417,7 @@ func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineCommand_Replan.ProtoReflect.Descriptor instead.
 func (*TimelineCommand_Replan) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12, 0}
+	return file_meta_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *TimelineCommand_Replan) GetBase() uint64 {
@@ -2274,13 +2439,14 @@ type ShardCommand_Acquire struct {
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
 	Claim         uint64                 `protobuf:"varint,3,opt,name=claim,proto3" json:"claim,omitempty"`
+	Position      uint64                 `protobuf:"varint,40,opt,name=position,proto3" json:"position,omitempty"` // That the client had heard of.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2458,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2471,7 @@ func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Acquire.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Acquire) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17, 0}
+	return file_meta_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *ShardCommand_Acquire) GetSession() uint64 {
@@ -2329,6 +2495,13 @@ func (x *ShardCommand_Acquire) GetClaim() uint64 {
 	return 0
 }
 
+func (x *ShardCommand_Acquire) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type ShardCommand_Orphan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
@@ -2339,7 +2512,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2524,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2537,7 @@ func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Orphan.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Orphan) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17, 1}
+	return file_meta_proto_rawDescGZIP(), []int{18, 1}
 }
 
 func (x *ShardCommand_Orphan) GetSince() uint64 {
@@ -2390,7 +2563,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2575,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2588,7 @@ func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reap.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reap) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17, 2}
+	return file_meta_proto_rawDescGZIP(), []int{18, 2}
 }
 
 func (x *ShardCommand_Reap) GetOrphans() []*ShardCommand_Orphan {
@@ -2434,7 +2607,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2619,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2632,7 @@ func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17, 3}
+	return file_meta_proto_rawDescGZIP(), []int{18, 3}
 }
 
 func (x *ShardCommand_Delivered) GetStretches() []*ShardCommand_Delivered_Stretch {
@@ -2481,7 +2654,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2666,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2679,7 @@ func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered_Stretch.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered_Stretch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17, 3, 0}
+	return file_meta_proto_rawDescGZIP(), []int{18, 3, 0}
 }
 
 func (x *ShardCommand_Delivered_Stretch) GetStore() uint32 {
@@ -2542,7 +2715,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\arealmfs\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xa5\x02\n" +
+	"meta.proto\x12\arealmfs\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xd9\x02\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12-\n" +
@@ -2551,13 +2724,17 @@ const file_meta_proto_rawDesc = "" +
 	"\x06opened\x18\x05 \x01(\v2\x0e.realmfs.EmptyH\x00R\x06opened\x12\x16\n" +
 	"\x05ended\x18\x06 \x01(\x04H\x00R\x05ended\x12/\n" +
 	"\bdecision\x18\a \x01(\v2\x11.realmfs.DecisionH\x00R\bdecision\x12&\n" +
-	"\x03map\x18\b \x01(\v2\x12.realmfs.MapChangeH\x00R\x03mapB\x06\n" +
-	"\x04what\"a\n" +
+	"\x03map\x18\b \x01(\v2\x12.realmfs.MapChangeH\x00R\x03map\x122\n" +
+	"\trestoring\x18( \x01(\v2\x12.realmfs.RestoringH\x00R\trestoringB\x06\n" +
+	"\x04what\"e\n" +
+	"\tRestoring\x12*\n" +
+	"\arestore\x18\x01 \x01(\v2\x10.realmfs.RestoreR\arestore\x12,\n" +
+	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\"a\n" +
 	"\aAttempt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x10\n" +
-	"\x03try\x18\x04 \x01(\x04R\x03try\"\xb5\x03\n" +
+	"\x03try\x18\x04 \x01(\x04R\x03try\"\xcf\x03\n" +
 	"\bDecision\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.realmfs.AttemptR\aattempt\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12\x14\n" +
@@ -2567,14 +2744,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x05moves\x18\x06 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\x12\"\n" +
 	"\x04made\x18\a \x01(\v2\x0e.realmfs.InodeR\x04made\x121\n" +
 	"\areaches\x18\b \x03(\v2\x17.realmfs.Decision.ReachR\areaches\x12'\n" +
-	"\x0fholders_checked\x18\t \x01(\x04R\x0eholdersChecked\x1aD\n" +
+	"\x0fholders_checked\x18\t \x01(\x04R\x0eholdersChecked\x12\x18\n" +
+	"\aplanned\x18( \x01(\x04R\aplanned\x1aD\n" +
 	"\x04Move\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x1a/\n" +
 	"\x05Reach\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xc0\x02\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\"\xd4\x02\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x121\n" +
 	"\aentries\x18\x02 \x03(\v2\x17.realmfs.Part.EntryEditR\aentries\x12,\n" +
@@ -2583,11 +2761,12 @@ const file_meta_proto_rawDesc = "" +
 	"\tEntryEdit\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x10\n" +
 	"\x03was\x18\x02 \x01(\x04R\x03was\x12$\n" +
-	"\x05entry\x18\x03 \x01(\v2\x0e.realmfs.EntryR\x05entry\x1a@\n" +
+	"\x05entry\x18\x03 \x01(\v2\x0e.realmfs.EntryR\x05entry\x1aT\n" +
 	"\bLinkEdit\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x04R\x02to\"Y\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
+	"\x04name\x18( \x01(\fR\x04name\"Y\n" +
 	"\bPrepared\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.realmfs.AttemptR\aattempt\x12!\n" +
 	"\x04part\x18\x02 \x01(\v2\r.realmfs.PartR\x04part\"h\n" +
@@ -2623,7 +2802,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
 	"\fFlushRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xa8\x04\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\x98\x05\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x121\n" +
 	"\x04open\x18\x02 \x01(\v2\x1b.realmfs.OpenSessionRequestH\x00R\x04open\x12.\n" +
@@ -2633,12 +2812,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x06decide\x18\x06 \x01(\v2\x11.realmfs.DecisionH\x00R\x06decide\x12*\n" +
 	"\x04join\x18\a \x01(\v2\x14.realmfs.JoinRequestH\x00R\x04join\x129\n" +
 	"\x06replan\x18\b \x01(\v2\x1f.realmfs.TimelineCommand.ReplanH\x00R\x06replan\x12\x18\n" +
-	"\x06forget\x18\t \x01(\x04H\x00R\x06forget\x12*\n" +
+	"\x06forget\x18\t \x01(\x04H\x00R\x06forget\x123\n" +
+	"\arestore\x18( \x01(\v2\x17.realmfs.RestoreRequestH\x00R\arestore\x129\n" +
+	"\frestore_step\x18) \x01(\v2\x14.realmfs.RestoreStepH\x00R\vrestoreStep\x12*\n" +
 	"\x06roster\x18\x1e \x01(\v2\x10.realmfs.ClusterH\x00R\x06roster\x1aH\n" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
 	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06changeB\x06\n" +
-	"\x04what\"\xa0\x01\n" +
+	"\x04what\"\xd4\x01\n" +
 	"\x0eTimelineTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
@@ -2646,7 +2827,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x06spread\x18\x04 \x01(\x04R\x06spread\x12\x1e\n" +
 	"\n" +
 	"reshuffled\x18\x05 \x01(\x04R\n" +
-	"reshuffled\"\xa4\x01\n" +
+	"reshuffled\x12\x1a\n" +
+	"\brestores\x18( \x01(\x04R\brestores\x12\x16\n" +
+	"\x06frozen\x18) \x01(\x04R\x06frozen\"\xa4\x01\n" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
@@ -2656,11 +2839,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +
 	"\x04name\x18\n" +
-	" \x01(\fR\x04name\"\x88\x01\n" +
+	" \x01(\fR\x04name\"\xa2\x01\n" +
 	"\x0fSnapshotOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
-	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\"\xf9\x05\n" +
+	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12\x18\n" +
+	"\arestore\x18( \x01(\x04R\arestore\"\xc4\x06\n" +
 	"\fShardCommand\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
 	"\x06commit\x18\x02 \x01(\v2\x16.realmfs.CommitRequestH\x00R\x06commit\x12-\n" +
@@ -2668,11 +2852,13 @@ const file_meta_proto_rawDesc = "" +
 	"\aacquire\x18\x04 \x01(\v2\x1d.realmfs.ShardCommand.AcquireH\x00R\aacquire\x120\n" +
 	"\x04reap\x18\x05 \x01(\v2\x1a.realmfs.ShardCommand.ReapH\x00R\x04reap\x12$\n" +
 	"\x04trim\x18\x06 \x01(\v2\x0e.realmfs.EmptyH\x00R\x04trim\x12?\n" +
-	"\tdelivered\x18\a \x01(\v2\x1f.realmfs.ShardCommand.DeliveredH\x00R\tdelivered\x1aK\n" +
+	"\tdelivered\x18\a \x01(\v2\x1f.realmfs.ShardCommand.DeliveredH\x00R\tdelivered\x12-\n" +
+	"\x05edits\x18( \x01(\v2\x15.realmfs.EditsRequestH\x00R\x05edits\x1ag\n" +
 	"\aAcquire\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
-	"\x05claim\x18\x03 \x01(\x04R\x05claim\x1a0\n" +
+	"\x05claim\x18\x03 \x01(\x04R\x05claim\x12\x1a\n" +
+	"\bposition\x18( \x01(\x04R\bposition\x1a0\n" +
 	"\x06Orphan\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x1a>\n" +
@@ -2685,7 +2871,7 @@ const file_meta_proto_rawDesc = "" +
 	"\breleases\x18\x02 \x01(\bR\breleases\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x04R\athroughB\x06\n" +
-	"\x04what\"\xfd\x01\n" +
+	"\x04what\"\x95\x02\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -2694,7 +2880,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x0econtext_clones\x18\x05 \x01(\x04R\rcontextClones\x12\x1f\n" +
 	"\vlate_clones\x18\x06 \x01(\x04R\n" +
 	"lateClones\x12\x14\n" +
-	"\x05index\x18\a \x01(\x04R\x05index\x12*\n" +
+	"\x05index\x18\a \x01(\x04R\x05index\x12\x16\n" +
+	"\x06voided\x18( \x01(\x04R\x06voided\x12*\n" +
 	"\x06seeded\x18\x14 \x01(\v2\x12.realmfs.Seed.MarkR\x06seeded\"\xf5\x01\n" +
 	"\fShardSession\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
@@ -2726,124 +2913,135 @@ func file_meta_proto_rawDescGZIP() []byte {
 	return file_meta_proto_rawDescData
 }
 
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_meta_proto_goTypes = []any{
 	(*Event)(nil),                          // 0: realmfs.Event
-	(*Attempt)(nil),                        // 1: realmfs.Attempt
-	(*Decision)(nil),                       // 2: realmfs.Decision
-	(*Part)(nil),                           // 3: realmfs.Part
-	(*Prepared)(nil),                       // 4: realmfs.Prepared
-	(*PrepareRequest)(nil),                 // 5: realmfs.PrepareRequest
-	(*PrepareReply)(nil),                   // 6: realmfs.PrepareReply
-	(*FollowRequest)(nil),                  // 7: realmfs.FollowRequest
-	(*Events)(nil),                         // 8: realmfs.Events
-	(*Seed)(nil),                           // 9: realmfs.Seed
-	(*Milestone)(nil),                      // 10: realmfs.Milestone
-	(*FlushRequest)(nil),                   // 11: realmfs.FlushRequest
-	(*TimelineCommand)(nil),                // 12: realmfs.TimelineCommand
-	(*TimelineTotals)(nil),                 // 13: realmfs.TimelineTotals
-	(*TimelineSession)(nil),                // 14: realmfs.TimelineSession
-	(*TimelineDir)(nil),                    // 15: realmfs.TimelineDir
-	(*SnapshotOutcome)(nil),                // 16: realmfs.SnapshotOutcome
-	(*ShardCommand)(nil),                   // 17: realmfs.ShardCommand
-	(*ShardTotals)(nil),                    // 18: realmfs.ShardTotals
-	(*ShardSession)(nil),                   // 19: realmfs.ShardSession
-	(*TreeLink)(nil),                       // 20: realmfs.TreeLink
-	(*Locks)(nil),                          // 21: realmfs.Locks
-	(*Remains)(nil),                        // 22: realmfs.Remains
-	(*Decision_Move)(nil),                  // 23: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 24: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 25: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 26: realmfs.Part.LinkEdit
-	(*Seed_Mark)(nil),                      // 27: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 28: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 29: realmfs.TimelineCommand.Replan
-	(*ShardCommand_Acquire)(nil),           // 30: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 31: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 32: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 33: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Delivered_Stretch)(nil), // 34: realmfs.ShardCommand.Delivered.Stretch
-	(*Snapshot)(nil),                       // 35: realmfs.Snapshot
-	(*Empty)(nil),                          // 36: realmfs.Empty
-	(*MapChange)(nil),                      // 37: realmfs.MapChange
-	(*Inode)(nil),                          // 38: realmfs.Inode
-	(*Changes)(nil),                        // 39: realmfs.Changes
-	(*Header)(nil),                         // 40: realmfs.Header
-	(*OpenSessionRequest)(nil),             // 41: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 42: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 43: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 44: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 45: realmfs.JoinRequest
-	(*Cluster)(nil),                        // 46: realmfs.Cluster
-	(*Session)(nil),                        // 47: realmfs.Session
-	(*CommitRequest)(nil),                  // 48: realmfs.CommitRequest
-	(*Outcome)(nil),                        // 49: realmfs.Outcome
-	(*Claims)(nil),                         // 50: realmfs.Claims
-	(*Lock)(nil),                           // 51: realmfs.Lock
-	(*Entry)(nil),                          // 52: realmfs.Entry
+	(*Restoring)(nil),                      // 1: realmfs.Restoring
+	(*Attempt)(nil),                        // 2: realmfs.Attempt
+	(*Decision)(nil),                       // 3: realmfs.Decision
+	(*Part)(nil),                           // 4: realmfs.Part
+	(*Prepared)(nil),                       // 5: realmfs.Prepared
+	(*PrepareRequest)(nil),                 // 6: realmfs.PrepareRequest
+	(*PrepareReply)(nil),                   // 7: realmfs.PrepareReply
+	(*FollowRequest)(nil),                  // 8: realmfs.FollowRequest
+	(*Events)(nil),                         // 9: realmfs.Events
+	(*Seed)(nil),                           // 10: realmfs.Seed
+	(*Milestone)(nil),                      // 11: realmfs.Milestone
+	(*FlushRequest)(nil),                   // 12: realmfs.FlushRequest
+	(*TimelineCommand)(nil),                // 13: realmfs.TimelineCommand
+	(*TimelineTotals)(nil),                 // 14: realmfs.TimelineTotals
+	(*TimelineSession)(nil),                // 15: realmfs.TimelineSession
+	(*TimelineDir)(nil),                    // 16: realmfs.TimelineDir
+	(*SnapshotOutcome)(nil),                // 17: realmfs.SnapshotOutcome
+	(*ShardCommand)(nil),                   // 18: realmfs.ShardCommand
+	(*ShardTotals)(nil),                    // 19: realmfs.ShardTotals
+	(*ShardSession)(nil),                   // 20: realmfs.ShardSession
+	(*TreeLink)(nil),                       // 21: realmfs.TreeLink
+	(*Locks)(nil),                          // 22: realmfs.Locks
+	(*Remains)(nil),                        // 23: realmfs.Remains
+	(*Decision_Move)(nil),                  // 24: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 25: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 26: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 27: realmfs.Part.LinkEdit
+	(*Seed_Mark)(nil),                      // 28: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 29: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 30: realmfs.TimelineCommand.Replan
+	(*ShardCommand_Acquire)(nil),           // 31: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 32: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 33: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 34: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Delivered_Stretch)(nil), // 35: realmfs.ShardCommand.Delivered.Stretch
+	(*Snapshot)(nil),                       // 36: realmfs.Snapshot
+	(*Empty)(nil),                          // 37: realmfs.Empty
+	(*MapChange)(nil),                      // 38: realmfs.MapChange
+	(*Restore)(nil),                        // 39: realmfs.Restore
+	(*Inode)(nil),                          // 40: realmfs.Inode
+	(*Changes)(nil),                        // 41: realmfs.Changes
+	(*Header)(nil),                         // 42: realmfs.Header
+	(*OpenSessionRequest)(nil),             // 43: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 44: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 45: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 46: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 47: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 48: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 49: realmfs.RestoreStep
+	(*Cluster)(nil),                        // 50: realmfs.Cluster
+	(*Session)(nil),                        // 51: realmfs.Session
+	(*CommitRequest)(nil),                  // 52: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 53: realmfs.EditsRequest
+	(*Outcome)(nil),                        // 54: realmfs.Outcome
+	(*Claims)(nil),                         // 55: realmfs.Claims
+	(*Lock)(nil),                           // 56: realmfs.Lock
+	(*Entry)(nil),                          // 57: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	35, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	36, // 1: realmfs.Event.opened:type_name -> realmfs.Empty
-	2,  // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	37, // 3: realmfs.Event.map:type_name -> realmfs.MapChange
-	1,  // 4: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	23, // 5: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	38, // 6: realmfs.Decision.made:type_name -> realmfs.Inode
-	24, // 7: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	25, // 8: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	26, // 9: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	39, // 10: realmfs.Part.changes:type_name -> realmfs.Changes
-	1,  // 11: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	3,  // 12: realmfs.Prepared.part:type_name -> realmfs.Part
-	40, // 13: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	4,  // 14: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	27, // 15: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	0,  // 16: realmfs.Events.events:type_name -> realmfs.Event
-	9,  // 17: realmfs.Events.seed:type_name -> realmfs.Seed
-	27, // 18: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	27, // 19: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	23, // 20: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	35, // 21: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	28, // 22: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	37, // 23: realmfs.Seed.map:type_name -> realmfs.MapChange
-	40, // 24: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	41, // 25: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	42, // 26: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	43, // 27: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	44, // 28: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	2,  // 29: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	45, // 30: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	29, // 31: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	46, // 32: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	47, // 33: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	1,  // 34: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	35, // 35: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	10, // 36: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	8,  // 37: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	48, // 38: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	4,  // 39: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	30, // 40: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	32, // 41: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	36, // 42: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
-	33, // 43: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	27, // 44: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	49, // 45: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	10, // 46: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	1,  // 47: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	50, // 48: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	51, // 49: realmfs.Locks.locks:type_name -> realmfs.Lock
-	38, // 50: realmfs.Remains.inode:type_name -> realmfs.Inode
-	52, // 51: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	1,  // 52: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	37, // 53: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	31, // 54: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	34, // 55: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	36, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	37, // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	3,  // 2: realmfs.Event.decision:type_name -> realmfs.Decision
+	38, // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	1,  // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
+	39, // 5: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	24, // 6: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	2,  // 7: realmfs.Decision.attempt:type_name -> realmfs.Attempt
+	24, // 8: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	40, // 9: realmfs.Decision.made:type_name -> realmfs.Inode
+	25, // 10: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	26, // 11: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	27, // 12: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	41, // 13: realmfs.Part.changes:type_name -> realmfs.Changes
+	2,  // 14: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	4,  // 15: realmfs.Prepared.part:type_name -> realmfs.Part
+	42, // 16: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	5,  // 17: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	28, // 18: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	0,  // 19: realmfs.Events.events:type_name -> realmfs.Event
+	10, // 20: realmfs.Events.seed:type_name -> realmfs.Seed
+	28, // 21: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	28, // 22: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	24, // 23: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	36, // 24: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	29, // 25: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	38, // 26: realmfs.Seed.map:type_name -> realmfs.MapChange
+	42, // 27: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	43, // 28: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	44, // 29: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	45, // 30: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	46, // 31: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	3,  // 32: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	47, // 33: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	30, // 34: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	48, // 35: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	49, // 36: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	50, // 37: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	51, // 38: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	2,  // 39: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	36, // 40: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	11, // 41: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	9,  // 42: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	52, // 43: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	5,  // 44: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	31, // 45: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	33, // 46: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	37, // 47: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
+	34, // 48: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	53, // 49: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	28, // 50: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	54, // 51: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	11, // 52: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	2,  // 53: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	55, // 54: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	56, // 55: realmfs.Locks.locks:type_name -> realmfs.Lock
+	40, // 56: realmfs.Remains.inode:type_name -> realmfs.Inode
+	57, // 57: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	2,  // 58: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	38, // 59: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	32, // 60: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	35, // 61: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2851,6 +3049,7 @@ func file_meta_proto_init() {
 	if File_meta_proto != nil {
 		return
 	}
+	file_restore_proto_init()
 	file_shard_proto_init()
 	file_timeline_proto_init()
 	file_types_proto_init()
@@ -2861,8 +3060,9 @@ func file_meta_proto_init() {
 		(*Event_Ended)(nil),
 		(*Event_Decision)(nil),
 		(*Event_Map)(nil),
+		(*Event_Restoring)(nil),
 	}
-	file_meta_proto_msgTypes[12].OneofWrappers = []any{
+	file_meta_proto_msgTypes[13].OneofWrappers = []any{
 		(*TimelineCommand_Open)(nil),
 		(*TimelineCommand_End)(nil),
 		(*TimelineCommand_Create)(nil),
@@ -2871,9 +3071,11 @@ func file_meta_proto_init() {
 		(*TimelineCommand_Join)(nil),
 		(*TimelineCommand_Replan_)(nil),
 		(*TimelineCommand_Forget)(nil),
+		(*TimelineCommand_Restore)(nil),
+		(*TimelineCommand_RestoreStep)(nil),
 		(*TimelineCommand_Roster)(nil),
 	}
-	file_meta_proto_msgTypes[17].OneofWrappers = []any{
+	file_meta_proto_msgTypes[18].OneofWrappers = []any{
 		(*ShardCommand_Advance)(nil),
 		(*ShardCommand_Commit)(nil),
 		(*ShardCommand_Prepare)(nil),
@@ -2881,6 +3083,7 @@ func file_meta_proto_init() {
 		(*ShardCommand_Reap_)(nil),
 		(*ShardCommand_Trim)(nil),
 		(*ShardCommand_Delivered_)(nil),
+		(*ShardCommand_Edits)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2888,7 +3091,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

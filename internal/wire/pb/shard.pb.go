@@ -1058,7 +1058,10 @@ type AttendReply struct {
 	Recalls  []uint64                  `protobuf:"varint,2,rep,packed,name=recalls,proto3" json:"recalls,omitempty"` // Repeated every wire.LongPoll until released.
 	Contexts []*AttendReply_NewContext `protobuf:"bytes,3,rep,name=contexts,proto3" json:"contexts,omitempty"`
 	// If not 0: commit the whole log, then at once attend with this as `flushed`.
-	Flush         uint64 `protobuf:"varint,4,opt,name=flush,proto3" json:"flush,omitempty"`
+	Flush uint64 `protobuf:"varint,4,opt,name=flush,proto3" json:"flush,omitempty"`
+	// Leases from before this position may have been voided by a rollback. Giving
+	// them up keeps the client from accepting writes that it would lose.
+	Voided        uint64 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,6 +1120,13 @@ func (x *AttendReply) GetContexts() []*AttendReply_NewContext {
 func (x *AttendReply) GetFlush() uint64 {
 	if x != nil {
 		return x.Flush
+	}
+	return 0
+}
+
+func (x *AttendReply) GetVoided() uint64 {
+	if x != nil {
+		return x.Voided
 	}
 	return 0
 }
@@ -2974,12 +2984,13 @@ const file_shard_proto_rawDesc = "" +
 	"\vunpin_below\x18\x03 \x01(\x04R\n" +
 	"unpinBelow\x12\x18\n" +
 	"\aflushed\x18\x04 \x01(\x04R\aflushed\x12\x18\n" +
-	"\aleaving\x18\x05 \x01(\bR\aleaving\"\xe2\x01\n" +
+	"\aleaving\x18\x05 \x01(\bR\aleaving\"\xfa\x01\n" +
 	"\vAttendReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\arecalls\x18\x02 \x03(\x04R\arecalls\x12;\n" +
 	"\bcontexts\x18\x03 \x03(\v2\x1f.realmfs.AttendReply.NewContextR\bcontexts\x12\x14\n" +
-	"\x05flush\x18\x04 \x01(\x04R\x05flush\x1aJ\n" +
+	"\x05flush\x18\x04 \x01(\x04R\x05flush\x12\x16\n" +
+	"\x06voided\x18( \x01(\x04R\x06voided\x1aJ\n" +
 	"\n" +
 	"NewContext\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12*\n" +

@@ -638,6 +638,8 @@ type SnapshotReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Snapshot      *Snapshot              `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Pending       bool                   `protobuf:"varint,40,opt,name=pending,proto3" json:"pending,omitempty"`   // A rollback or a clone is not over yet,
+	Restored      uint64                 `protobuf:"varint,41,opt,name=restored,proto3" json:"restored,omitempty"` // and has dealt with so many names.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,6 +686,20 @@ func (x *SnapshotReply) GetSnapshot() *Snapshot {
 		return x.Snapshot
 	}
 	return nil
+}
+
+func (x *SnapshotReply) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
+func (x *SnapshotReply) GetRestored() uint64 {
+	if x != nil {
+		return x.Restored
+	}
+	return 0
 }
 
 // A store joins each time it starts, and gets a new incarnation. With id 0 it
@@ -968,8 +984,9 @@ type TimelineStatus struct {
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Snapshots     uint64                 `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Sessions      uint64                 `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	Map           *MapChange             `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`          // The whole map.
-	Settled       bool                   `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"` // The placement needs no further change.
+	Map           *MapChange             `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`             // The whole map.
+	Settled       bool                   `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`    // The placement needs no further change.
+	Restores      uint64                 `protobuf:"varint,40,opt,name=restores,proto3" json:"restores,omitempty"` // Rollbacks and clones that are under way.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,6 +1054,13 @@ func (x *TimelineStatus) GetSettled() bool {
 		return x.Settled
 	}
 	return false
+}
+
+func (x *TimelineStatus) GetRestores() uint64 {
+	if x != nil {
+		return x.Restores
+	}
+	return 0
 }
 
 // A meta node reports every wire.HeartbeatEvery.
@@ -1391,10 +1415,12 @@ const file_timeline_proto_rawDesc = "" +
 	"\x15DeleteSnapshotRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\fR\x04name\"Z\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\"\x90\x01\n" +
 	"\rSnapshotReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
-	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\"e\n" +
+	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12\x18\n" +
+	"\apending\x18( \x01(\bR\apending\x12\x1a\n" +
+	"\brestored\x18) \x01(\x04R\brestored\"e\n" +
 	"\vJoinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -1416,13 +1442,14 @@ const file_timeline_proto_rawDesc = "" +
 	"\x03map\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x16\n" +
 	"\x06fenced\x18\x03 \x03(\x04R\x06fenced\x12(\n" +
 	"\x06roster\x18\n" +
-	" \x01(\v2\x10.realmfs.ClusterR\x06roster\"\xa6\x01\n" +
+	" \x01(\v2\x10.realmfs.ClusterR\x06roster\"\xc2\x01\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
 	"\bsessions\x18\x03 \x01(\x04R\bsessions\x12$\n" +
 	"\x03map\x18\x04 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x18\n" +
-	"\asettled\x18\x05 \x01(\bR\asettled\"\xaf\x01\n" +
+	"\asettled\x18\x05 \x01(\bR\asettled\x12\x1a\n" +
+	"\brestores\x18( \x01(\x04R\brestores\"\xaf\x01\n" +
 	"\n" +
 	"MetaReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +

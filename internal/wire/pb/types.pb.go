@@ -463,7 +463,12 @@ type Inode struct {
 	// The newest snapshot that held an earlier state of this inode. Never falls.
 	Context *Context `protobuf:"bytes,17,opt,name=context,proto3" json:"context,omitempty"`
 	// The sum of the objects' lengths.
-	Allocated     uint64 `protobuf:"varint,18,opt,name=allocated,proto3" json:"allocated,omitempty"`
+	Allocated uint64 `protobuf:"varint,18,opt,name=allocated,proto3" json:"allocated,omitempty"`
+	// The name of its newest link, until one is removed. It spares a diff the search.
+	Name []byte `protobuf:"bytes,40,opt,name=name,proto3" json:"name,omitempty"`
+	// Handles that were opened before this position may not write: a rollback took
+	// the lease, or the last name.
+	Voided        uint64 `protobuf:"varint,41,opt,name=voided,proto3" json:"voided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -620,6 +625,20 @@ func (x *Inode) GetContext() *Context {
 func (x *Inode) GetAllocated() uint64 {
 	if x != nil {
 		return x.Allocated
+	}
+	return 0
+}
+
+func (x *Inode) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Inode) GetVoided() uint64 {
+	if x != nil {
+		return x.Voided
 	}
 	return 0
 }
@@ -1439,7 +1458,7 @@ const file_types_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xc9\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xf5\x03\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1461,7 +1480,9 @@ const file_types_proto_rawDesc = "" +
 	"\brevision\x18\x0f \x01(\x04R\brevision\x12\x16\n" +
 	"\x06writer\x18\x10 \x01(\x04R\x06writer\x12*\n" +
 	"\acontext\x18\x11 \x01(\v2\x10.realmfs.ContextR\acontext\x12\x1c\n" +
-	"\tallocated\x18\x12 \x01(\x04R\tallocated\"A\n" +
+	"\tallocated\x18\x12 \x01(\x04R\tallocated\x12\x12\n" +
+	"\x04name\x18( \x01(\fR\x04name\x12\x16\n" +
+	"\x06voided\x18) \x01(\x04R\x06voided\"A\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +

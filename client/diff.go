@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/realmfs/realmfs/internal/compare"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Change is one line of a diff, and ChangeKind says what happened.
+type (
+	Change     = compare.Change
+	ChangeKind = compare.Kind
+)
+
+// The kinds of change.
+const (
+	Added   = compare.Added
+	Changed = compare.Changed
+	Removed = compare.Removed
+	Renamed = compare.Renamed
+)
+
+// DiffOptions say what a diff shows. Both may be nil.
+type DiffOptions struct {
+	// MayList hides all that is below the directories that it refuses.
+	MayList func(dir Attr) bool
+	// Progress is told how many names have been looked at.
+	Progress func(names uint64)
+}
+
+// FindSnapshot returns the snapshot that holds a directory and has this name in its
+// .snap, or else the newest that has this name in an ancestor's.
+func (c *Client) FindSnapshot(ctx context.Context, dir Ref, name string) (Snapshot, error) {
+	snapshot, err := c.findSnapshot(ctx, dir, name)
+	if !errors.Is(err, syscall.ENOENT) || name == "" {
+		return snapshot, err
+	}
+	inherited, err := c.snapshotsNamed(ctx, dir, name)
+	if err != nil {
+		return Snapshot{}, err
+	} else if len(inherited) == 0 {
+		return Snapshot{}, syscall.ENOENT
+	}
+	return inherited[len(inherited)-1], nil
+}
+
+// checkHeld fails with ENOENT unless these snapshots hold the place's directory.
+func (c *Client) checkHeld(ctx context.Context, at Place, sequences ...uint64) error {
+	if at.Dir.ReadOnly() {
+		return syscall.EROFS
+	}
+	holders, err := c.Snapshots(ctx, at.dir())
+	for _, sequence := range sequences {
+		if err == nil && !slices.ContainsFunc(holders, func(s Snapshot) bool { return s.Sequence == sequence }) {
+			err = syscall.ENOENT
+		}
+	}
+	return err
+}
+
+// Diff lists what differs between two snapshots, given by their sequences, of a
+// directory (a place without a name) or of one name in it. With `to` 0 it compares
+// with the live tree, which it does not read at one instant. Paths start at the
+// directory. It takes time in proportion to the changes.
+func (c *Client) Diff(ctx context.Context, at Place, from, to uint64, options DiffOptions) ([]Change, error) {
+	sequences := []uint64{from, to}
+	if to == 0 {
+		sequences = sequences[:1]
+		if err := c.Sync(ctx); err != nil {
+			return nil, err
+		}
+	}
+	if err := c.checkHeld(ctx, at, sequences...); err != nil {
+		return nil, err
+	}
+	backwards := to != 0 && to < from
+	if backwards {
+		from, to = to, from
+	}
+	shown := compare.Options{Progress: options.Progress}
+	if options.MayList != nil {
+		shown.MayList = func(dir *pb.Inode) bool {
+			return options.MayList(Attr{Node: Node{Ino: dir.Ino}, Mode: dir.Mode, UID: dir.Uid, GID: dir.Gid})
+		}
+	}
+	var changes []Change
+	err := c.compare(ctx, at, from, to, func(ctx context.Context, difference *compare.Comparison) (err error) {
+		changes, err = difference.Changes(ctx, shown)
+		return err
+	})
+	if backwards {
+		compare.Reverse(changes)
+	}
+	return changes, err
+}
+
+// compare runs until the context ends or the client stops.
+func (c *Client) compare(ctx context.Context, at Place, from, to uint64, use func(context.Context, *compare.Comparison) error) error {
+	call, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	difference, err := compare.Open(call, c.router, &pb.Place{Dir: at.Dir.Ino, Name: []byte(at.Name)}, from, to)
+	if err == nil {
+		err = use(call, difference)
+	}
+	switch {
+	case err == nil || errors.As(err, new(syscall.Errno)):
+		return err
+	case c.ctx.Err() != nil:
+		return errClosed
+	case ctx.Err() != nil:
+		return interrupted(ctx)
+	}
+	return fmt.Errorf("%w: %w", err, syscall.EIO)
+}

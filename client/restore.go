@@ -1,0 +1,178 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/compare"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// UndoPrefix starts the name of the snapshot that a rollback takes first.
+const UndoPrefix = "before-rollback-"
+
+var errVoided = fmt.Errorf("the file has been rolled back since it was opened: %w", syscall.ESTALE)
+
+// RestoreOptions say how to roll back or clone.
+type RestoreOptions struct {
+	UID uint32 // Of the undo snapshot.
+	// UndoName names it, in place of UndoPrefix and the time.
+	UndoName string
+	// Progress, if set, is told now and then how many names have been dealt with.
+	Progress func(names uint64)
+}
+
+// InTheWay is the error of a rollback that would remove a directory which has
+// snapshots of its own. It wraps ENOTEMPTY.
+type InTheWay struct{ Path string }
+
+func (e *InTheWay) Error() string { return fmt.Sprintf("%q has snapshots of its own", e.Path) }
+func (e *InTheWay) Unwrap() error { return syscall.ENOTEMPTY }
+
+// Rollback makes a directory (a place without a name), or one name in it, what it
+// was in a snapshot. It returns the snapshot that it took first, by which it can be
+// undone. Once it has begun, the cluster sees it through, even if the context ends.
+func (c *Client) Rollback(ctx context.Context, at Place, to Snapshot, options RestoreOptions) (undo Snapshot, err error) {
+	place := &pb.Place{Dir: at.Dir.Ino, Name: []byte(at.Name)}
+	for {
+		job := &pb.Restore{Snapshot: &pb.Snapshot{Sequence: to.Sequence, Dir: to.Dir}, Source: place, Target: place}
+		if job.Occupant, err = c.checkRollback(ctx, at, to); err != nil {
+			return Snapshot{}, err
+		}
+		now := time.Now()
+		name := cmp.Or(options.UndoName, UndoPrefix+now.UTC().Format("2006-01-02-150405.000000"))
+		job.Undo = &pb.Snapshot{Name: []byte(name), Created: now.UnixNano(), Uid: options.UID}
+		// Another has taken the name of the target, or that of the snapshot.
+		reply, err := c.restore(ctx, Ref{Node: at.Dir}, job, options)
+		if errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.EEXIST) && options.UndoName == "" {
+			continue
+		} else if err != nil {
+			return Snapshot{}, err
+		}
+		return describe(reply.Snapshot, at.Dir.Ino), nil
+	}
+}
+
+// checkRollback finds what the servers would refuse, before any writer has lost its
+// lease for nothing. It returns the inode that is at the place now, or 0.
+func (c *Client) checkRollback(ctx context.Context, at Place, to Snapshot) (occupant uint64, err error) {
+	if err := c.checkSource(ctx, at, to); err != nil {
+		return 0, err
+	}
+	if occupant = at.Dir.Ino; at.Name != "" {
+		attr, err := c.Lookup(ctx, at, Latest)
+		if occupant = attr.Node.Ino; err != nil && !errors.Is(err, syscall.ENOENT) {
+			return 0, err
+		}
+	}
+	return occupant, c.compare(ctx, at, to.Sequence, 0, func(ctx context.Context, difference *compare.Comparison) error {
+		return difference.Came(ctx, func(e compare.Edge) error {
+			if !e.IsDir() {
+				return nil
+			}
+			if _, stays, err := difference.Old.Locate(ctx, e.Ino); stays || err != nil {
+				return err
+			}
+			holders, err := c.Snapshots(ctx, Ref{Node: Node{Ino: e.Ino}})
+			for _, holder := range holders {
+				if holder.Dir == e.Ino {
+					return &InTheWay{e.Path}
+				}
+			}
+			return err
+		})
+	})
+}
+
+// checkSource fails with ENOENT unless a snapshot has something at a place.
+func (c *Client) checkSource(ctx context.Context, at Place, in Snapshot) error {
+	if at.Name != "" && realm.CheckName([]byte(at.Name)) != 0 {
+		return syscall.EINVAL
+	}
+	err := c.checkHeld(ctx, at, in.Sequence)
+	if err == nil && at.Name != "" {
+		_, err = c.Lookup(ctx, Place{Dir: Node{Snapshot: in.Sequence, Ino: at.Dir.Ino}, Name: at.Name}, Latest)
+	}
+	return err
+}
+
+// Clone gives a free name to a writable copy of a directory (a place without a
+// name), or of one name in it, as it was in a snapshot. The copy has the same owners
+// and modes, shares the data, and outlives the snapshot. Once it has begun, the
+// cluster sees it through, even if the context ends.
+func (c *Client) Clone(ctx context.Context, source Place, from Snapshot, destination Place, options RestoreOptions) error {
+	if errno := realm.CheckName([]byte(destination.Name)); errno != 0 {
+		return errno
+	}
+	if destination.Dir.ReadOnly() {
+		return syscall.EROFS
+	}
+	if err := c.checkSource(ctx, source, from); err != nil {
+		return err
+	}
+	if _, err := c.Lookup(ctx, destination, Latest); err == nil {
+		return syscall.EEXIST
+	} else if !errors.Is(err, syscall.ENOENT) {
+		return err
+	}
+	_, err := c.restore(ctx, destination.dir(), &pb.Restore{
+		Snapshot: &pb.Snapshot{Sequence: from.Sequence, Dir: from.Dir},
+		Source:   &pb.Place{Dir: source.Dir.Ino, Name: []byte(source.Name)},
+		Target:   &pb.Place{Dir: destination.Dir.Ino, Name: []byte(destination.Name)},
+	}, options)
+	return err
+}
+
+func (c *Client) restore(ctx context.Context, dir Ref, job *pb.Restore, options RestoreOptions) (*pb.SnapshotReply, error) {
+	reply, err := c.changeSnapshots(ctx, dir, "", func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+		for {
+			reply, err := ask(ctx, c, wire.Restore, realm.Timeline, &pb.RestoreRequest{Ticket: ticket, Restore: job})
+			if !reply.GetPending() {
+				return reply, err
+			}
+			if options.Progress != nil {
+				options.Progress(reply.Restored)
+			}
+		}
+	})
+	// A client sees its own changes at once, and cannot tell what this one has touched.
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	clear(c.names)
+	for node, n := range c.inodes {
+		if node.Snapshot == 0 {
+			c.doubt(n)
+		}
+	}
+	if job.Undo != nil {
+		for shard := range c.interests {
+			c.giveUpLeases(shard)
+		}
+	}
+	return reply, err
+}
+
+// yieldLeases acts on a shard's word of when a rollback last voided a lease there.
+func (c *Client) yieldLeases(shard realm.Shard, voided uint64) {
+	if interest := c.interest(shard); voided > interest.voided {
+		interest.voided = voided
+		c.giveUpLeases(shard)
+	}
+}
+
+// giveUpLeases makes the next write to each file ask the shard first. So a handle
+// whose lease is void gets an error before anything is accepted, and nothing is lost.
+func (c *Client) giveUpLeases(shard realm.Shard) {
+	for _, n := range c.interest(shard).inodes {
+		if n.lease.state == held || n.lease.state == acquiring {
+			n.lease.yield = true
+			c.review(n)
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package restore
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// batchEdits is about what a group applies in one command.
+	batchEdits = 128
+	// maxQueued is how many edits pile up before the shards get them, side by side.
+	maxQueued = 8192
+)
+
+// sender takes edits to their groups, in order.
+type sender struct {
+	router   *wire.Router
+	timeline Timeline
+	restore  uint64
+
+	wide   bool // See pb.Restore.
+	tree   *pb.RestoreStep
+	lists  map[realm.Shard]*list
+	queued int
+}
+
+// list is the edits that a shard is not yet known to have applied.
+type list struct {
+	first   uint64
+	edits   []*pb.Edit
+	applied uint64 // By the shard's last word, which after a resumption is far ahead.
+}
+
+func newSender(router *wire.Router, timeline Timeline, restore uint64) *sender {
+	return &sender{router: router, timeline: timeline, restore: restore, tree: &pb.RestoreStep{Restore: restore}, lists: map[realm.Shard]*list{}}
+}
+
+// header makes a shard apply every step of the timeline so far before it answers.
+func (s *sender) header(shard realm.Shard) *pb.Header {
+	return &pb.Header{Shard: uint32(shard), Position: s.timeline.Position()}
+}
+
+func (s *sender) queue(shard realm.Shard, edit *pb.Edit) {
+	if s.lists[shard] == nil {
+		s.lists[shard] = &list{}
+	}
+	s.lists[shard].edits = append(s.lists[shard].edits, edit)
+	s.queued++
+}
+
+func (s *sender) edit(ctx context.Context, shard realm.Shard, edit *pb.Edit) error {
+	if s.queue(shard, edit); s.queued < maxQueued {
+		return nil
+	}
+	return s.flushShards(ctx)
+}
+
+func (s *sender) editTree(ctx context.Context, edit *pb.TreeEdit) error {
+	if s.tree.Edits = append(s.tree.Edits, edit); len(s.tree.Edits) < batchEdits {
+		return nil
+	}
+	return s.flushTree(ctx)
+}
+
+// flush has everything applied, and then moves the restore on to a stage.
+func (s *sender) flush(ctx context.Context, stage pb.Restore_Stage) error {
+	if err := s.flushShards(ctx); err != nil {
+		return err
+	}
+	s.tree.Stage, s.tree.Wide = stage, s.wide
+	return s.flushTree(ctx)
+}
+
+func (s *sender) flushTree(ctx context.Context) error {
+	step := s.tree
+	s.tree = &pb.RestoreStep{Restore: s.restore, First: step.First + uint64(len(step.Edits))}
+	return s.timeline.Step(ctx, step)
+}
+
+func (s *sender) flushShards(ctx context.Context) error {
+	s.queued = 0
+	calls, ctx := errgroup.WithContext(ctx)
+	for _, shard := range slices.Sorted(maps.Keys(s.lists)) {
+		calls.Go(func() error { return s.drain(ctx, shard, s.lists[shard]) })
+	}
+	return calls.Wait()
+}
+
+func (s *sender) drain(ctx context.Context, shard realm.Shard, l *list) error {
+	for {
+		done := min(l.applied-l.first, uint64(len(l.edits)))
+		if l.first, l.edits = l.first+done, l.edits[done:]; len(l.edits) == 0 {
+			return nil
+		}
+		reply, err := wire.Edits.Ask(ctx, s.router, shard,
+			&pb.EditsRequest{Header: s.header(shard), Restore: s.restore, First: l.first, Edits: l.edits[:min(len(l.edits), batchEdits)]})
+		if err != nil {
+			return err
+		}
+		l.applied = reply.Applied
+	}
+}

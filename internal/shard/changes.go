@@ -1,0 +1,62 @@
+package shard
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/shard/records"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// readBoth is read, for a request that needs two states of the tree.
+func (l *leader) readBoth(ctx context.Context, request *pb.ChangesRequest, use func(records.Reader)) (uint64, error) {
+	if request.From == 0 || request.To != 0 && request.To < request.From {
+		return 0, wire.Malformed("changes go from a snapshot to a later one, or to the live tree")
+	}
+	if err := l.catchUp(ctx, request.From); err != nil {
+		return 0, err
+	}
+	return l.read(ctx, request.To, func(r records.Reader) error {
+		if r.Snapshot(realm.Position(request.From)) == nil {
+			return wire.Refused(syscall.ENOENT)
+		}
+		if err := l.machine.checkSettled(r, request.Dir, realm.Position(request.To)); err != nil {
+			return err
+		}
+		use(r)
+		return nil
+	})
+}
+
+// changedInodes reads a frozen state, so that commits go on meanwhile.
+func (l *leader) changedInodes(ctx context.Context, request *pb.ChangesRequest) (*pb.ChangedInodes, error) {
+	var after realm.Ino
+	if len(request.Resume) == 8 {
+		after = realm.Ino(kv.Key(request.Resume).UintAt(0))
+	}
+	var frozen *pebble.Snapshot
+	position, err := l.readBoth(ctx, request, func(r records.Reader) { frozen = r.Freeze() })
+	if err != nil {
+		return nil, err
+	}
+	r := records.Load(frozen, l.machine.keys.records, l.machine.id).Read(frozen)
+	pairs, last := r.ChangedInodes(realm.Ino(request.Dir), realm.Position(request.From), realm.Position(request.To), after)
+	reply := &pb.ChangedInodes{Position: position, Pairs: pairs}
+	if last != 0 {
+		reply.Resume = kv.Key(nil).Uint(uint64(last))
+	}
+	return reply, frozen.Close()
+}
+
+func (l *leader) changedEntries(ctx context.Context, request *pb.ChangesRequest) (reply *pb.ChangedEntries, err error) {
+	reply = &pb.ChangedEntries{}
+	reply.Position, err = l.readBoth(ctx, request, func(r records.Reader) {
+		reply.Pairs, reply.Resume = r.ChangedEntries(realm.Ino(request.Dir), realm.Position(request.From), realm.Position(request.To), request.Resume)
+	})
+	return reply, err
+}

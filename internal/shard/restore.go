@@ -1,0 +1,238 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/shard/records"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A shard's share of a rollback or a clone (R16). The timeline's events freeze the
+// target, close it to readers and open it again, and none of them waits for anything.
+// In between, the edits come as ordinary commands. See package restore.
+
+func (m *Machine) loadRestores(state pebble.Reader) {
+	m.restores = map[uint64]*pb.Restore{}
+	for key, value := range kv.Under(state, m.keys.restores) {
+		m.restores[key.LastUint()] = kv.Decode[pb.Restore](value)
+	}
+}
+
+// restoring applies an event. A shard that was added meanwhile has missed the first,
+// which is no loss: nothing of it can be in a frozen tree.
+func (u *update) restoring(news *pb.Restoring) {
+	for _, move := range news.Moves {
+		u.Move(move)
+	}
+	job := news.Restore
+	if job == nil {
+		return
+	}
+	key := u.keys.restores.Uint(job.Number)
+	if job.Stage == pb.Restore_OVER {
+		delete(u.restores, job.Number)
+		kv.Delete(u.state, key)
+		return
+	}
+	known := u.restores[job.Number]
+	job.Applied, job.NextObject = known.GetApplied(), known.GetNextObject()
+	u.restores[job.Number] = job
+	kv.Put(u.state, key, job)
+	if known == nil && job.Undo != nil {
+		u.voidLeases(job)
+	}
+}
+
+func (u *update) voidLeases(job *pb.Restore) {
+	for _, ino := range slices.Sorted(maps.Keys(u.leases)) {
+		if within(u.Reader, job, ino, u.leases[ino].parents) {
+			inode := u.Edit(ino)
+			inode.Writer, inode.Voided = 0, max(inode.Voided, uint64(u.Now))
+			u.putInode(inode)
+			u.totals.Voided = uint64(u.Now)
+		}
+	}
+}
+
+// within reports whether an inode is what a restore replaces, or has a name below that.
+func within(r records.Reader, job *pb.Restore, ino realm.Ino, parents []uint64) bool {
+	top := realm.Ino(job.Occupant)
+	if ino.IsDir() {
+		return r.Under(ino, top) && top != 0
+	}
+	return ino == top || top.IsDir() && slices.ContainsFunc(parents, func(dir uint64) bool { return r.Under(realm.Ino(dir), top) })
+}
+
+// frozen reports whether an inode, which may be nil, must not change.
+func (u *update) frozen(inode *pb.Inode) bool {
+	for _, job := range u.restores {
+		if inode != nil && within(u.Reader, job, realm.Ino(inode.Ino), inode.Parents) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkRestored refuses a lease on a frozen file, and a request from before a
+// rollback: a late repeat would let the writes of a void lease be committed.
+func (u *update) checkRestored(request *pb.ShardCommand_Acquire) error {
+	switch inode := u.Inode(realm.Ino(request.Ino), realm.Live); {
+	case inode.GetVoided() > request.Position:
+		return wire.Refused(syscall.ESTALE)
+	case u.frozen(inode):
+		return wire.Refused(syscall.EBUSY)
+	}
+	return nil
+}
+
+// touchesFrozen leaves out contents, for which no lease can be had.
+func (u *update) touchesFrozen(part *pb.Part) bool {
+	for _, job := range u.restores {
+		for _, edit := range part.GetEntries() {
+			if edit.Dir == job.Target.Dir && bytes.Equal(edit.Entry.GetName(), job.Target.Name) || within(u.Reader, job, realm.Ino(edit.Dir), nil) {
+				return true
+			}
+		}
+		for _, edit := range part.GetLinks() {
+			// The target's directory may move, as its ancestors may, but not go.
+			ino := realm.Ino(edit.Ino)
+			if own := edit.Ino == job.Target.Dir; own && edit.To == 0 || !own && within(u.Reader, job, ino, u.Inode(ino, realm.Live).GetParents()) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// checkSettled has a reader of the live tree try again while it could see half of a
+// restore.
+func (m *Machine) checkSettled(r records.Reader, ino uint64, at realm.Position) error {
+	for _, job := range m.restores {
+		if at == realm.Live && job.Stage == pb.Restore_SWITCHING &&
+			(ino == job.Target.Dir || within(r, job, realm.Ino(ino), r.Inode(realm.Ino(ino), at).GetParents())) {
+			return wire.Unavailable("inode %d is being restored from a snapshot", ino)
+		}
+	}
+	return nil
+}
+
+// edits applies one command's worth, and then leaves the log to the clients for as
+// long as that took.
+func (l *leader) edits(ctx context.Context, request *pb.EditsRequest) (*pb.EditsReply, error) {
+	if slices.ContainsFunc(request.Edits, func(edit *pb.Edit) bool { return !soundEdit(edit, l.machine.id) }) {
+		return nil, wire.Malformed("an edit makes no sense at shard %d", l.machine.id)
+	}
+	start := time.Now()
+	reply, err := propose[pb.EditsReply](ctx, l, &pb.ShardCommand{What: &pb.ShardCommand_Edits{Edits: request}})
+	if err != nil {
+		return nil, err
+	}
+	return reply, wire.Sleep(ctx, time.Since(start))
+}
+
+func soundEdit(edit *pb.Edit, shard realm.Shard) bool {
+	here := func(ino uint64) bool { return realm.Ino(ino).Shard() == shard }
+	switch what := edit.GetWhat().(type) {
+	case *pb.Edit_Copy_:
+		return here(what.Copy.GetFrom()) && here(what.Copy.To)
+	case *pb.Edit_Name_:
+		return here(what.Name.GetDir()) && realm.CheckName(what.Name.Entry.GetName()) == 0
+	case *pb.Edit_Link_:
+		return here(what.Link.GetIno())
+	}
+	return here(edit.GetAttributes())
+}
+
+func (u *update) applyEdits(request *pb.EditsRequest) any {
+	job := u.restores[request.Restore]
+	if job == nil {
+		return wire.Refused(syscall.ESRCH)
+	} else if request.First > job.Applied {
+		return wire.Malformed("edit %d comes before edit %d", request.First, job.Applied)
+	}
+	for budget := 2 * trimBudget; budget > 0 && job.Applied-request.First < uint64(len(request.Edits)); budget-- {
+		switch what := request.Edits[job.Applied-request.First].What.(type) {
+		case *pb.Edit_Copy_:
+			budget -= u.copyInode(job, what.Copy, budget)
+		case *pb.Edit_Name_:
+			u.restoreName(job, what.Name)
+		case *pb.Edit_Link_:
+			u.restoreLink(job, what.Link)
+		case *pb.Edit_Attributes:
+			u.restoreAttributes(job, realm.Ino(what.Attributes))
+		}
+		if job.NextObject == 0 {
+			job.Applied++
+		}
+	}
+	kv.Put(u.state, u.keys.restores.Uint(job.Number), job)
+	return &pb.EditsReply{Applied: job.Applied}
+}
+
+// copyInode names the original's data versions again, so many at most, and returns
+// how many. The snapshot cannot be deleted meanwhile, so none has been released.
+func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (copied int) {
+	from, at, first := realm.Ino(edit.From), realm.Position(job.Snapshot.Sequence), job.NextObject
+	inode := u.Edit(realm.Ino(edit.To))
+	if job.NextObject = 0; inode == nil {
+		if inode = u.Inode(from, at); inode == nil {
+			return 0
+		}
+		inode.Ino, inode.Ctime, inode.Parents, inode.Name, inode.Context = edit.To, job.Time, nil, nil, nil
+		inode.Writer, inode.Voided, inode.Revision, inode.Allocated = 0, 0, 0, 0
+		u.totals.Inodes++
+	}
+	for object := range u.Objects(from, first, objectCount(inode.Size), at) {
+		if copied == budget {
+			job.NextObject = object.Index
+			break
+		}
+		u.SetObject(inode, object)
+		copied++
+	}
+	u.Put(inode)
+	return copied
+}
+
+func (u *update) restoreName(job *pb.Restore, edit *pb.Edit_Name) {
+	dir := realm.Ino(edit.Dir)
+	if !edit.Touch {
+		u.SetEntry(dir, edit.Entry)
+	} else if u.Inode(dir, realm.Live) != nil {
+		was := u.Entry(dir, edit.Entry.Name, realm.Live).GetIno()
+		u.editEntry(&pb.Part_EntryEdit{Dir: edit.Dir, Was: was, Entry: edit.Entry}, nil, job.Time)
+	}
+}
+
+func (u *update) restoreLink(job *pb.Restore, edit *pb.Edit_Link) {
+	if u.Inode(realm.Ino(edit.Ino), realm.Live) == nil {
+		return
+	}
+	inode := u.editLink(&pb.Part_LinkEdit{Ino: edit.Ino, From: edit.From, To: edit.To, Name: edit.Name}, job.Time)
+	if inode.Links == 0 {
+		// Whoever has it open would otherwise write into nothing, and never know.
+		inode.Voided = uint64(realm.Forever)
+		u.Put(inode)
+	}
+}
+
+func (u *update) restoreAttributes(job *pb.Restore, ino realm.Ino) {
+	was := u.Inode(ino, realm.Position(job.Snapshot.Sequence))
+	if was == nil || u.Inode(ino, realm.Live) == nil {
+		return
+	}
+	dir := u.Edit(ino)
+	dir.Mode, dir.Uid, dir.Gid, dir.Links, dir.Xattrs = was.Mode, was.Uid, was.Gid, was.Links, was.Xattrs
+	dir.Atime, dir.Mtime, dir.Ctime = was.Atime, was.Mtime, job.Time
+	u.Put(dir)
+}

@@ -1,0 +1,143 @@
+package timeline
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/restore"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// progressEvery is how often a client that waits for a restore hears of it.
+const progressEvery = 500 * time.Millisecond
+
+// drivers is the leader's goroutines that see restores through, one for each.
+type drivers struct {
+	mu    sync.Mutex // May be taken inside a View.
+	names map[uint64]*atomic.Uint64
+	tasks sync.WaitGroup
+}
+
+// wait is for when the leadership has ended, after which none is started.
+func (d *drivers) wait() {
+	d.mu.Lock()
+	d.names = nil
+	d.mu.Unlock()
+	d.tasks.Wait()
+}
+
+func (d *drivers) progress(number uint64) uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if names := d.names[number]; names != nil {
+		return names.Load()
+	}
+	return 0
+}
+
+// driveRestores starts a driver for each restore that has none.
+func (l *leader) driveRestores() {
+	d := &l.drivers
+	l.group.View(func(pebble.Reader) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		for number, job := range l.machine.restores {
+			if d.names[number] != nil || l.ctx.Err() != nil {
+				continue
+			}
+			if d.names == nil {
+				d.names = map[uint64]*atomic.Uint64{}
+			}
+			job, names := proto.CloneOf(job), new(atomic.Uint64)
+			d.names[number] = names
+			d.tasks.Go(func() { l.drive(job, names) })
+		}
+	})
+}
+
+// drive makes one try. After a failure, the next tick starts another.
+func (l *leader) drive(job *pb.Restore, names *atomic.Uint64) {
+	if err := restore.Run(l.ctx, l.router, restorer{l}, job, names); err != nil && l.ctx.Err() == nil {
+		l.log.Warn("a rollback or clone will be resumed", "restore", job.Number, "error", err)
+	}
+	l.drivers.mu.Lock()
+	defer l.drivers.mu.Unlock()
+	delete(l.drivers.names, job.Number)
+}
+
+// restorer implements restore.Timeline.
+type restorer struct{ *leader }
+
+func (r restorer) Step(ctx context.Context, step *pb.RestoreStep) error {
+	_, err := propose[pb.Empty](ctx, r.leader, &pb.TimelineCommand{What: &pb.TimelineCommand_RestoreStep{RestoreStep: step}})
+	return err
+}
+
+func (r restorer) Position() (position uint64) {
+	r.group.View(func(pebble.Reader) { position = r.machine.totals.Position })
+	return position
+}
+
+func (r restorer) HasSnapshots(dir uint64) (has bool) {
+	r.group.View(func(state pebble.Reader) { has = kv.Any(state, snapshotKeys.Uint(dir)) })
+	return has
+}
+
+func checkRestore(job *pb.Restore) error {
+	sound := func(place *pb.Place) bool {
+		return realm.Ino(place.GetDir()).IsDir() && (len(place.Name) == 0 || realm.CheckName(place.Name) == 0)
+	}
+	switch {
+	case job.GetSnapshot() == nil || !sound(job.Source) || !sound(job.Target):
+		return wire.Malformed("a rollback or a clone needs a snapshot, a source and a target")
+	case job.Undo == nil && (len(job.Target.Name) == 0 || job.Occupant != 0):
+		return wire.Malformed("a clone needs a free name")
+	case job.Undo != nil && (!proto.Equal(job.Source, job.Target) || (len(job.Target.Name) == 0) != (job.Occupant == job.Target.Dir)):
+		return wire.Malformed("a rollback restores a directory, or one name, to its own place")
+	case job.Undo != nil && realm.CheckSnapshotName(job.Undo.Name) != 0:
+		return wire.Refused(syscall.EINVAL)
+	}
+	return nil
+}
+
+// restore begins a rollback or a clone, unless its ticket has, and waits a while.
+func (l *leader) restore(ctx context.Context, request *pb.RestoreRequest) (*pb.SnapshotReply, error) {
+	if err := checkRestore(request.Restore); err != nil {
+		return nil, err
+	}
+	command := &pb.TimelineCommand{What: &pb.TimelineCommand_Restore{Restore: request}}
+	outcome, err := propose[pb.SnapshotOutcome](ctx, l, command)
+	if err != nil {
+		return nil, err
+	}
+	l.driveRestores()
+	poll, cancel := context.WithTimeout(ctx, progressEvery)
+	defer cancel()
+	if l.group.Await(poll, func(pebble.Reader) bool { return l.machine.restores[outcome.Restore] == nil }) != nil {
+		return &pb.SnapshotReply{Pending: true, Restored: l.drivers.progress(outcome.Restore)}, nil
+	}
+	return l.snapshotRequest(ctx, command)
+}
+
+// spread covers the past too, since a directory's set of shards only grows.
+func (l *leader) spread(ctx context.Context, place *pb.Place) (spread *pb.Milestone, _ error) {
+	if err := l.group.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	l.group.View(func(state pebble.Reader) {
+		spread = &pb.Milestone{Position: l.machine.totals.Position, Shards: readDir(state, place.Dir).GetShards()}
+	})
+	if len(spread.Shards) == 0 {
+		return nil, wire.Refused(syscall.ENOENT)
+	}
+	return spread, nil
+}

@@ -1,0 +1,171 @@
+package timeline
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// The timeline's share of rollbacks and clones (R16). See package restore.
+
+func (m *Machine) loadRestores(state pebble.Reader) {
+	m.restores = map[uint64]*pb.Restore{}
+	for key, value := range kv.Under(state, restoreKeys) {
+		m.restores[key.LastUint()] = kv.Decode[pb.Restore](value)
+	}
+}
+
+func refusal(errno syscall.Errno) *pb.SnapshotOutcome {
+	return &pb.SnapshotOutcome{Errno: uint32(errno)}
+}
+
+// under reports whether a directory is at or below another.
+func (u update) under(dir, ancestor uint64) bool {
+	for ino := range u.upward(dir) {
+		if ino == ancestor {
+			return true
+		}
+	}
+	return false
+}
+
+// delaysSnapshotOf keeps a snapshot from holding half of a restore, and from being
+// taken of a directory that one is about to remove.
+func (u update) delaysSnapshotOf(dir uint64) bool {
+	for _, job := range u.restores {
+		if u.under(dir, job.Occupant) && dir != job.Target.Dir || job.Stage == pb.Restore_SWITCHING && (job.Wide || u.under(job.Target.Dir, dir)) {
+			return true
+		}
+	}
+	return false
+}
+
+// restoreNeeds reports whether a restore reads from a snapshot.
+func (u update) restoreNeeds(snapshot *pb.Snapshot) bool {
+	for _, job := range u.restores {
+		if snapshot.Sequence == job.Snapshot.Sequence || snapshot.Sequence == job.Undo.GetSequence() {
+			return true
+		}
+	}
+	return false
+}
+
+func (u update) overlap(a, b *pb.Restore) bool {
+	return u.under(a.Target.Dir, b.Occupant) || u.under(b.Target.Dir, a.Occupant) ||
+		a.Target.Dir == b.Target.Dir && bytes.Equal(a.Target.Name, b.Target.Name)
+}
+
+func (u update) snapshotExists(snapshot *pb.Snapshot) bool {
+	for _, value := range kv.Under(u.state, snapshotKeys.Uint(snapshot.Dir)) {
+		if kv.Decode[pb.Snapshot](value).Sequence == snapshot.Sequence {
+			return true
+		}
+	}
+	return false
+}
+
+// beginRestore freezes the target, and then takes the undo snapshot, which so has
+// all that was ever committed there.
+func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
+	job := request.Restore
+	switch {
+	case !u.snapshotExists(job.Snapshot) || readDir(u.state, job.Target.Dir) == nil:
+		return refusal(syscall.ENOENT)
+	case u.totals.Restores == realm.MaxRestores:
+		return refusal(syscall.ENOSPC)
+	case slices.ContainsFunc(slices.Collect(maps.Values(u.restores)), func(other *pb.Restore) bool { return u.overlap(job, other) }):
+		return refusal(syscall.EAGAIN)
+	}
+	if undo := job.Undo; undo != nil {
+		// It goes beside the snapshot, where people look, and keeps no subdirectory from being removed.
+		if undo.Dir = job.Snapshot.Dir; !u.under(job.Target.Dir, undo.Dir) {
+			undo.Dir = job.Target.Dir
+		}
+		if u.delaysSnapshotOf(undo.Dir) {
+			return refusal(syscall.EAGAIN)
+		}
+		if kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(undo.Dir).Bytes(undo.Name)) != nil {
+			return refusal(syscall.EEXIST)
+		}
+		undo.Sequence = u.next() + 1
+	}
+	u.totals.Restores++
+	u.totals.Frozen = u.next()
+	job.Number, job.Stage, job.Ticket, job.Time, job.Applied = u.totals.Restores, pb.Restore_BUILDING, request.Ticket, u.time, 0
+	u.emit(&pb.Event{What: &pb.Event_Restoring{Restoring: &pb.Restoring{Restore: job}}})
+	if job.Undo != nil {
+		u.createSnapshot(job.Undo)
+	}
+	u.restores[job.Number] = job
+	kv.Put(u.state, restoreKeys.Uint(job.Number), job)
+	return &pb.SnapshotOutcome{Restore: job.Number}
+}
+
+// stepRestore skips what an earlier leader has done already.
+func (u update) stepRestore(step *pb.RestoreStep) {
+	job := u.restores[step.Restore]
+	if job == nil {
+		return
+	}
+	news := &pb.Restoring{}
+	for ; job.Applied-step.First < uint64(len(step.Edits)); job.Applied++ {
+		if move := u.editTree(step.Edits[job.Applied-step.First]); move != nil {
+			news.Moves = append(news.Moves, move)
+		}
+	}
+	if step.Stage > job.Stage {
+		job.Stage, job.Wide, news.Restore = step.Stage, step.Wide, job
+	}
+	if proto.Size(news) > 0 {
+		u.emit(&pb.Event{What: &pb.Event_Restoring{Restoring: news}})
+	}
+	if kv.Put(u.state, restoreKeys.Uint(job.Number), job); job.Stage == pb.Restore_OVER {
+		u.endRestore(job, step.Errno)
+	}
+}
+
+// editTree returns what the shards must know, or nil.
+func (u update) editTree(edit *pb.TreeEdit) *pb.Decision_Move {
+	dir := &pb.TimelineDir{Shards: []uint32{uint32(realm.Ino(edit.Dir).Shard())}}
+	switch edit.Kind {
+	case pb.TreeEdit_REACH:
+		u.extend(edit.Dir, []uint32{edit.Shard})
+		return nil
+	case pb.TreeEdit_REMOVE:
+		kv.Delete(u.state, dirKeys.Uint(edit.Dir))
+		return &pb.Decision_Move{Dir: edit.Dir}
+	case pb.TreeEdit_MOVE:
+		dir = cmp.Or(readDir(u.state, edit.Dir), dir)
+	case pb.TreeEdit_MAKE:
+	}
+	dir.Parent, dir.Name = edit.Parent, edit.Name
+	if kv.Put(u.state, dirKeys.Uint(edit.Dir), dir); edit.Parent == 0 {
+		return nil
+	}
+	u.extend(edit.Parent, dir.Shards)
+	return &pb.Decision_Move{Dir: edit.Dir, Parent: edit.Parent, Name: edit.Name}
+}
+
+// endRestore leaves the answer for the client, if that still wants it.
+func (u update) endRestore(job *pb.Restore, errno uint32) {
+	delete(u.restores, job.Number)
+	kv.Delete(u.state, restoreKeys.Uint(job.Number))
+	shards := readDir(u.state, job.Target.Dir).GetShards()
+	if undo := job.Undo; undo != nil {
+		if shards = union(shards, readDir(u.state, undo.Dir).GetShards()); errno != 0 {
+			u.deleteSnapshot(&pb.DeleteSnapshotRequest{Dir: undo.Dir, Name: undo.Name})
+		}
+	}
+	if key := ticketKeys.Uint(job.Ticket.Session).Uint(job.Ticket.Number); kv.Get[pb.SnapshotOutcome](u.state, key) != nil {
+		kv.Put(u.state, key, &pb.SnapshotOutcome{Errno: errno, Snapshot: job.Undo, Milestone: &pb.Milestone{Position: u.totals.Position, Shards: shards}})
+	}
+}
