@@ -22,12 +22,8 @@ const (
 	repairWorkers = 8
 	// repairRound is how often repair looks again at what is most endangered.
 	repairRound = 2 * time.Second
-	// While clients write, each repair worker rests this many times as long as it
-	// works, which spares a slow disk. Together they also keep to repairBusy bytes a
-	// second, in which a version counts for at least repairSeek.
+	// While clients write, each repair worker rests this many times as long as it works.
 	repairRest = 3
-	repairBusy = 48 << 20
-	repairSeek = 32 << 10
 	// hedgeAfter is how long a peer may be silent before the next is asked too.
 	hedgeAfter = 100 * time.Millisecond
 	fetchLimit = 3 * time.Second
@@ -65,7 +61,6 @@ func (s *store) fetch(ctx context.Context, id engine.ID) error {
 		return err
 	}
 	s.repaired.Add(1)
-	s.pacer.copied(len(c.whole.Data))
 	return nil
 }
 
@@ -159,7 +154,7 @@ func (s *store) repairSome(ctx context.Context, ids []engine.ID) (got int, faile
 		workers.Go(func() {
 			var err error
 			for ctx.Err() == nil && time.Now().Before(end) && !errors.Is(err, engine.ErrNoSpace) {
-				i := int(next.Add(1) - 1)
+				i, start := int(next.Add(1)-1), time.Now()
 				if i >= len(ids) {
 					return
 				}
@@ -171,6 +166,9 @@ func (s *store) repairSome(ctx context.Context, ids []engine.ID) (got int, faile
 					failed = append(failed, ids[i])
 				}
 				mu.Unlock()
+				if s.engine.Busy() {
+					_ = wire.Sleep(ctx, min(repairRest*time.Since(start), hedgeAfter))
+				}
 			}
 		})
 	}
@@ -182,37 +180,5 @@ func (s *store) repair(ctx context.Context, id engine.ID) error {
 	if !s.ledger.stillWanted(id, s.engine.Sound) {
 		return nil
 	}
-	if !s.engine.Busy() {
-		return s.fetch(ctx, id)
-	}
-	if err := wire.Sleep(ctx, s.pacer.turn()); err != nil {
-		return err
-	}
-	start := time.Now()
-	err := s.fetch(ctx, id)
-	_ = wire.Sleep(ctx, min(repairRest*time.Since(start), hedgeAfter))
-	return err
-}
-
-// pacer spaces copies evenly, since a burst of them would be one long batch for a
-// client's write to wait behind. It takes each to be as large as the last.
-type pacer struct {
-	mu   sync.Mutex
-	next time.Time
-	size int
-}
-
-func (p *pacer) copied(size int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.size = size
-}
-
-// turn returns how long to wait before the next copy.
-func (p *pacer) turn() time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	wait := max(time.Until(p.next), 0)
-	p.next = time.Now().Add(wait + time.Duration(max(p.size, repairSeek))*time.Second/repairBusy)
-	return wait
+	return s.fetch(ctx, id)
 }

@@ -92,7 +92,6 @@ type store struct {
 	reads   slots
 	fetches slots
 	kin     kin
-	pacer   pacer
 
 	repaired, damaged, clones atomic.Uint64
 	toldFull                  atomic.Bool
