@@ -26,6 +26,8 @@ device without a flush does, and it caught a store that did not sync in a run of
   50 ms: a busy mount hears of every snapshot within a millisecond or two, and then R3 hides the bug.
   And `mkdir` in `.snap` itself waits for the top directory's shard. The bug showed once the load
   had lulls, and a writer that changes a file further down the moment that a snapshot returns.
+- The rig first gave a meta with a full disk one second to stop, and then took its end for a crash.
+  One needed longer. It now asks whether the node's last words are about the full disk.
 - The judge first demanded that a file stay usable after its last name has gone, even through a
   fence. The cluster cannot keep a file for a client that it has given up. The judge now allows
   ESTALE for just that case: no name, and a fence since it was opened.

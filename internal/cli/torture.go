@@ -28,11 +28,11 @@ func newTorture() *cobra.Command {
 pause and cut off their nodes and damage their disks. Every call and its answer is
 recorded, and the record is judged against the promises in docs/reliability.md.
 
-It needs root, nftables and loop devices, and about two cores and 2 GB of disk for
+It needs root, nftables and loop devices, and about three cores and 1 GB of disk for
 each cluster. The exit code is 0 only if no promise was broken. The records and logs
 are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 		Example: `  realmfs torture
-  realmfs torture --clusters 4 --duration 14m --seed 1`,
+  realmfs torture --clusters 3 --duration 12m --seed 1`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if clusters < 1 {

@@ -110,6 +110,7 @@ func cutLink(b blow) {
 // fullDisk lets the node stop, as long as it can start again afterwards.
 func fullDisk(b blow) {
 	defer b.begin(history.FullPrefix + " of %s")()
+	b.setStarved(b.node, true)
 	b.must(b.disks.fill(b.node, 2*time.Second+b.length))
 	sleep(b.ctx, time.Second) // It may be on its way out.
 	b.revive(b.ctx, b.node)

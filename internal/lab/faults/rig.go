@@ -35,15 +35,20 @@ type rig struct {
 	// rotten holds the nodes whose disks are corrupt, with the function that
 	// ends that fault. They stay busy until the end of the round.
 	rotten map[local.Node]func()
-	saved  map[local.Kind]local.Node // Whose disk was copied last.
-	broken error                     // Of the rig itself: the run proves nothing.
+	// starved holds the nodes whose disks have been full since they started.
+	starved map[local.Node]bool
+	saved   map[local.Kind]local.Node // Whose disk was copied last.
+	broken  error                     // Of the rig itself: the run proves nothing.
 }
 
 func newRig(config Config) (*rig, error) {
 	if _, err := os.Stat(config.Dir); err == nil {
 		return nil, fmt.Errorf("%s exists: remove it, or choose another directory", config.Dir)
 	}
-	r := &rig{config: config, busy: map[local.Node]bool{}, rotten: map[local.Node]func(){}, saved: map[local.Kind]local.Node{}}
+	r := &rig{
+		config: config, busy: map[local.Node]bool{}, starved: map[local.Node]bool{},
+		rotten: map[local.Node]func(){}, saved: map[local.Kind]local.Node{},
+	}
 	if err := enterNamespace(); err != nil {
 		return nil, err
 	}
@@ -62,11 +67,18 @@ func newRig(config Config) (*rig, error) {
 func (r *rig) record(name string) string { return filepath.Join(r.Dir, "record", name+".jsonl") }
 
 func (r *rig) prepare(node local.Node, cmd *exec.Cmd) {
+	r.setStarved(node, false)
 	cmd.SysProcAttr.Credential = &syscall.Credential{Gid: groupOf(node)}
 	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	if node.Kind == local.Mount {
 		cmd.Args = append(cmd.Args, "--cache", "16MiB") // So that reading again reaches the stores.
 	}
+}
+
+func (r *rig) setStarved(node local.Node, starved bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.starved[node] = starved
 }
 
 func (r *rig) start(ctx context.Context) error {
@@ -179,13 +191,14 @@ func (r *rig) revive(ctx context.Context, node local.Node) {
 	})
 }
 
-// noticeCrash restarts a node that has stopped. Only a corrupt disk excuses that.
+// noticeCrash restarts a node that has stopped. Only a corrupt disk excuses that,
+// or a full one of which the node complained with its last words.
 func (r *rig) noticeCrash(ctx context.Context, node local.Node) {
 	if r.running(node) || ctx.Err() != nil {
 		return
 	}
 	r.mu.Lock()
-	excused := r.rotten[node] != nil
+	excused := r.rotten[node] != nil || r.starved[node] && strings.Contains(r.LogTail(node, 1), syscall.ENOSPC.Error())
 	r.mu.Unlock()
 	if !excused {
 		log, _ := os.ReadFile(r.LogPath(node))
