@@ -18,6 +18,11 @@ const (
 	pinLimit = wire.FenceAfter + wire.LongPoll + time.Second
 	// recallLimit has a second's slack for a client that wakes just in time.
 	recallLimit = wire.FenceAfter + time.Second
+
+	// A snapshot's context reaches all of its writers within 0.7 s.
+	minPushes     = 8
+	pushEvery     = 5 * time.Millisecond
+	maxPushRounds = 140
 )
 
 // guests is what a leader knows of the sessions that use its shard: which files
@@ -31,7 +36,9 @@ type guests struct {
 	recalls  map[realm.Ino]*recall
 	unheard  int // Guests whose open files are not known.
 	flushes  uint64
-	voided   uint64 // See pb.AttendReply.
+	voided   uint64        // See pb.AttendReply.
+	untold   []*guest      // Those whose contexts wait for tellPushed.
+	pushed   chan struct{} // Holds a token if there may be any.
 }
 
 type guest struct {
@@ -58,7 +65,7 @@ func newGuests(m *Machine) *guests {
 	g := &guests{
 		sessions: map[realm.Session]*guest{}, pinned: map[realm.Ino]int{},
 		doomed: map[realm.Ino]bool{}, recalls: map[realm.Ino]*recall{},
-		unheard: len(m.sessions), voided: m.totals.Voided,
+		unheard: len(m.sessions), voided: m.totals.Voided, pushed: make(chan struct{}, 1),
 		flushes: m.totals.Index << 20, // Above what any earlier leader asked for.
 	}
 	for id := range m.sessions {
@@ -170,8 +177,44 @@ func (g *guests) push(id realm.Session, ino realm.Ino, context *pb.Context) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.guest(id)
+	if len(s.contexts) == 0 {
+		g.untold = append(g.untold, s)
+	}
 	s.contexts[ino] = context
-	s.tell()
+	select {
+	case g.pushed <- struct{}{}:
+	default:
+	}
+}
+
+// tellPushed wakes the sessions that have new contexts, a few at a time. Each
+// then flushes, and thousands of flushes in one instant would hold up every save.
+func (g *guests) tellPushed(ctx context.Context) {
+	for {
+		select {
+		case <-g.pushed:
+		case <-ctx.Done():
+			return
+		}
+		g.mu.Lock()
+		untold := g.untold
+		g.untold = nil
+		g.mu.Unlock()
+		due := time.Now()
+		for some := range slices.Chunk(untold, max(minPushes, len(untold)/maxPushRounds+1)) {
+			if wait := time.Until(due); wait > 0 && wire.Sleep(ctx, wait) != nil {
+				return
+			}
+			due = due.Add(pushEvery)
+			g.mu.Lock()
+			for _, s := range some {
+				if len(s.contexts) > 0 {
+					s.tell()
+				}
+			}
+			g.mu.Unlock()
+		}
+	}
 }
 
 // announce tells everyone if a rollback has voided leases. It does not know whose.

@@ -61,6 +61,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	defer s.leader.Store(nil)
 	l.tasks.Go(l.follow)
 	l.tasks.Go(l.trim)
+	l.tasks.Go(func() { l.guests.tellPushed(ctx) })
 	// These are apart because each may wait for other nodes.
 	l.tasks.Go(func() { l.everyTick(l.noteIndex, l.sendNotices) })
 	l.tasks.Go(func() { l.everyTick(l.abortStalled, l.tendGuests) })
