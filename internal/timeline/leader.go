@@ -26,6 +26,9 @@ const (
 	// silenceLimit counts wire.FenceAfter from the first missed heartbeat, with a
 	// second's slack for a client that wakes just in time.
 	silenceLimit = wire.HeartbeatEvery + wire.FenceAfter + time.Second
+	// inheritedGrace is the least that a store which is down gets from a new leader
+	// before it is out. It may be starting along with everything else.
+	inheritedGrace = 10 * time.Second
 	// forgetBatch is how many events are removed at once.
 	forgetBatch = 1024
 )
@@ -115,7 +118,11 @@ func (l *leader) tendMap() {
 	l.mu.Lock()
 	l.free, l.capacity = 0, 0
 	for _, store := range cluster.Stores {
-		health := l.health[store.Id]
+		health, known := l.health[store.Id]
+		if !known && store.Down {
+			// Leaders that come and go must not put off repair for good.
+			health.Silent = min(max(time.Since(time.Unix(0, store.DownSince)), 0), placement.OutAfter-inheritedGrace)
+		}
 		health.Silent += tick
 		l.health[store.Id] = health
 		if !store.Out {
@@ -131,6 +138,11 @@ func (l *leader) tendMap() {
 		return
 	}
 	if change := l.plan(cluster); change != nil {
+		for _, store := range change.Stores {
+			if store.Down && !cluster.Store(store.Id).Down {
+				store.DownSince = time.Now().UnixNano()
+			}
+		}
 		replan := &pb.TimelineCommand_Replan{Base: uint64(cluster.Position), Change: change}
 		if _, err := propose[pb.Empty](l.ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Replan_{Replan: replan}}); err == nil {
 			for _, store := range change.Stores {

@@ -4,8 +4,8 @@
 // an event at the next position, and every shard applies the events in order.
 //
 // The Machine's state survives a crash, through Raft. What the leader has heard
-// (heartbeats, store reports, how far each shard is) does not, and every
-// deadline starts afresh with each leader.
+// (heartbeats, store reports, how far each shard is) does not, and a
+// session's deadline starts afresh with each leader.
 //
 // Keys, after the group's prefix:
 //

@@ -164,9 +164,11 @@ func (p *player) count(op string, at time.Time) { p.note(op, at, 0) }
 
 // done notes the end of an operation, unless this client's own pause was in its way.
 func (p *player) done(op string, due time.Time, ok bool) {
-	if now := time.Now(); p.away(p.index, due, now) {
+	now := time.Now()
+	if p.away(p.index, due, now) {
 		return
-	} else if p.note(op, due, now.Sub(due)); !ok {
+	}
+	if p.note(op, due, now.Sub(due)); !ok {
 		p.count(opFailed, due)
 	}
 }
@@ -273,12 +275,13 @@ func (p *player) saveAll(random *rand.Rand) {
 			start(time.Time{}, true)
 		}
 		for due := range p.arrivals(random, i, p.share(i, phase.Saves)) {
-			if !p.until(due) {
+			switch {
+			case !p.until(due):
 				return
-			} else if time.Since(p.end()) > time.Second {
+			case time.Since(p.end()) > time.Second:
 				p.done(opSave, due, true)
 				p.count(opDropped, due)
-			} else if !p.away(p.index, due, due) {
+			case !p.away(p.index, due, due):
 				start(due, false)
 			}
 		}

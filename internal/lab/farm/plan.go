@@ -163,8 +163,9 @@ func (p *Plan) end() time.Time { return p.begin(len(p.Phases)) }
 
 // pulses leaves a second after the last, in which its effect is measured.
 func (p *Plan) pulses(phase int) (all []time.Time) {
-	for every, n := p.Phases[phase].Pulse, time.Duration(1); every > 0 && n*every+time.Second < p.Phases[phase].For; n++ {
-		all = append(all, p.begin(phase).Add(n*every))
+	every := p.Phases[phase].Pulse
+	for at := every; every > 0 && at+time.Second < p.Phases[phase].For; at += every {
+		all = append(all, p.begin(phase).Add(at))
 	}
 	return all
 }
@@ -175,7 +176,10 @@ func (p *Plan) treeOf(client int) int   { return client % p.trees() }
 func (p *Plan) memberOf(client int) int { return client / p.trees() }
 
 func (p *Plan) isMount(client int) bool {
-	return p.MountEvery > 0 && (client+1+p.memberOf(client)*(p.trees()%2^1))%p.MountEvery == 0
+	if p.trees()%2 == 0 {
+		client += p.memberOf(client) // Or some trees would have only mounts, and the rest none.
+	}
+	return p.MountEvery > 0 && (client+1)%p.MountEvery == 0
 }
 
 func treeName(tree int) string     { return fmt.Sprint("seq", tree) }

@@ -974,7 +974,8 @@ type Store struct {
 	Down          bool   `protobuf:"varint,5,opt,name=down,proto3" json:"down,omitempty"` // Silent for seconds: avoid it.
 	Out           bool   `protobuf:"varint,6,opt,name=out,proto3" json:"out,omitempty"`   // Silent for long: its groups get other members.
 	Full          bool   `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
-	Changed       uint64 `protobuf:"varint,8,opt,name=changed,proto3" json:"changed,omitempty"` // The position of the last change to this record.
+	Changed       uint64 `protobuf:"varint,8,opt,name=changed,proto3" json:"changed,omitempty"`                      // The position of the last change to this record.
+	DownSince     int64  `protobuf:"varint,9,opt,name=down_since,json=downSince,proto3" json:"down_since,omitempty"` // While it is down: in nanoseconds since 1970, by some leader's clock.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1061,6 +1062,13 @@ func (x *Store) GetFull() bool {
 func (x *Store) GetChanged() uint64 {
 	if x != nil {
 		return x.Changed
+	}
+	return 0
+}
+
+func (x *Store) GetDownSince() int64 {
+	if x != nil {
+		return x.DownSince
 	}
 	return 0
 }
@@ -1504,7 +1512,7 @@ const file_types_proto_rawDesc = "" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x16\n" +
-	"\x06opened\x18\x03 \x01(\x03R\x06opened\"\xbf\x01\n" +
+	"\x06opened\x18\x03 \x01(\x03R\x06opened\"\xde\x01\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -1513,7 +1521,9 @@ const file_types_proto_rawDesc = "" +
 	"\x04down\x18\x05 \x01(\bR\x04down\x12\x10\n" +
 	"\x03out\x18\x06 \x01(\bR\x03out\x12\x12\n" +
 	"\x04full\x18\a \x01(\bR\x04full\x12\x18\n" +
-	"\achanged\x18\b \x01(\x04R\achanged\"y\n" +
+	"\achanged\x18\b \x01(\x04R\achanged\x12\x1d\n" +
+	"\n" +
+	"down_since\x18\t \x01(\x03R\tdownSince\"y\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12\x16\n" +

@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// These guard what only a whole farm showed. See journal/the-whole-farm.md.
+
+func TestNewLeadersDoNotPutOffRepair(t *testing.T) {
+	directed(t, Options{}, func(ctx context.Context, c *Cluster, must func(error)) {
+		c.Stores[0].Kill()
+		for range 3 {
+			time.Sleep(placement.OutAfter / 3)
+			leader := c.Router.Leader(realm.Timeline)
+			c.Net.Pause(leader)
+			time.Sleep(4 * time.Second)
+			c.Net.Resume(leader)
+		}
+		time.Sleep(20 * time.Second)
+		status, err := wire.TimelineStatus.Ask(ctx, c.Router, realm.Timeline, &pb.Empty{})
+		if must(err); !slices.ContainsFunc(status.Map.Stores, (*pb.Store).GetOut) {
+			t.Errorf("no store is out: %v", status.Map.Stores)
+		}
+	})
+}
+
+func TestManyWritersHearOfASnapshotInTurnsAndWithinASecond(t *testing.T) {
+	directed(t, Options{Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
+		var writers []*client.Client
+		for i := range 100 {
+			writers = append(writers, c.Connect(fmt.Sprint("render", i)))
+			_, err := writers[i].FS().Open(ctx, fmt.Sprint(i), os.O_WRONLY|os.O_CREATE, 0o644)
+			must(err)
+		}
+		must(writers[0].FS().Mkdir(ctx, ".snap/s", 0o755))
+		time.Sleep(time.Second)
+		var heard []int64
+		for _, w := range writers {
+			heard = append(heard, w.Counters().LastPushUnixNano)
+		}
+		if first, last := slices.Min(heard), slices.Max(heard); first == 0 || time.Duration(last-first) < 50*time.Millisecond {
+			t.Errorf("the first writer heard at %d, and the last at %d", first, last)
+		}
+	})
+}
+
+func TestSmallSavesAmongManyStoresCostFewConnectionsAndNotices(t *testing.T) {
+	directed(t, Options{Shards: 1, Stores: 16}, func(ctx context.Context, c *Cluster, must func(error)) {
+		var written sync.Map
+		var stores, notices atomic.Int32
+		c.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			switch call.Request.Method {
+			case wire.Notify.ID:
+				notices.Add(1)
+			case wire.Write.ID:
+				if _, again := written.LoadOrStore(call.To, true); !again {
+					stores.Add(1)
+				}
+			}
+			return simnet.Fate{}
+		})
+		const saves = 30
+		fs := c.Connect("render").FS()
+		for i := range saves {
+			must(fs.WriteFile(ctx, fmt.Sprint(i), []byte("frame")))
+		}
+		must(Await(ctx, c.Healthy))
+		if stores.Load() != placement.Replicas {
+			t.Errorf("%d small saves went to %d stores", saves, stores.Load())
+		}
+		// At one removal a tick, each store's notices go two at a time.
+		notices.Store(0)
+		for i := range saves {
+			must(fs.Unlink(ctx, fmt.Sprint(i)))
+			time.Sleep(250 * time.Millisecond)
+		}
+		must(Await(ctx, c.Tidy))
+		if notices.Load() > 2*saves {
+			t.Errorf("%d removals took %d calls", saves, notices.Load())
+		}
+	})
+}
+
+func TestShardThatIsDownDelaysOnlyItsOwnSnapshots(t *testing.T) {
+	directed(t, Options{Metas: 9, Shards: 2}, func(ctx context.Context, c *Cluster, must func(error)) {
+		fs := c.Connect("render").FS()
+		dirs := map[realm.Shard]string{}
+		for _, dir := range []string{"a", "b"} {
+			must(fs.Mkdir(ctx, dir, 0o755))
+			ref, err := fs.Resolve(ctx, dir)
+			must(err)
+			dirs[realm.Ino(ref.Node.Ino).Shard()] = dir
+		}
+		for _, meta := range c.Metas[6:] { // The crew of shard 2.
+			meta.Kill()
+		}
+		soon, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+		defer cancel()
+		must(fs.Mkdir(soon, dirs[1]+"/.snap/s", 0o755))
+		if fs.Mkdir(soon, dirs[2]+"/.snap/s", 0o755) == nil {
+			t.Error("a snapshot was made without its shard")
+		}
+	})
+}
