@@ -38,16 +38,17 @@ func reportSnapshot(dir string, s client.Snapshot) snapshotReport {
 func newSnapshot() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "snapshot",
-		Short: "Create, list and delete the snapshots of a directory",
-		Long: `Create, list and delete the snapshots of a directory in a mount.
+		Short: "Take, list, compare, roll back to and clone snapshots",
+		Long: `Work with the snapshots of a directory in a mount.
 
-Whoever may write to a directory may do so. mkdir, ls and rmdir in its hidden
-.snap directory do the same.`,
+Whoever may write to a directory may take and delete its snapshots. mkdir, ls and
+rmdir in its hidden .snap directory do the same.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	asJSON := cmd.PersistentFlags().Bool("json", false, "print JSON")
 	cmd.AddCommand(newSnapshotCreate(asJSON), newSnapshotList(asJSON), newSnapshotDelete(asJSON))
+	cmd.AddCommand(newSnapshotDiff(asJSON), newSnapshotRollback(asJSON), newSnapshotClone(asJSON))
 	return cmd
 }
 

@@ -150,32 +150,37 @@ func Counters(dir string) (client.Counters, error) {
 }
 
 func call(dir string, in request) (out reply, err error) {
+	err = exchange(dir, Ioctl, in, &out)
+	return out, err
+}
+
+func exchange(dir string, ioctl uintptr, in, out any) error {
 	file, err := os.OpenFile(dir, os.O_RDONLY|syscall.O_DIRECTORY, 0)
 	if err != nil {
-		return out, errors.Unwrap(err) // The caller knows the path.
+		return errors.Unwrap(err) // The caller knows the path.
 	}
 	defer file.Close()
 	// Another file system might give the ioctl's number a meaning of its own.
 	var fs unix.Statfs_t
 	if err := unix.Fstatfs(int(file.Fd()), &fs); err != nil {
-		return out, err
+		return err
 	} else if fs.Type != unix.FUSE_SUPER_MAGIC {
-		return out, ErrNotMounted
+		return ErrNotMounted
 	}
 	buffer := make([]byte, bufferSize)
 	if err := encode(buffer, in); err != nil {
-		return out, err
+		return err
 	}
-	_, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), Ioctl, uintptr(unsafe.Pointer(&buffer[0])))
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), ioctl, uintptr(unsafe.Pointer(&buffer[0])))
 	if errno == syscall.ENOTTY || errno == syscall.ENOSYS {
-		return out, ErrNotMounted
+		return ErrNotMounted
 	} else if errno != 0 {
-		return out, errno
+		return errno
 	}
-	if err := decode(buffer, &out); err != nil {
-		return out, fmt.Errorf("%w: %w", ErrNotMounted, err)
+	if err := decode(buffer, out); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotMounted, err)
 	}
-	return out, nil
+	return nil
 }
 
 func encode(buffer []byte, value any) error {

@@ -35,6 +35,7 @@ var mayImport = map[string][]string{
 	"internal/meta":            {"internal/replica", "internal/timeline", "internal/shard"},
 	"internal/store":           nil,
 
+	"internal/frames":  nil,
 	"internal/compare": nil,
 	"client":           {"internal/compare", "internal/wire/transport"},
 	"internal/control": {"client"},
@@ -49,7 +50,7 @@ var mayImport = map[string][]string{
 	"internal/lab/history": nil,
 	"internal/cli": {
 		"client", "internal/admin", "internal/control", "internal/lab", "internal/lab/history",
-		"internal/meta", "internal/mount", "internal/store", "internal/wire/transport",
+		"internal/frames", "internal/meta", "internal/mount", "internal/store", "internal/wire/transport",
 	},
 	"cmd":   {"internal/cli"},
 	"tools": nil,

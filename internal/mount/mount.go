@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/control"
 )
 
 // maxRequest is the most that the kernel reads or writes in one request.
@@ -51,6 +52,7 @@ type fileSystem struct {
 	server *fuse.Server
 	log    *slog.Logger
 	table  *table
+	desk   control.Desk
 	files  handles[client.File]
 	dirs   handles[listing]
 }

@@ -1,0 +1,173 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+// previewLines is how much of the changes a rollback shows before it asks.
+const previewLines = 40
+
+// restoreReport is a rollback or a clone in --json.
+type restoreReport struct {
+	Path        string          `json:"path"`
+	Snapshot    snapshotReport  `json:"snapshot"`
+	Undo        *snapshotReport `json:"undo,omitempty"`
+	Destination string          `json:"destination,omitempty"`
+}
+
+func newSnapshotRollback(asJSON *bool) *cobra.Command {
+	var yes bool
+	cmd := &cobra.Command{
+		Use:   "rollback PATH NAME",
+		Short: "Make a directory or a file what it was in a snapshot",
+		Long: `Make a directory or a file what it was in a snapshot, after showing what will change
+and asking. The snapshot may be that of a directory above, and PATH may have been
+removed since. Root may do this, and the owner of the directory.
+
+It first takes a snapshot of the present state, so it can be undone, and it keeps
+all others. No data is copied, and nobody sees half of it. Programs that are writing
+there get an error. Once it has begun, the cluster finishes it, even if you interrupt.`,
+		Example: `  realmfs snapshot rollback shots/010 before-review
+  realmfs snapshot rollback shots/010/render/beauty.1042.exr before-review --yes`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			report, err := rollBack(cmd, args[0], args[1], yes)
+			if err != nil {
+				return fmt.Errorf("cannot roll %s back to snapshot %q: %w", args[0], args[1], explainRestoreError(err))
+			}
+			if *asJSON {
+				return printJSON(cmd, report)
+			}
+			undo := report.Undo.Name
+			if report.Undo.Inherited { // Its own name finds it too, and is shorter.
+				undo = undo[1:strings.LastIndexByte(undo, '_')]
+			}
+			cmd.Printf("Rolled %s back to %s. To undo that:\n  realmfs snapshot rollback %s %s\n", args[0], args[1], shellWord(args[0]), undo)
+			return nil
+		},
+	}
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "don't ask")
+	return cmd
+}
+
+func shellWord(word string) string {
+	if strings.ContainsAny(word, " \t\n'\"\\$`*?[]{}()<>|&;#~!") {
+		return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+	}
+	return word
+}
+
+func rollBack(cmd *cobra.Command, path, name string, yes bool) (*restoreReport, error) {
+	subject, to, err := findSource(path, name)
+	if err != nil {
+		return nil, err
+	}
+	var changes []client.Change
+	if !yes {
+		if changes, err = diff(cmd, subject, to.Sequence, 0); err != nil {
+			return nil, err
+		}
+		cmd.PrintErrf("Rolling back to %s, taken %s, will do this:\n", name, to.Created.Local().Format(time.DateTime))
+		for i := range changes {
+			if change := &changes[i]; change.Kind == client.Renamed {
+				change.Path, change.From = change.From, change.Path
+			}
+		}
+		verbs := map[client.ChangeKind]string{client.Added: "remove", client.Changed: "revert", client.Removed: "restore", client.Renamed: "rename"}
+		printChanges(cmd.ErrOrStderr(), changes, previewLines, func(kind client.ChangeKind) string { return verbs[kind] })
+		if !confirm(cmd, "Roll "+path+" back? The present state is kept as a snapshot, but open files lose unconfirmed writes.") {
+			return nil, errors.New("not confirmed; answer y, or pass --yes")
+		}
+	}
+	progress, erase := showProgress(cmd, "Rolling back", len(changes))
+	defer erase()
+	undo, err := subject.Rollback(to.Sequence, progress)
+	return &restoreReport{Path: path, Snapshot: reportSnapshot(subject.Dir, to), Undo: new(reportSnapshot(subject.Dir, undo))}, err
+}
+
+// findSource is findSubject, for something that the snapshot must have.
+func findSource(path, name string) (control.Subject, client.Snapshot, error) {
+	subject, snapshots, err := findSubject(path, name)
+	if err != nil {
+		return subject, client.Snapshot{}, err
+	}
+	if _, err = os.Lstat(strings.Join([]string{subject.Dir, realm.SnapDir, snapshots[0].Name, subject.Name}, "/")); errors.Is(err, os.ErrNotExist) {
+		return subject, snapshots[0], errors.New("it did not exist then")
+	}
+	return subject, snapshots[0], nil
+}
+
+func newSnapshotClone(asJSON *bool) *cobra.Command {
+	return &cobra.Command{
+		Use:   "clone PATH NAME DESTINATION",
+		Short: "Make a writable copy of a snapshot, without copying data",
+		Long: `Make DESTINATION a writable copy of a directory or a file, as it was in a snapshot.
+DESTINATION must not exist, and must be in the same mount.
+
+The clone appears whole or not at all, keeps all owners and modes, takes no space
+for data until it is written to, and outlives the snapshot. Once it has begun, the
+cluster finishes it, even if you interrupt.`,
+		Example: `  realmfs snapshot clone shots/010 approved shots/010-relight
+  realmfs snapshot clone shots/010/comp.nk monday shots/010/comp-monday.nk`,
+		Args: cobra.ExactArgs(3),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			report, err := clone(cmd, args[0], args[1], args[2])
+			if err != nil {
+				return fmt.Errorf("cannot clone %s from snapshot %q to %s: %w", args[0], args[1], args[2], explainRestoreError(err))
+			}
+			if *asJSON {
+				return printJSON(cmd, report)
+			}
+			cmd.Println("Cloned to", args[2])
+			return nil
+		},
+	}
+}
+
+func clone(cmd *cobra.Command, path, name, destination string) (*restoreReport, error) {
+	subject, from, err := findSource(path, name)
+	if err != nil {
+		return nil, err
+	}
+	target := splitPath(destination)
+	if _, err := os.Stat(target.Dir); err != nil {
+		return nil, fmt.Errorf("%s: %w", target.Dir, errors.Unwrap(err))
+	}
+	if target.Name == "" || target.Name == "." || target.Name == ".." {
+		return nil, syscall.EEXIST
+	}
+	progress, erase := showProgress(cmd, "Cloning", 0)
+	defer erase()
+	err = subject.Clone(from.Sequence, target, progress)
+	return &restoreReport{Path: path, Snapshot: reportSnapshot(subject.Dir, from), Destination: destination}, err
+}
+
+func explainRestoreError(err error) error {
+	if blocked, ok := errors.AsType[*client.InTheWay](err); ok {
+		return fmt.Errorf("that would remove %q, which has snapshots of its own; delete those, or move it elsewhere", blocked.Path)
+	}
+	switch {
+	case errors.Is(err, syscall.ENOTEMPTY):
+		return errors.New("that would remove a directory which has snapshots of its own")
+	case errors.Is(err, syscall.EEXIST):
+		return errors.New("the destination exists")
+	case errors.Is(err, syscall.EXDEV):
+		return errors.New("the destination is in another mount")
+	case errors.Is(err, syscall.EPERM):
+		return errors.New("only root and the owner of the directory may do that")
+	case errors.Is(err, syscall.EROFS):
+		return errors.New("that path is in .snap; give the live one")
+	}
+	return err
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/control"
+)
+
+var errNoSnapshot = errors.New("no snapshot of that name holds it; see 'realmfs snapshot list'")
+
+// splitPath leaves any ".." for the kernel to resolve.
+func splitPath(path string) control.Subject {
+	dir, name := filepath.Split(strings.TrimRight(path, "/"))
+	if dir == "" {
+		dir = "."
+	}
+	return control.Subject{Dir: dir, Name: name}
+}
+
+// findSubject takes a path for the directory that it leads to, if the snapshots
+// hold that. Otherwise it is a name in its parent: a file, or what has since been
+// removed or replaced.
+func findSubject(path string, names ...string) (subject control.Subject, snapshots []client.Snapshot, err error) {
+	find := func() error {
+		snapshots = nil
+		for _, name := range names {
+			snapshot, err := control.FindSnapshot(subject.Dir, name)
+			if err != nil {
+				return err
+			}
+			snapshots = append(snapshots, snapshot)
+		}
+		return nil
+	}
+	if info, err := os.Lstat(path); err == nil && info.IsDir() {
+		subject = control.Subject{Dir: path}
+		if err := find(); !errors.Is(err, syscall.ENOENT) {
+			return subject, snapshots, err
+		}
+	}
+	if subject = splitPath(path); subject.Name == "" || subject.Name == "." || subject.Name == ".." {
+		return subject, nil, errNoSnapshot
+	}
+	if _, err := os.Stat(subject.Dir); err != nil {
+		return subject, nil, fmt.Errorf("%s: %w", subject.Dir, errors.Unwrap(err))
+	}
+	_, exists := os.Lstat(path)
+	if err = find(); errors.Is(err, syscall.ENOENT) || errors.Is(err, control.ErrNotMounted) && exists == nil && isMounted(path) {
+		err = errNoSnapshot
+	}
+	return subject, snapshots, err
+}
+
+func isMounted(dir string) bool {
+	_, err := control.Counters(dir)
+	return err == nil
+}
+
+// showProgress returns what keeps a line up to date on a terminal, and nil elsewhere.
+// The total may be 0 if it is not known.
+func showProgress(cmd *cobra.Command, doing string, total int) (progress func(uint64), erase func()) {
+	const width = 30
+	out := cmd.ErrOrStderr()
+	file, isFile := out.(*os.File)
+	if !isFile {
+		return nil, func() {}
+	}
+	if _, err := unix.IoctlGetTermios(int(file.Fd()), unix.TCGETS); err != nil {
+		return nil, func() {}
+	}
+	ticks := 0
+	return func(names uint64) {
+		ticks++
+		bar := strings.Repeat(" ", ticks%(width-2)) + "==="
+		if total > 0 {
+			bar = strings.Repeat("=", int(min(names*width/uint64(total), width)))
+		}
+		fmt.Fprintf(out, "\r\x1b[K%s [%-*s] %d names", doing, width, bar, names)
+	}, func() { _, _ = io.WriteString(out, "\r\x1b[K") }
+}

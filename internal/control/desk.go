@@ -1,0 +1,187 @@
+package control
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// A diff, a rollback or a clone takes several messages: one that does the work and
+// returns when it is done, others that ask for its progress meanwhile, and more that
+// fetch a result which is too large for one. A token, which the caller draws, ties
+// them to a folder on the mount's Desk.
+
+const (
+	// DeskIoctl carries those messages.
+	DeskIoctl = Ioctl | 0x80
+
+	maxFolders = 64
+	folderLife = time.Minute
+	chunkSize  = 11000 // So much fits, in base 64.
+)
+
+const (
+	opFind     operation = "find"
+	opDiff     operation = "diff"
+	opRollback operation = "rollback"
+	opOffer    operation = "offer" // Names the source of a clone, on that directory.
+	opClone    operation = "clone"
+	opProgress operation = "progress"
+	opFetch    operation = "fetch"
+)
+
+type deskRequest struct {
+	Operation operation
+	Token     uint64
+	Name      []byte // In the directory; of the snapshot for opFind.
+	From, To  uint64 // Sequences.
+	Offset    int
+}
+
+type deskReply struct {
+	Snapshot snapshot
+	InTheWay []byte
+	Names    uint64
+	Chunk    []byte
+	More     bool
+}
+
+// Source is what a clone is made from.
+type Source struct {
+	At       client.Place
+	Snapshot client.Snapshot
+}
+
+// Reviewer is the mount's side: an open directory, as its caller may use it. An
+// empty name means the directory itself.
+type Reviewer interface {
+	UID() uint32
+	FindSnapshot(name string) (client.Snapshot, error)
+	Diff(name string, from, to uint64, progress func(uint64)) ([]client.Change, error)
+	Rollback(name string, to uint64, progress func(uint64)) (undo client.Snapshot, err error)
+	Offer(name string, from uint64) (Source, error)
+	Clone(source Source, name string, progress func(uint64)) error
+}
+
+// Desk keeps what must last from one message to the next. The zero value is ready.
+type Desk struct {
+	mu      sync.Mutex
+	folders map[folderKey]*folder
+}
+
+type folderKey struct {
+	uid   uint32
+	token uint64
+}
+
+type folder struct {
+	names atomic.Uint64
+
+	// Desk.mu guards these. A folder whose work is under way has no expiry.
+	expires time.Time
+	source  *Source
+	result  []byte
+}
+
+// Serve answers one message.
+func (d *Desk) Serve(message, answer []byte, dir Reviewer) (err error) {
+	var in deskRequest
+	if decode(message, &in) != nil {
+		return syscall.EINVAL
+	}
+	var out deskReply
+	switch key := (folderKey{dir.UID(), in.Token}); in.Operation {
+	case opFind:
+		out.Snapshot.Snapshot, err = dir.FindSnapshot(string(in.Name))
+	case opProgress, opFetch:
+		err = d.read(key, in, &out)
+	case opDiff, opRollback, opOffer, opClone:
+		err = d.work(key, in, &out, dir)
+	default:
+		err = syscall.EINVAL
+	}
+	if err != nil {
+		return err
+	}
+	out.Snapshot.Name = []byte(out.Snapshot.Snapshot.Name)
+	return encode(answer, out)
+}
+
+func (d *Desk) work(key folderKey, in deskRequest, out *deskReply, dir Reviewer) (err error) {
+	f, offered := d.open(key)
+	if f == nil {
+		return syscall.EAGAIN
+	}
+	var result bytes.Buffer
+	var source *Source
+	switch name := string(in.Name); {
+	case in.Operation == opDiff:
+		var changes []client.Change
+		if changes, err = dir.Diff(name, in.From, in.To, f.names.Store); err == nil {
+			err = gob.NewEncoder(&result).Encode(changes)
+		}
+	case in.Operation == opRollback:
+		out.Snapshot.Snapshot, err = dir.Rollback(name, in.From, f.names.Store)
+		if blocked, ok := errors.AsType[*client.InTheWay](err); ok {
+			out.InTheWay, err = []byte(blocked.Path[:min(len(blocked.Path), chunkSize)]), nil
+		}
+	case in.Operation == opOffer:
+		source = new(Source)
+		*source, err = dir.Offer(name, in.From)
+	case offered == nil:
+		err = syscall.EXDEV // The source is in another mount.
+	default:
+		err = dir.Clone(*offered, name, f.names.Store)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f.expires, f.source, f.result = time.Now().Add(folderLife), source, result.Bytes()
+	if err != nil || source == nil && result.Len() == 0 {
+		delete(d.folders, key)
+	}
+	return err
+}
+
+// open returns an empty folder, or nil if there is no room, and what was on offer.
+func (d *Desk) open(key folderKey) (f *folder, offered *Source) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	maps.DeleteFunc(d.folders, func(_ folderKey, f *folder) bool { return !f.expires.IsZero() && time.Now().After(f.expires) })
+	if earlier := d.folders[key]; earlier != nil && !earlier.expires.IsZero() {
+		offered = earlier.source
+	} else if earlier != nil || len(d.folders) >= maxFolders {
+		return nil, nil
+	}
+	if d.folders == nil {
+		d.folders = map[folderKey]*folder{}
+	}
+	d.folders[key] = &folder{}
+	return d.folders[key], offered
+}
+
+func (d *Desk) read(key folderKey, in deskRequest, out *deskReply) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f := d.folders[key]
+	switch {
+	case f == nil:
+		return syscall.ETIMEDOUT
+	case in.Operation == opProgress:
+		out.Names = f.names.Load()
+	case in.Offset < 0 || in.Offset >= len(f.result):
+		return syscall.EINVAL
+	default:
+		out.Chunk = f.result[in.Offset:min(in.Offset+chunkSize, len(f.result))]
+		if f.expires, out.More = time.Now().Add(folderLife), in.Offset+chunkSize < len(f.result); !out.More {
+			delete(d.folders, key)
+		}
+	}
+	return nil
+}

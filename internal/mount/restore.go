@@ -1,0 +1,145 @@
+package mount
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/control"
+)
+
+// reviewer implements control.Reviewer, and checks the permissions.
+type reviewer struct{ *request }
+
+func (r reviewer) UID() uint32 { return r.caller.Uid }
+
+func (r reviewer) at(name string) client.Place { return client.Place{Dir: r.node.id, Name: name} }
+
+// dir returns the directory's attributes, if it is live and the caller has this access.
+func (r reviewer) dir(want uint32) (client.Attr, error) {
+	if r.node.id.ReadOnly() {
+		return client.Attr{}, syscall.EROFS
+	}
+	attr, err := r.client.Stat(r.ctx, client.Ref{Node: r.node.id}, client.Latest)
+	if err == nil && !mayAccess(r.caller, attr, want) {
+		err = syscall.EACCES
+	}
+	return attr, err
+}
+
+func (r reviewer) FindSnapshot(name string) (client.Snapshot, error) {
+	if _, err := r.dir(fuse.X_OK); err != nil {
+		return client.Snapshot{}, err
+	}
+	return r.client.FindSnapshot(r.ctx, client.Ref{Node: r.node.id}, name)
+}
+
+func (r reviewer) snapshot(sequence uint64) (client.Snapshot, error) {
+	holders, err := r.client.Snapshots(r.ctx, client.Ref{Node: r.node.id})
+	if i := slices.IndexFunc(holders, func(s client.Snapshot) bool { return s.Sequence == sequence }); i >= 0 {
+		return holders[i], nil
+	} else if err == nil {
+		err = syscall.ENOENT
+	}
+	return client.Snapshot{}, err
+}
+
+func (r reviewer) Diff(name string, from, to uint64, progress func(uint64)) ([]client.Change, error) {
+	if _, err := r.dir(fuse.X_OK); err != nil {
+		return nil, err
+	}
+	options := client.DiffOptions{Progress: progress}
+	if r.caller.Uid != 0 {
+		known := map[[3]uint32]bool{} // Looking up the caller's groups is slow.
+		options.MayList = func(dir client.Attr) bool {
+			key := [3]uint32{dir.Mode, dir.UID, dir.GID}
+			if _, ok := known[key]; !ok {
+				known[key] = mayAccess(r.caller, dir, fuse.R_OK|fuse.X_OK)
+			}
+			return known[key]
+		}
+	}
+	return r.client.Diff(r.ctx, r.at(name), from, to, options)
+}
+
+// Rollback takes more than the right to write, since it changes everyone's files.
+func (r reviewer) Rollback(name string, to uint64, progress func(uint64)) (client.Snapshot, error) {
+	dir, err := r.dir(fuse.X_OK)
+	if err != nil {
+		return client.Snapshot{}, err
+	} else if r.caller.Uid != 0 && r.caller.Uid != dir.UID {
+		return client.Snapshot{}, syscall.EPERM
+	}
+	snapshot, err := r.snapshot(to)
+	if err != nil {
+		return client.Snapshot{}, err
+	}
+	defer r.outdate(r.node)
+	return r.client.Rollback(r.ctx, r.at(name), snapshot, client.RestoreOptions{UID: r.caller.Uid, Progress: progress})
+}
+
+// Offer asks for what reading the source through .snap would. The clone keeps all
+// owners and modes, so it shows nobody more than the snapshot does.
+func (r reviewer) Offer(name string, from uint64) (source control.Source, err error) {
+	if _, err := r.dir(fuse.X_OK); err != nil {
+		return source, err
+	}
+	if source.Snapshot, err = r.snapshot(from); err != nil {
+		return source, err
+	}
+	then, err := r.client.Stat(r.ctx, client.Ref{Node: client.Node{Snapshot: from, Ino: r.node.id.Ino}}, client.Latest)
+	if source.At = r.at(name); err == nil && !mayAccess(r.caller, then, fuse.X_OK) {
+		err = syscall.EACCES
+	}
+	return source, err
+}
+
+func (r reviewer) Clone(source control.Source, name string, progress func(uint64)) error {
+	if _, err := r.dir(fuse.W_OK | fuse.X_OK); err != nil {
+		return err
+	}
+	defer r.forgetAttr(r.node)
+	return r.client.Clone(r.ctx, source.At, source.Snapshot, r.at(name), client.RestoreOptions{Progress: progress})
+}
+
+// outdate makes the kernel ask again about all that it has cached below a directory,
+// so that even a stat shows this mount's own rollback at once. A directory that is
+// still there keeps its dentry, which may be somebody's working directory.
+func (r reviewer) outdate(top *node) {
+	r.forgetAttr(top)
+	for _, e := range r.table.followedBelow(top) {
+		if e.child.id.IsDir() {
+			attr, err := r.client.Lookup(r.ctx, client.Place{Dir: e.parent.id, Name: e.name}, client.Latest)
+			if r.forgetAttr(e.child); err == nil && attr.Node == e.child.id {
+				continue
+			}
+		}
+		r.server.EntryNotify(e.parent.number, e.name)
+		r.table.evicted(e)
+	}
+}
+
+// followedBelow returns the live edges under a directory that the kernel follows
+// without asking.
+func (t *table) followedBelow(top *node) (edges []*edge) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now, seen := time.Now(), map[*node]bool{top: true} // Stale edges can form a loop.
+	for dirs := []*node{top}; len(dirs) > 0; dirs = dirs[1:] {
+		for _, e := range dirs[0].dentries {
+			if e.child.id.ReadOnly() {
+				continue
+			}
+			if now.Before(e.expires) {
+				edges = append(edges, e)
+			}
+			if e.child.id.IsDir() && !seen[e.child] {
+				seen[e.child], dirs = true, append(dirs, e.child)
+			}
+		}
+	}
+	return edges
+}
