@@ -42,15 +42,24 @@ a fast disk of its own was not measured.
 
 ## Memory
 
-The engine alone, with 40 MiB of caches, writing tiny versions; one run each, on a busy machine:
+The engine alone, with 40 MiB of caches, writing tiny versions, on a busy machine:
 
 | largest size, MiB, after | 1 million | 2 million | 3 million |
 |---|--:|--:|--:|
 | glibc's default, two runs | 100, 125 | 116, 153 | 125, 158 |
-| one malloc arena | 64 | 67 | |
+| one malloc arena, two runs | 64, 65 | 67, 67 | 69 (and 74 after 4) |
 
 Go's share stayed near 25 MiB. The rest was Pebble's freed blocks, spread over an arena for each
 thread. `internal/cli/malloc.go` sets the limit.
+
+## Disk use
+
+Spares used to be up to eight segments, and now cover two seconds of writing. We cannot show a gain:
+after 7 s of the main job the stores took 3,801 to 3,867 MiB, against 3,712 to 3,731 before, since
+whole segments are allocated ahead. One run of 30 s, on a busy machine, ended with 1,646 MiB stored in
+3,816, and 3.42 bytes written for each byte saved; ten idle seconds later the data directories took
+1,406 MiB. While clients write, a segment is left alone until half of it is garbage, so expect up to
+twice the live data, and a few segments more for each store.
 
 ## Pacing repair by bytes did not help
 
