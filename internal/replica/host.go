@@ -131,8 +131,7 @@ type Host struct {
 	askers      []uint64 // By member, the run that polled last.
 	polls       uint64   // How often askers has changed.
 	challenge   uint64
-	majorities  uint64 // How often the groups that it leads have been answered by one.
-	gapTimer    bool   // A call of skipGaps is on its way.
+	gapTimer    bool // A call of skipGaps is on its way.
 	flushing    bool
 }
 

@@ -50,10 +50,6 @@ type link struct {
 	sent    uint64
 	reached map[uint32]entryID // By group, the term and index last sent or acknowledged.
 
-	decisive uint64 // Host.majorities, when it last completed one.
-	flushed  time.Time
-	waiting  bool // For the end of a pace.
-
 	// From the peer's latest batch.
 	run, polls, challenge, echo uint64
 	received                    uint64
@@ -66,7 +62,7 @@ type urgency int
 
 const (
 	routine urgency = iota // Nobody waits for it: with the next batch or tick.
-	paced                  // See pace.go.
+	prompt                 // At once, unless the peer is silent: if it is paused, all piles up.
 	urgent
 )
 
@@ -104,7 +100,7 @@ func (l *link) enqueue(g *Group, m *raftpb.Message) {
 func (l *link) weigh(m *pb.RaftMessage) urgency {
 	switch raftpb.MessageType(m.Type) {
 	case raftpb.MsgHeartbeat:
-		return paced
+		return prompt
 	case raftpb.MsgHeartbeatResp:
 		if len(m.Context) == 0 && l.reached[m.Group].term == m.Term {
 			return routine
@@ -114,7 +110,7 @@ func (l *link) weigh(m *pb.RaftMessage) urgency {
 		if !l.reach(m) && len(m.Entries) == 0 {
 			return routine
 		}
-		return paced
+		return prompt
 	case raftpb.MsgAppResp:
 		if !m.Reject && !l.reach(m) {
 			return routine
@@ -139,7 +135,7 @@ func (h *Host) flushLink(l *link, tick bool) {
 	if tick && (len(l.outbox) > 0 || l.echo != h.challenge) {
 		l.urgency = urgent
 	}
-	for h.started && h.due(l) {
+	for h.started && (l.urgency == urgent || l.urgency == prompt && h.ticks-l.heard <= electionTicks) {
 		n := 0
 		for size := 0; n < len(l.outbox) && size < batchBytes; n++ {
 			size += entryOverhead
@@ -147,7 +143,7 @@ func (h *Host) flushLink(l *link, tick bool) {
 				size += entryOverhead + len(e.Command)
 			}
 		}
-		l.sent, l.flushed = l.sent+1, time.Now()
+		l.sent++
 		id := h.identity()
 		batch := &pb.RaftBatch{
 			Cluster: id.Cluster, Era: id.Era, Tenure: id.Tenure, Run: h.run, Number: l.sent,
@@ -256,14 +252,10 @@ func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
 		return
 	}
 	l.heard = h.ticks
-	majorities := h.majorities
 	for _, m := range batch.Messages {
 		if g := h.Group(realm.Shard(m.Group)); g != nil { // A new one may not be known yet.
 			g.receive(l.peer, m)
 		}
-	}
-	if h.majorities > majorities {
-		l.decisive = h.majorities
 	}
 }
 
