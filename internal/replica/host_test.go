@@ -30,10 +30,10 @@ func TestCommitAndRestart(t *testing.T) {
 					c.t.Errorf("the first start took %v", took)
 				}
 				for g := range c.groups {
-					if leader := c.commit(g, "first"); leader != 0 {
+					if leader := c.commit(g, "first"); leader != g%members {
 						c.t.Errorf("%d leads group %d", leader, g)
 					}
-					if err := c.node(0).groups[g].Barrier(c.t.Context()); err != nil {
+					if err := c.node(g % members).groups[g].Barrier(c.t.Context()); err != nil {
 						c.t.Error(err)
 					}
 					c.fill(g, 20, 10)

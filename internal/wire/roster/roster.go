@@ -141,11 +141,12 @@ func Addresses(crew *pb.Crew) (addresses []string) {
 	return addresses
 }
 
-// Preferred returns the place in its crew from which a group is best led: one
-// seat leads all, so that batches merge, unless its node is being drained.
-func Preferred(c *pb.Cluster, crew *pb.Crew, _ realm.Shard) (place int) {
+// Preferred returns the place in its crew from which a group is best led: the
+// seats take turns, and a node that is being drained leads nothing.
+func Preferred(c *pb.Cluster, crew *pb.Crew, group realm.Shard) (place int) {
+	first := max(0, slices.Index(crew.Groups, uint32(group)))
 	for i := range crew.Seats {
-		if place = i; !slices.Contains(c.Draining, crew.Seats[place].Address) {
+		if place = (first + i) % len(crew.Seats); !slices.Contains(c.Draining, crew.Seats[place].Address) {
 			break
 		}
 	}
