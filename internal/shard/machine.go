@@ -42,7 +42,7 @@ import (
 
 // trimBudget is how many records one command of background work deals with: few
 // enough that a commit behind it does not notice.
-const trimBudget = 64
+const trimBudget = 32
 
 // keys holds the prefixes that the package comment lists.
 type keys struct {
@@ -269,6 +269,7 @@ func (u *update) reap(orphans []*pb.ShardCommand_Orphan) {
 			remains.Inode = u.Edit(ino)
 			u.Drop(remains.Inode)
 			u.totals.Inodes--
+			budget--
 		}
 		for object := range u.Objects(ino, remains.NextObject, objectCount(remains.Inode.Size), realm.Live) {
 			if budget--; budget < 0 {
