@@ -192,3 +192,13 @@ If the heir then said "taking over", it searched again, and waited for the pause
 Each group paid this by itself.
 **Fix.** Probes and searches run beside the call, and silence is noted for the node, not the group
 (`wire/watch.go`). Test: `TestPausedLeaderDoesNotDelayTheWayToItsHeir`.
+
+## A rename succeeded and did nothing
+
+**Symptom.** A stats `tmp`. B renames `tmp` to `out` and writes a new `tmp`. Within a second A renames
+`tmp` to `out`: success, but nothing changed. The history checker met it five times in 35 minutes.
+**Cause.** A's stale name and the fresh one led to the same kernel inode. POSIX says that renaming a file
+onto itself does nothing, so the kernel returned without asking the mount.
+**Fix.** When a lookup in a rename finds an inode that the kernel holds under another name, that name is
+checked, and the caller is turned back if it is stale. No more names are cached than a file has links.
+Test: "a rename whose two names the kernel takes for one file".

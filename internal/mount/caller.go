@@ -87,6 +87,16 @@ func (t thread) isMaking(name string) bool {
 	return len(names) > 0 && slices.Index(names, name) == len(names)-1
 }
 
+// mayBeRenaming reports whether the thread is in a rename, or there is no telling.
+func (t thread) mayBeRenaming() bool {
+	words := t.systemCall()
+	if len(words) == 0 {
+		return true
+	}
+	call, _ := strconv.Atoi(words[0])
+	return call == unix.SYS_RENAMEAT2 || isOldRename(call)
+}
+
 // systemCall returns the number and the arguments of the call that the thread waits in.
 func (t thread) systemCall() []string {
 	for range 100 {

@@ -14,3 +14,5 @@ func oldPathArguments(call int) []int {
 	}
 	return nil
 }
+
+func isOldRename(call int) bool { return call == unix.SYS_RENAME || call == unix.SYS_RENAMEAT }

@@ -20,6 +20,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		attr, err = f.client.Lookup(r.ctx, r.place(r.node, name), client.Latest)
 		return err
 	}, r.node)
+	if err == nil {
+		err = r.checkAliases(name, attr.Node)
+	}
 
 	if _, wrong := errors.AsType[*wrongWay](err); wrong {
 		if r.thread.isMaking(name) {

@@ -3,6 +3,8 @@ package mount
 import (
 	"slices"
 	"time"
+
+	"github.com/realmfs/realmfs/client"
 )
 
 // This is the table's part in checking paths, which check.go explains.
@@ -55,6 +57,24 @@ func (t *table) isPardoned(caller thread, e *edge, now time.Time) bool {
 		}
 	}
 	return t.retrying.has(caller, now)
+}
+
+// aliases returns the other names by which the kernel may just have reached a node,
+// but for those over which the thread has been turned back already.
+func (t *table) aliases(caller thread, dir *node, name string, id client.Node) (found []*edge) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n := t.byKey[dir.keyOf(id)]
+	if n == nil {
+		return nil
+	}
+	for _, e := range n.edges {
+		known := e.stale && slices.Contains(e.cleared, caller) && t.retrying.has(caller, time.Now())
+		if (e.parent != dir || e.name != name) && (e.isHeld() || t.isSuspect(e)) && !known {
+			found = append(found, e)
+		}
+	}
+	return found
 }
 
 // condemn marks the edges as stale, and returns those that this mount has not

@@ -227,7 +227,8 @@ func (t *table) mayCache(caller thread, e *edge, now time.Time) bool {
 			cached++
 		}
 	}
-	return cached < maxCachedLinks
+	// Of more names than links, one is stale, and exchanging the two would do nothing.
+	return cached < min(maxCachedLinks, int(e.child.attr.Nlink))
 }
 
 func (t *table) hold(dir *node, name string, child *node) *edge {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -28,6 +29,7 @@ var pathScenarios = []scenario{
 	{"a directory that moves under its users", testMovesUnderUsers},
 	{"a directory that changes parents on a busy mount", testChangesParents},
 	{"links are never followed to their old target", testSymlinkReplaced},
+	{"a rename whose two names the kernel takes for one file", testRenameOntoMoved},
 	{"a stale hard link", testStaleHardLink},
 	{"a new name is never missing", testNeverMissing},
 	{"two clients create one name", testCreateRace},
@@ -362,5 +364,36 @@ func testListing(t *testing.T, d dirs) {
 	dir.Seek(0, io.SeekStart)
 	if names, err := dir.Readdirnames(0); !slices.Contains(names, "late") {
 		t.Fatalf("rewinding did not show a new name: %v", err)
+	}
+}
+
+// testRenameOntoMoved has B rename a name that it has cached onto the name to
+// which A has moved that very inode.
+func testRenameOntoMoved(t *testing.T, d dirs) {
+	for _, inside := range []string{"", "/file"} {
+		for _, flags := range []uint{0, unix.RENAME_EXCHANGE} {
+			for _, seen := range []bool{false, true} {
+				dir := fmt.Sprint("/", len(inside), flags, seen)
+				a, b := d.a+dir, d.b+dir
+				save := func(text string) {
+					check(t, os.MkdirAll(filepath.Dir(a+"/tmp"+inside), 0o755))
+					write(t, a+"/tmp"+inside, text)
+				}
+				save("one")
+				wantFile(t, b+"/tmp"+inside, "one")
+				check(t, os.Rename(a+"/tmp", a+"/out"))
+				save("two")
+				if seen {
+					wantFile(t, b+"/out"+inside, "one")
+				}
+				err := unix.Renameat2(unix.AT_FDCWD, b+"/tmp", unix.AT_FDCWD, b+"/out", flags)
+				if inside != "" && flags == 0 {
+					wantErrno(t, err, syscall.ENOTEMPTY)
+					continue
+				}
+				check(t, err)
+				wantFile(t, a+"/out"+inside, "two")
+			}
+		}
 	}
 }
