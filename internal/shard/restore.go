@@ -206,12 +206,19 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (cop
 
 func (u *update) restoreName(job *pb.Restore, edit *pb.Edit_Name) {
 	dir := realm.Ino(edit.Dir)
+	if u.Inode(dir, realm.Live) == nil {
+		return
+	}
 	if !edit.Touch {
 		u.SetEntry(dir, edit.Entry)
-	} else if u.Inode(dir, realm.Live) != nil {
-		was := u.Entry(dir, edit.Entry.Name, realm.Live).GetIno()
-		u.editEntry(&pb.Part_EntryEdit{Dir: edit.Dir, Was: was, Entry: edit.Entry}, nil, job.Time)
+		// A diff looks for entries only in the directories whose inodes were rewritten.
+		if u.DirHolder(dir, realm.Span{Died: u.Now}) != 0 {
+			u.Put(u.Edit(dir))
+		}
+		return
 	}
+	was := u.Entry(dir, edit.Entry.Name, realm.Live).GetIno()
+	u.editEntry(&pb.Part_EntryEdit{Dir: edit.Dir, Was: was, Entry: edit.Entry}, nil, job.Time)
 }
 
 func (u *update) restoreLink(job *pb.Restore, edit *pb.Edit_Link) {

@@ -106,6 +106,12 @@ func (w *worker) rollBack(p place, s snapshot, undoName string) (r refusal) {
 	return nil
 }
 
+func (w *worker) planForRestores() call {
+	return pick(w.random, (*worker).planAny, (*worker).planAny, (*worker).planAny, (*worker).planRename, (*worker).planMake,
+		(*worker).planOpen, (*worker).planLink, (*worker).planSetAttr, (*worker).planCreateSnapshot, (*worker).planDeleteSnapshot,
+		(*worker).planRollback, (*worker).planRollback, (*worker).planRollback, (*worker).planDiff, (*worker).planDiff, (*worker).planClone)(w)
+}
+
 // somePast returns a directory or a name in it, and a snapshot that holds the directory.
 func (w *worker) somePast() (dir spot, p place, s snapshot, found bool) {
 	held := slices.DeleteFunc(w.spots((*node).isDir), func(dir spot) bool { return len(w.model.holders(dir.id)) == 0 })
@@ -161,7 +167,7 @@ func (w *worker) planRollback() call {
 	if slices.ContainsFunc(w.handles, func(h *handle) bool { return inside[h.id] }) {
 		return w.planClose()
 	}
-	options := client.RestoreOptions{UndoName: fmt.Sprint(ownPrefix, "undo", w.random.IntN(8))}
+	options := client.RestoreOptions{UndoName: fmt.Sprint(ownPrefix, "undo", w.random.IntN(30))}
 	c := call{text: fmt.Sprintf("roll %v, name %q, back to %s of %d, keeping %s", dir, p.name, s.name, s.dir, options.UndoName), confirms: true}
 	c.do = w.onPast(dir, p, s, func(ctx context.Context, at client.Place, to client.Snapshot) error {
 		_, err := w.client.Rollback(ctx, at, to, options)

@@ -14,9 +14,14 @@ import (
 // TestModel has three clients take turns at random calls on the whole tree, with
 // files left open and dirty, and compares every answer, the live tree and every
 // snapshot with the model. Nothing fails, but messages are repeated and reordered.
-func TestModel(t *testing.T) {
+func TestModel(t *testing.T) { runModel(t, 2, (*worker).planAny) }
+
+// TestRestores is TestModel with a rollback, a clone or a diff every few calls.
+func TestRestores(t *testing.T) { runModel(t, 1, (*worker).planForRestores) }
+
+func runModel(t *testing.T, seeds uint64, plan func(*worker) call) {
 	const rounds, callsPerRound = 3, 100
-	forSeeds(t, 2, func(t *trial) error {
+	forSeeds(t, seeds, func(t *trial) error {
 		ctx, cancel := context.WithTimeout(t.t.Context(), 10*time.Minute)
 		defer cancel()
 		random := t.stream()
@@ -31,7 +36,7 @@ func TestModel(t *testing.T) {
 		w.client = w.clients[0]
 		err := w.adopt(ctx, "/", "", true)
 		for round := 0; round < rounds && err == nil; round++ {
-			if err = w.wander(ctx, callsPerRound); err == nil {
+			if err = w.wander(ctx, callsPerRound, plan); err == nil {
 				err = w.checkpoint(ctx)
 			}
 		}
@@ -42,7 +47,7 @@ func TestModel(t *testing.T) {
 	})
 }
 
-func (w *worker) wander(ctx context.Context, calls int) error {
+func (w *worker) wander(ctx context.Context, calls int, plan func(*worker) call) error {
 	for range calls {
 		if w.oneIn(3) {
 			turn := w.random.IntN(len(w.clients))
@@ -52,7 +57,7 @@ func (w *worker) wander(ctx context.Context, calls int) error {
 		if w.oneIn(20) {
 			time.Sleep(pick(w.random, 5*time.Millisecond, 100*time.Millisecond, 3*time.Second))
 		}
-		if err := w.step(ctx, (*worker).planAny); err != nil {
+		if err := w.step(ctx, plan); err != nil {
 			return err
 		}
 		if w.oneIn(40) {
