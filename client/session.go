@@ -164,6 +164,7 @@ func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*
 		c.heard(change.Position)
 	}
 	c.stores.Update(reply.Map)
+	c.router.SetCrowd(reply.Sessions)
 	c.router.Learn(reply.Roster)
 	c.mu.Lock()
 	defer c.mu.Unlock()

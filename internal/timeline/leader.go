@@ -208,7 +208,7 @@ func (l *leader) heartbeat(_ context.Context, request *pb.HeartbeatRequest) (rep
 		defer l.mu.Unlock()
 		reply = &pb.HeartbeatReply{
 			Map:       l.machine.cluster.Since(realm.Position(request.MapPosition)),
-			FreeBytes: l.free, CapacityBytes: l.capacity, Roster: l.machine.rosterAfter(request.RosterVersion),
+			FreeBytes: l.free, CapacityBytes: l.capacity, Sessions: uint32(len(l.machine.sessions)), Roster: l.machine.rosterAfter(request.RosterVersion),
 		}
 		switch {
 		case id == 0:

@@ -32,6 +32,8 @@ type Router struct {
 	roster atomic.Pointer[pb.Cluster]
 
 	mu       sync.Mutex
+	troubles map[realm.Shard]trouble
+	crowd    time.Duration // The least gap between probes.
 	routes   map[realm.Shard]*route
 	contacts map[string]contact
 	attempts map[*attempt]bool
@@ -48,7 +50,7 @@ type route struct {
 
 // NewRouter returns a router that starts from a roster, which may be empty.
 func NewRouter(node *Node, seeds []string, known *pb.Cluster) *Router {
-	r := &Router{Node: node, seeds: seeds, routes: map[realm.Shard]*route{}, contacts: map[string]contact{}, attempts: map[*attempt]bool{}}
+	r := &Router{Node: node, seeds: seeds, troubles: map[realm.Shard]trouble{}, routes: map[realm.Shard]*route{}, contacts: map[string]contact{}, attempts: map[*attempt]bool{}}
 	r.roster.Store(known)
 	return r
 }
@@ -138,15 +140,18 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 	}
 	ctx, cancel := context.WithCancel(ctx) // Ends the searches.
 	defer cancel()
-	for backoff := (Backoff{}); ; {
+	for backoff, tries := (Backoff{}), 0; ; tries++ {
 		a := r.begin(ctx, group, m.Patient)
 		reply, err := m.Call(a.ctx, r.Node, a.route.address, build())
 		final := err == nil || !Passing(err)
 		if r.end(a, final); final {
 			return reply, err
 		}
+		// The first failure is most often a wrong guess at the leader.
 		if ctx.Err() == nil {
-			r.reroute(ctx, a.route, err)
+			if gap := r.reroute(ctx, a.route, err) - time.Since(a.began); tries > 0 && gap > 0 {
+				_ = Sleep(ctx, gap)
+			}
 		}
 		if backoff.Wait(ctx) != nil {
 			return nil, fmt.Errorf("%w: %w", context.Cause(ctx), err)
@@ -179,12 +184,22 @@ func (r *Router) route(group realm.Shard) *route {
 	return r.routes[group]
 }
 
-func (r *Router) reroute(ctx context.Context, from *route, cause error) {
-	if e, _ := errors.AsType[*Error](cause); slices.Contains(r.Cluster().Metas, e.Leader) {
+// reroute acts on a failed attempt, and returns how long after its start the next is due.
+func (r *Router) reroute(ctx context.Context, from *route, cause error) time.Duration {
+	e, _ := errors.AsType[*Error](cause)
+	hinted := slices.Contains(r.Cluster().Metas, e.Leader)
+	if hinted {
 		r.replace(from, e.Leader)
-	} else if r.Leader(from.group) == from.address {
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.route(from.group).address != from.address {
+		return 0
+	}
+	if !hinted && r.mayProbe(from.group) {
 		go r.search(ctx, from) // A paused node among those asked must not delay the next try.
 	}
+	return r.gap(from.group)
 }
 
 // search asks the rest of a group's crew at once whether they lead it.
@@ -192,7 +207,7 @@ func (r *Router) search(ctx context.Context, from *route) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var probes sync.WaitGroup
-	probes.Go(func() { r.gossip(ctx) })
+	probes.Go(func() { r.gossip(ctx, from.group) })
 	for _, address := range roster.Addresses(roster.CrewOf(r.Cluster(), from.group)) {
 		if address != from.address {
 			probes.Go(func() {
@@ -208,9 +223,9 @@ func (r *Router) search(ctx context.Context, from *route) {
 
 // gossip asks a few meta nodes for their roster, in case the crew has changed. It
 // does without the timeline, whose own crew that may be.
-func (r *Router) gossip(ctx context.Context) {
+func (r *Router) gossip(ctx context.Context, about realm.Shard) {
 	r.mu.Lock()
-	due := time.Since(r.gossiped) >= gossipEvery
+	due := time.Since(r.gossiped) >= max(gossipEvery, 4*r.gap(about))
 	if due {
 		r.gossiped = time.Now()
 	}

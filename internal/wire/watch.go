@@ -68,6 +68,7 @@ func (r *Router) confirm(route *route) {
 	defer r.mu.Unlock()
 	route.heard = time.Now()
 	r.contacts[route.address] = contact{heard: route.heard}
+	r.troubles[route.group] = trouble{next: r.troubles[route.group].next}
 }
 
 func (a *attempt) suspects(now time.Time, node contact) bool {
@@ -82,18 +83,22 @@ func (a *attempt) suspects(now time.Time, node contact) bool {
 func (r *Router) watch() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now, searched, probed := time.Now(), map[*route]bool{}, map[string]bool{}
+	now, allowed, probed := time.Now(), map[*route]bool{}, map[string]bool{}
 	for a := range r.attempts {
 		route, node := a.route, r.contacts[a.route.address]
 		if now.Sub(a.began) >= attemptLimit {
 			a.cancel()
 			continue
 		}
-		if node.probed && !searched[route] {
-			searched[route] = true
+		probe := !probed[route.address] && a.suspects(now, node)
+		if !node.probed && !probe || !allowed[route] && !r.mayProbe(route.group) {
+			continue
+		}
+		if node.probed && !allowed[route] {
 			go r.search(a.ctx, route)
 		}
-		if !probed[route.address] && a.suspects(now, node) {
+		allowed[route] = true
+		if probe {
 			probed[route.address] = true
 			go r.probe(a.ctx, route)
 		}

@@ -293,8 +293,9 @@ type HeartbeatReply struct {
 	Map           *MapChange             `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`                               // Always set; without records if nothing is new.
 	FreeBytes     uint64                 `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"` // For files, so after replication.
 	CapacityBytes uint64                 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	Reset_        bool                   `protobuf:"varint,4,opt,name=reset,proto3" json:"reset,omitempty"`   // To a stuck client: an operator says to carry on.
-	Roster        *Cluster               `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"` // If it is newer.
+	Reset_        bool                   `protobuf:"varint,4,opt,name=reset,proto3" json:"reset,omitempty"`        // To a stuck client: an operator says to carry on.
+	Roster        *Cluster               `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"`      // If it is newer.
+	Sessions      uint32                 `protobuf:"varint,11,opt,name=sessions,proto3" json:"sessions,omitempty"` // The more there are, the less eagerly each should retry.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +363,13 @@ func (x *HeartbeatReply) GetRoster() *Cluster {
 		return x.Roster
 	}
 	return nil
+}
+
+func (x *HeartbeatReply) GetSessions() uint32 {
+	if x != nil {
+		return x.Sessions
+	}
+	return 0
 }
 
 type SessionsReply struct {
@@ -1387,7 +1395,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x14\n" +
 	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12%\n" +
 	"\x0eroster_version\x18\n" +
-	" \x01(\x04R\rrosterVersion\"\xbc\x01\n" +
+	" \x01(\x04R\rrosterVersion\"\xd8\x01\n" +
 	"\x0eHeartbeatReply\x12$\n" +
 	"\x03map\x18\x01 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x1d\n" +
 	"\n" +
@@ -1395,7 +1403,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12\x14\n" +
 	"\x05reset\x18\x04 \x01(\bR\x05reset\x12(\n" +
 	"\x06roster\x18\n" +
-	" \x01(\v2\x10.realmfs.ClusterR\x06roster\"\xbb\x01\n" +
+	" \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x1a\n" +
+	"\bsessions\x18\v \x01(\rR\bsessions\"\xbb\x01\n" +
 	"\rSessionsReply\x128\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1c.realmfs.SessionsReply.StateR\bsessions\x1ap\n" +
 	"\x05State\x12*\n" +
