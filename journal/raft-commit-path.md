@@ -4,7 +4,7 @@ A save commits twice (create, close), so this path is in its p99 twice.
 
 - **One log for all groups.** While the disk syncs one write, the next gathers every group's
   entries. A log for each group would sync once per group. The log is a Pebble; segment files of
-  our own might sync faster, and were not tried.
+  our own would sync a little faster (see [metadata-speed.md](metadata-speed.md)).
 - **The leader's disk is only one of three.** etcd raft, with asynchronous writes, applies an
   entry only when the local disk has it, so a slow sync at the leader delays the answer although
   two followers have committed. We tell Raft at once that an entry is stored, keep it in memory,
@@ -14,7 +14,7 @@ A save commits twice (create, close), so this path is in its p99 twice.
 - **The state has no write-ahead log.** The Raft log is one already. It is truncated only after
   a flush of the state, when some group has twice the 4 MiB that it keeps for stragglers. A
   leader keeps up to 1 GiB for a live follower, or a long state transfer could never catch up.
-- **Batches do not wait for each other.** Up to 16 calls to a peer are under way. They are
+- **Batches do not wait for each other.** They go one way (at first they were calls). They are
   numbered, and one that overtakes another waits up to 10 ms for it.
 - **Routine answers wait for company.** A reply to a plain heartbeat, or a repeated
   acknowledgement, goes with the next batch or tick instead of costing a call.
