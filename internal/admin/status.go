@@ -280,6 +280,9 @@ func (s *survey) metaBehind(status *pb.MetaStatus) string {
 	if status.Tenure != roster.Tenure(s.roster, status.Address) || len(status.Groups) < len(crew.GetGroups()) {
 		return "has yet to hear of a change to its seat"
 	}
+	if status.Rot != "" {
+		return "has a damaged disk, which it will refill once the other meta nodes are sound: " + status.Rot
+	}
 	if status.Recovering {
 		return "is recovering, and awaits " + cmp.Or(status.Awaits, "the leaders' logs")
 	}

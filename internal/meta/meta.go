@@ -28,6 +28,9 @@ import (
 // DefaultReplaceAfter leaves a machine the time to reboot.
 const DefaultReplaceAfter = 5 * time.Minute
 
+// refillAtMostEvery limits how often a node sets damaged data aside without stopping.
+const refillAtMostEvery = time.Minute
+
 // Config describes one meta node. All the founders of a cluster have the same
 // Metas, Shards and Seats.
 type Config struct {
@@ -58,9 +61,14 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	var refilled time.Time
 	for listed := false; ; {
 		n := &node{Config: config, listed: listed}
-		if err := n.serve(ctx, founding); !errors.Is(err, replica.ErrReseated) {
+		err := n.serve(ctx, founding)
+		// A disk that fails again at once is an operator's business.
+		if errors.Is(err, replica.ErrDamaged) && n.host != nil && time.Since(refilled) > refillAtMostEvery {
+			refilled = time.Now()
+		} else if !errors.Is(err, replica.ErrReseated) {
 			return err
 		}
 		listed = n.listed

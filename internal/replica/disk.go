@@ -13,14 +13,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/realmfs/realmfs/internal/replica/scrub"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // disk is a member's data directory, laid out as identity.go shows.
 type disk struct {
-	fs   vfs.FS
+	fs   *scrub.FS
 	dir  string
 	lock io.Closer
 	fail func(error) // Stops the host.
@@ -28,14 +28,18 @@ type disk struct {
 	log          *pebble.DB
 	state        *pebble.DB
 	tableOptions sstable.WriterOptions // For tables that the state can take in.
+	readOptions  sstable.ReaderOptions
+
+	opened stamp         // The log's last, at the start.
+	synced atomic.Uint64 // The number of its last durable write.
 
 	identity     atomic.Pointer[pb.MetaIdentity] // Replaced, never changed.
 	identityTurn chan struct{}                   // Holds a token while nobody changes it.
 	condemned    atomic.Bool
 }
 
-func openDisk(config Config, fail func(error)) (*disk, error) {
-	d := &disk{fs: config.FS, dir: config.FS.PathJoin(config.Dir, dataDir), fail: fail, identityTurn: make(chan struct{}, 1)}
+func openDisk(life context.Context, config Config, fail func(error)) (*disk, error) {
+	d := &disk{fs: scrub.Wrap(config.FS), dir: config.FS.PathJoin(config.Dir, dataDir), fail: fail, identityTurn: make(chan struct{}, 1)}
 	d.identityTurn <- struct{}{}
 	if err := makeDir(d.fs, d.dir); err != nil {
 		return nil, err
@@ -55,10 +59,18 @@ func openDisk(config Config, fail func(error)) (*disk, error) {
 	options := d.options(config.Log)
 	options.CacheSize, options.MemTableSize = 1<<20, 4<<20
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	var err error
+	proven, err := d.proveSynced()
+	if err != nil {
+		return nil, err
+	}
 	if d.log, err = d.openPebble("log", options); err != nil {
 		return nil, err
 	}
+	if d.opened, err = d.readStamp(proven); err != nil {
+		_ = d.log.Close() // The first error tells more.
+		return nil, cmp.Or(context.Cause(life), err)
+	}
+	d.synced.Store(d.opened.number)
 
 	// Pebble takes the memtables' memory out of the cache, and both grow on demand.
 	options = d.options(config.Log)
@@ -72,7 +84,7 @@ func openDisk(config Config, fail func(error)) (*disk, error) {
 		_ = d.log.Close() // The first error tells more.
 		return nil, err
 	}
-	d.tableOptions = options.MakeWriterOptions(0, d.state.TableFormat())
+	d.tableOptions, d.readOptions = options.MakeWriterOptions(0, d.state.TableFormat()), options.MakeReaderOptions()
 	return d, nil
 }
 
@@ -117,10 +129,12 @@ func (d *disk) openPebble(name string, options *pebble.Options) (*pebble.DB, err
 	return nil, damaged("opening the %s: %v", name, err)
 }
 
-// flush makes all that has been applied durable. Pebble retries a failing flush
-// for ever, hence the context.
-func (d *disk) flush(ctx context.Context) error {
-	flushed, err := d.state.AsyncFlush()
+// flush makes all that has been applied durable.
+func (d *disk) flush(ctx context.Context) error { return flush(ctx, d.state) }
+
+// flush takes a context because Pebble retries a failing flush for ever.
+func flush(ctx context.Context, db *pebble.DB) error {
+	flushed, err := db.AsyncFlush()
 	if err != nil {
 		return err
 	}

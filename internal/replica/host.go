@@ -14,6 +14,7 @@
 //   - No member trusts the disk that it starts on (R15): see recovery.go. Nobody
 //     counts what an earlier run of a member promised: see link.go.
 //   - A node that has lost its seat counts no more, even unawares: see seat.go.
+//   - Rot is not taken for a torn write (stamp.go), and is looked for (repair.go).
 //
 // A command for which Propose has returned survives any crashes, and the loss
 // or rollback of one member's disk at a time.
@@ -33,6 +34,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/replica/scrub"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
@@ -44,6 +46,9 @@ var (
 	Status = wire.Method[pb.Empty, pb.MetaStatus]{ID: 10}
 	// ForceRecovery is the operator's way out of a wait. It may lose data.
 	ForceRecovery = wire.Method[pb.ForceRecoveryRequest, pb.ForceRecoveryReply]{ID: 11}
+	// Scrub reads all the node's files now. It is refused if they have rot that is
+	// yet to be repaired.
+	Scrub = wire.Method[pb.Empty, pb.Empty]{ID: 15}
 
 	sendBatch = wire.Memo[pb.RaftBatch]{ID: 12}
 	sendPoll  = wire.Method[pb.PollRequest, pb.PollReply]{ID: 13}
@@ -116,6 +121,10 @@ type Host struct {
 	trusted atomic.Uint64
 	pause   atomic.Int64 // Until the next tick.
 
+	scrubTurn chan struct{} // Holds a token while nobody scrubs.
+	rot       atomic.Pointer[scrub.Rot]
+	rotten    chan struct{} // Closed once rot is set.
+
 	// The rest belongs to the loop.
 	groups      []*Group // In the crew's order.
 	links       []*link  // To the other members.
@@ -151,7 +160,7 @@ func Open(config Config) (*Host, error) {
 		return nil, err
 	}
 	h, err := open(config)
-	if errors.Is(err, errDamaged) {
+	if errors.Is(err, ErrDamaged) {
 		if err = setAside(config, err); err == nil {
 			h, err = open(config)
 		}
@@ -165,6 +174,7 @@ func Open(config Config) (*Host, error) {
 	}
 	Status.Handle(config.Node, h.Status)
 	ForceRecovery.Handle(config.Node, h.forceRecovery)
+	Scrub.Handle(config.Node, h.scrubNow)
 	sendBatch.Handle(config.Node, h.receiveBatch)
 	sendPoll.Handle(config.Node, h.answerPoll)
 	sendChunk.Handle(config.Node, h.receiveChunk)
@@ -183,10 +193,13 @@ func open(config Config) (*Host, error) {
 		sending:   make(chan struct{}, maxTransfers),
 		awaits:    "a first answer from the other meta nodes",
 		challenge: nonce(),
+		scrubTurn: make(chan struct{}, 1),
+		rotten:    make(chan struct{}),
 	}
+	h.scrubTurn <- struct{}{}
 	h.life, h.stop = context.WithCancelCause(context.Background())
 	var err error
-	if h.disk, err = openDisk(config, h.stop); err != nil {
+	if h.disk, err = openDisk(h.life, config, h.stop); err != nil {
 		return nil, err
 	}
 	crew, place := roster.Seat(h.Roster(), config.Self)
@@ -198,7 +211,7 @@ func open(config Config) (*Host, error) {
 		}
 	}
 	h.byID.Store(&map[realm.Shard]*Group{})
-	h.writer = newLogWriter(h.disk.log)
+	h.writer = newLogWriter(h.disk)
 	if err := h.loadGroups(); err != nil {
 		_ = h.disk.close() // The first error tells more.
 		return nil, err
@@ -209,19 +222,25 @@ func open(config Config) (*Host, error) {
 func (h *Host) loadGroups() (err error) {
 	defer func() {
 		// A machine may meet damage with a panic, or with an error of its own.
-		if cause := context.Cause(h.life); errors.Is(cause, errDamaged) {
+		if cause := context.Cause(h.life); errors.Is(cause, ErrDamaged) {
 			_, err = recover(), cause
 		}
 	}()
-	return h.takeRoster(h.identity())
+	if err := h.takeRoster(h.identity()); err != nil {
+		return err
+	}
+	return h.checkShape()
 }
 
 // Run takes part in the groups until the context ends, when it returns nil, or
-// until the member fails. After a failure the process must stop.
+// until the member fails. After a failure other than ErrDamaged or
+// ErrReseated the process must stop.
 func (h *Host) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { h.stop(errStopped) })()
 	h.running = true
 	h.workers.Go(h.writeLog)
+	h.workers.Go(h.keepMark)
+	h.workers.Go(h.keepScrubbing)
 	if h.seats > 0 {
 		h.workers.Go(h.recoverGroups)
 	}
@@ -243,6 +262,7 @@ func (h *Host) Run(ctx context.Context) error {
 // Close releases the disk. Run must have returned, and no View may follow.
 func (h *Host) Close() error {
 	h.stop(errStopped)
+	<-h.scrubTurn
 	for _, g := range h.groups {
 		g.receiving <- struct{}{} // Kept, so that no chunk follows.
 		g.dropIncoming()
@@ -251,7 +271,8 @@ func (h *Host) Close() error {
 	if errors.Is(context.Cause(h.life), errStopped) {
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 		defer cancel()
-		err = h.disk.flush(ctx) // Spares the next start a replay.
+		// The flush spares the next start a replay.
+		err = errors.Join(h.disk.writeMark(h.disk.synced.Load()), h.disk.flush(ctx))
 	}
 	return errors.Join(err, h.disk.close(), h.disk.lock.Close())
 }

@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/replica/scrub"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -226,7 +227,7 @@ func TestOpenRefusesWhatIsNotItsOwn(t *testing.T) {
 		refuses("format version 99", func(config *Config) {
 			config.FS = c.copyDisk(0)
 			future := []byte{0, 0, 0, 99, '?'}
-			d := &disk{fs: config.FS, dir: config.Dir + "/" + dataDir}
+			d := &disk{fs: scrub.Wrap(config.FS), dir: config.Dir + "/" + dataDir}
 			if err := d.writeFile(identityFile, binary.BigEndian.AppendUint32(future, crc32.ChecksumIEEE(future))); err != nil {
 				c.t.Fatal(err)
 			}
@@ -307,7 +308,7 @@ func TestDamageFoundLaterStopsTheMemberUntilItsNextStart(t *testing.T) {
 				c.t.Fatal("the damage was not noticed")
 			}
 		})
-		if <-n.ended; !errors.Is(n.err, errDamaged) {
+		if <-n.ended; !errors.Is(n.err, ErrDamaged) {
 			c.t.Errorf("Run returned %v", n.err)
 		}
 		c.crash(2)

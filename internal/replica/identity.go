@@ -24,6 +24,7 @@ import (
 //	LOCK
 //	raft/identity   whose it is, and the roster
 //	raft/log/       the Raft log of all groups (log.go)
+//	raft/synced     how far the log is known to be durable (stamp.go)
 //	raft/state/     their state (apply.go)
 //	raft/incoming/  state transfers under way; emptied at each start
 //	raft/DAMAGED    if present: why the next start must set raft/ aside
@@ -40,13 +41,16 @@ const (
 	identityFile = "identity"
 	damagedFile  = "DAMAGED"
 	incomingDir  = "incoming"
+
+	maxFileBytes = 256 << 20 // More than the largest write-ahead log.
 )
 
-// errDamaged marks data that cannot be used, and that the others can replace.
-var errDamaged = errors.New("the data is unusable")
+// ErrDamaged marks data that cannot be used, and that the others can replace. If
+// it ends Run, the caller may close the host and open another, which starts empty.
+var ErrDamaged = errors.New("the data is unusable")
 
 func damaged(format string, args ...any) error {
-	return fmt.Errorf("%w: %s", errDamaged, fmt.Sprintf(format, args...))
+	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
 }
 
 func encodeIdentity(id *pb.MetaIdentity) ([]byte, error) {
@@ -132,7 +136,8 @@ func (d *disk) takeSeat(log *slog.Logger) error {
 		log.Warn("this node's seat has gone to another, so its data is dropped")
 	}
 	// The roster is stored, so after a crash this begins again.
-	if err := errors.Join(d.fs.RemoveAll(d.path("log")), d.fs.RemoveAll(d.path("state")), syncDir(d.fs, d.dir)); err != nil {
+	if err := errors.Join(d.fs.RemoveAll(d.path("log")), d.fs.RemoveAll(d.path("state")), d.fs.RemoveAll(d.path(markFile)),
+		syncDir(d.fs, d.dir)); err != nil {
 		return err
 	}
 	return d.storeIdentity(&pb.MetaIdentity{Roster: old.Roster, Address: old.Address, Tenure: tenure, Blank: tenure != 0})
@@ -170,9 +175,11 @@ func (d *disk) changeIdentity(change func(*pb.MetaIdentity) error) error {
 
 // condemn stops the host, and makes its next start an empty one.
 func (d *disk) condemn(reason string) error {
-	err := fmt.Errorf("%w; start this node again, and it will recover from the others", damaged("%s", reason))
+	err := damaged("%s", reason)
 	if !d.condemned.Swap(true) {
-		err = errors.Join(err, d.writeFile(damagedFile, []byte(reason)))
+		if failure := d.writeFile(damagedFile, []byte(reason)); failure != nil {
+			err = fmt.Errorf("%s, and that cannot be recorded: %w", reason, failure)
+		}
 		d.fail(err)
 	}
 	return err
@@ -247,7 +254,7 @@ func (d *disk) readFile(name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := io.ReadAll(io.LimitReader(file, 16<<20))
+	data, err := io.ReadAll(io.LimitReader(file, maxFileBytes))
 	return data, errors.Join(err, file.Close())
 }
 

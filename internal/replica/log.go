@@ -21,12 +21,14 @@ import (
 //	| group (2) | 'b' |             ->  | term (8) | index (8) |  the last entry cut off
 //	| group (2) | 'e' | index (8) | ->  | term (8) | command |
 //	| group (2) | 'v' |             ->  | term (8) | vote (8) |
+//	| 0 (2)     | 'w' |             ->  the last write's stamp (stamp.go)
 //
 // The commit index is not kept: a member starts from what its state has applied.
 const (
 	baseKind  = 'b'
 	entryKind = 'e'
 	voteKind  = 'v'
+	stampKind = 'w'
 
 	// entryOverhead is roughly what an entry costs besides its command.
 	entryOverhead = 64
@@ -81,6 +83,7 @@ type groupLog struct {
 	term, vote uint64
 	applied    entryID // As far as Raft knows; the state may be further.
 	write      uint64  // The number of the write that holds the last change.
+	found      entryID // The last entry that was on the disk at the start.
 
 	base  uint64      // The index of the last entry cut off.
 	slots []slot      // For base and each entry after it.
@@ -112,6 +115,7 @@ func (l *groupLog) load(applied entryID) error {
 	if err != nil {
 		return err
 	}
+	l.found = l.last()
 	if applied.index < l.base {
 		return damaged("the state ends at entry %d, and the log starts after %d", applied.index, l.base)
 	}

@@ -139,7 +139,7 @@ func (h *Host) turn(tick bool) {
 	for _, l := range h.links {
 		h.flushLink(l, tick)
 	}
-	h.writer.submit()
+	h.writer.submit(h.shape)
 }
 
 // pace sets the time until the next tick. Waking up is all that an idle crew
@@ -187,15 +187,20 @@ type logWriter struct {
 	batch  *pebble.Batch
 	number uint64 // Of the write that batch will be.
 	synced uint64 // Of the last that is durable.
+	salt   uint64
 	queue  chan *pebble.Batch
 }
 
-func newLogWriter(db *pebble.DB) logWriter {
-	return logWriter{db: db, batch: db.NewBatch(), number: 1, queue: make(chan *pebble.Batch, 1)}
+func newLogWriter(d *disk) logWriter {
+	return logWriter{
+		db: d.log, batch: d.log.NewBatch(), number: d.opened.number + 1, synced: d.opened.number, salt: d.opened.salt,
+		queue: make(chan *pebble.Batch, 1),
+	}
 }
 
-func (w *logWriter) submit() {
+func (w *logWriter) submit(shape func() uint64) {
 	if w.synced == w.number-1 && !w.batch.Empty() {
+		_ = w.batch.Set(stampKey(), stamp{w.salt, w.number, shape()}.encode(), nil)
 		w.queue <- w.batch
 		w.batch = w.db.NewBatch()
 		w.number++
@@ -218,6 +223,7 @@ func (h *Host) writeLog() {
 			h.stop(fmt.Errorf("syncing the Raft log in %s: %w", h.config.Dir, err))
 			return
 		}
+		h.disk.synced.Add(1)
 		h.report(h.logSynced)
 		_ = batch.Close() // It only goes back to a pool.
 	}

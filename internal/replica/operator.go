@@ -17,6 +17,9 @@ func (h *Host) Status(ctx context.Context, _ *pb.Empty) (*pb.MetaStatus, error) 
 	return inLoop(ctx, h, func() *pb.MetaStatus {
 		id := h.identity()
 		status := &pb.MetaStatus{Address: h.config.Self, Roster: id.Roster, Tenure: id.Tenure, Cluster: id.Roster.Id, Recovering: h.recovering() || id.Blank}
+		if rot := h.rot.Load(); rot != nil {
+			status.Rot = rot.Error()
+		}
 		for _, g := range h.groups {
 			group := g.status()
 			status.Groups = append(status.Groups, group)

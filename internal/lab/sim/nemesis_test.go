@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/replica"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -283,11 +283,14 @@ func (f *fault) destroy(ctx context.Context, server *Server, damage func()) {
 	}
 }
 
-// metasSound never passes after rot. Nothing scrubs a meta's files, so it can look
-// healthy and yet lose its log at its next start.
+// metasSound has the metas read their files, since rot is not repaired before it is found.
 func (f *fault) metasSound(ctx context.Context) error {
-	if slices.ContainsFunc(f.Metas, func(s *Server) bool { return s.rotten.Load() }) {
-		return errors.New("a meta may have rot that it has not found")
+	for _, meta := range f.Metas {
+		if meta.rotten.Load() {
+			if _, err := replica.Scrub.Call(ctx, f.Router.Node, meta.Name, &pb.Empty{}); err != nil {
+				return err
+			}
+		}
 	}
 	return f.MetasHealthy(ctx)
 }

@@ -650,6 +650,7 @@ type MetaStatus struct {
 	Groups        []*MetaStatus_Group `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
 	Roster        *Cluster            `protobuf:"bytes,6,opt,name=roster,proto3" json:"roster,omitempty"`
 	Tenure        uint64              `protobuf:"varint,7,opt,name=tenure,proto3" json:"tenure,omitempty"` // 0 for a spare.
+	Rot           string              `protobuf:"bytes,8,opt,name=rot,proto3" json:"rot,omitempty"`        // What the scrub has found, until the node can start afresh.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,6 +732,13 @@ func (x *MetaStatus) GetTenure() uint64 {
 		return x.Tenure
 	}
 	return 0
+}
+
+func (x *MetaStatus) GetRot() string {
+	if x != nil {
+		return x.Rot
+	}
+	return ""
 }
 
 // ForceRecovery makes a waiting node recover from the members that answer now.
@@ -1118,7 +1126,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x04keys\x18\b \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\t \x03(\fR\x06values\x12\x12\n" +
 	"\x04last\x18\n" +
-	" \x01(\bR\x04last\"\xb4\x03\n" +
+	" \x01(\bR\x04last\"\xc6\x03\n" +
 	"\n" +
 	"MetaStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -1129,7 +1137,8 @@ const file_replica_proto_rawDesc = "" +
 	"\x06awaits\x18\x04 \x01(\tR\x06awaits\x121\n" +
 	"\x06groups\x18\x05 \x03(\v2\x19.realmfs.MetaStatus.GroupR\x06groups\x12(\n" +
 	"\x06roster\x18\x06 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
-	"\x06tenure\x18\a \x01(\x04R\x06tenure\x1a\xc4\x01\n" +
+	"\x06tenure\x18\a \x01(\x04R\x06tenure\x12\x10\n" +
+	"\x03rot\x18\b \x01(\tR\x03rot\x1a\xc4\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
