@@ -2,10 +2,13 @@ package replica
 
 import (
 	"errors"
+	"log/slog"
 	"path"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -35,33 +38,34 @@ func (c *cluster) keepWholeLogs() {
 
 func TestR15TwoRottenLogsDoNotAgreeOnAShorterOne(t *testing.T) {
 	for name, test := range map[string]struct {
-		pattern string
-		at      float64
-		before  func(*cluster)
+		rest time.Duration
+		harm func(c *cluster, m int)
 	}{
-		"in the middle":  {"log/*.log", 0.6, func(*cluster) {}},
-		"the last write": {"log/*.log", 0.999, func(*cluster) { time.Sleep(2 * restAfter) }},
-		"a lost table": {"log/MANIFEST*", 0.5, func(c *cluster) {
-			for range 2 { // The second reuses the file that the first has freed.
-				if err := errors.Join(c.node(a).disk.log.Flush(), c.node(b).disk.log.Flush()); err != nil {
-					c.t.Fatal(err)
-				}
-				c.commit(1, "the log goes on, in another group")
+		"in the middle":  {0, func(c *cluster, m int) { c.rot(m, "log/*.log", 0.6) }},
+		"the last write": {3 * restAfter, func(c *cluster, m int) { c.rot(m, "log/*.log", 0.999) }},
+		// Rot in the manifest can do this, though it mostly leaves plainer traces.
+		"a lost table": {0, func(c *cluster, m int) {
+			db, err := pebble.Open("/data/meta/raft/log", &pebble.Options{FS: c.disks[m], Logger: libraryLog{slog.New(slog.DiscardHandler)}})
+			if err != nil {
+				c.t.Fatal(err)
+			}
+			log := groupLog{}
+			if err := errors.Join(db.DeleteRange(log.key(10), log.key(100), pebble.Sync), db.Close()); err != nil {
+				c.t.Fatal(err)
 			}
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			bubble(t, 3, 2, func(c *cluster) {
+			bubble(t, 3, 1, func(c *cluster) {
 				c.keepWholeLogs()
 				c.up()
 				c.cut([]int{cc}, []int{a, b})
-				c.commit(1, "on A and B only")
 				c.fill(0, 20, 100)
-				test.before(c)
+				time.Sleep(test.rest)
 				c.crash(c.all()...)
 				c.net.Heal()
-				c.rot(a, test.pattern, test.at)
-				c.rot(b, test.pattern, test.at)
+				test.harm(c, a)
+				test.harm(c, b)
 				c.start(c.all()...)
 				c.expectWaiting(a, "2 of the 3 meta nodes have lost their data")
 			})

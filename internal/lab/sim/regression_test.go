@@ -3,7 +3,9 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/replica"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -157,6 +160,26 @@ func TestOutageOfOneGroupFencesNobody(t *testing.T) {
 				store.Start()
 			}
 		})
+	})
+}
+
+func TestMetaWithRotInItsStateRefillsItself(t *testing.T) {
+	play(t, Options{KeepLogBytes: 1 << 10}, func(s *scene) {
+		for i := range 50 {
+			s.must(s.a.WriteFile(s.ctx, fmt.Sprint("x/f", i), []byte("frame")))
+		}
+		time.Sleep(5 * time.Second)
+		victim := s.Metas[2]
+		if victim.Disk().Corrupt(s.random, func(path string) bool { return strings.Contains(path, "/raft/state/MANIFEST") }) == "" {
+			s.t.Fatal("there was nothing to corrupt")
+		}
+		if _, err := replica.Scrub.Call(s.ctx, s.Router.Node, victim.Name, &pb.Empty{}); err == nil {
+			s.t.Fatal("the scrub found nothing")
+		}
+		s.must(Await(s.ctx, func(ctx context.Context) error {
+			_, err := replica.Scrub.Call(ctx, s.Router.Node, victim.Name, &pb.Empty{})
+			return errors.Join(err, s.Tidy(ctx))
+		}))
 	})
 }
 
