@@ -21,6 +21,7 @@ request exactly. Where procfs is closed, or a write() is a larger multiple of 1 
 The narrower window cost saturated large frames nothing (372 and 382 MiB/s, against 375 and 382).
 It has not been tried on a network with long round trips, where it may limit one stream. Four times
 the lone save is still above the goal of three: each commit waits for one round of the stream's syncs.
+Streams have since been made to give way: see [save-path.md](save-path.md).
 
 **Memory.** With a cache of 128 MiB, a mount reached 361 and 415 MiB in those runs, because Go lets
 garbage grow as large as the live heap. The mount now allows 24 MiB or 15% of it, and reached 226

@@ -35,8 +35,9 @@ its base: 1 MiB and a header took 9.9 to 10.8 ms, against 7.7 to 8.0 for the 1 M
 to 7.4 for sending it all again (same runs as above). Sending again can double the bytes. So a
 file's first object now waits 5 ms, or until a second is full, and a small frame is staged once.
 
-**Close after fsync waits for nothing.** Only the lease is left, and its release follows by itself.
-A client that dies in that moment keeps other writers of the file waiting until it is fenced.
+**Close after fsync waits for nothing.** The first fsync gives up the lease ([save-path.md](save-path.md)).
+After several, the release follows the close by itself, and a client that dies in that moment keeps
+other writers of the file waiting until it is fenced.
 
 **After a pause, ask before accepting.** If no heartbeat has been tried for 10 s, the process was
 stopped, and changes wait for one. Otherwise a mount that was idle through a fence would accept a
