@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"runtime"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,10 +14,6 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
-
-// metaProcessors is about as many as a meta node can use. The scheduler would wake
-// and search the others in vain, for each message.
-const metaProcessors = 8
 
 func newMeta() *cobra.Command {
 	var flags serverFlags
@@ -49,9 +43,6 @@ encrypted nor authenticated, so listen only on a network that you trust.`,
 			return flags.run(cmd, func(log *slog.Logger) error {
 				config.Network, config.FS, config.Dir, config.Log = network, vfs.Default, flags.data, log
 				config.Listen, config.Advertise, config.Metas = flags.listen, flags.advertise, flags.metas
-				if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > metaProcessors {
-					runtime.GOMAXPROCS(metaProcessors)
-				}
 				defer steerGarbage(cmd.Context(), metaGarbage)()
 				err := meta.Run(cmd.Context(), config)
 				if errors.Is(err, meta.ErrRemoved) {
