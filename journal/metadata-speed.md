@@ -32,16 +32,6 @@ cell gives all three runs.
 
 These were measured together, not one by one. "After" includes the pacing below.
 
-**Fewer processors.** With `GOMAXPROCS` for the metas alone (at `2b31836`, on another machine):
-
-| | 1 | 2 | 4 | 32 |
-|---|---|---|---|---|
-| Main job: CPU in 2.5 s, s | 2.4, 2.2, 2.1 | 2.7, 2.5, 2.5 | 2.8, 2.7, 2.4 | 2.9, 3.0, 2.6 |
-| 64 KiB files a second | 1,168, 1,380, 1,030 | 2,518, 2,305, 2,104 | 2,581, 2,618, 2,915 | 2,164, 2,415, 2,781 |
-
-Four beat 32 in every round. We set eight, which leaves room for compactions; `GOMAXPROCS` overrides it.
-Eight itself was not measured.
-
 **Smaller background commands.** A command that trimmed 64 records held its shard for 1.3 ms of
 CPU, and one that reaped 64 files for 1.9 ms: too near a fifth of a save. They now take 32
 records, or 16 small files. We did not measure what that does to the p99.
@@ -66,11 +56,26 @@ records, or 16 small files. We did not measure what that does to the p99.
 - **Syncing without the scheduler**, as stores do, was not tried. A leader whose disk hung would
   stop at its next collection, and today it goes on with its followers' disks.
 
+**Fewer processors** (`5a9a64e`). With `GOMAXPROCS` for the metas alone (at `2b31836`, on another machine):
+
+| | 1 | 2 | 4 | 32 |
+|---|---|---|---|---|
+| Main job: CPU in 2.5 s, s | 2.4, 2.2, 2.1 | 2.7, 2.5, 2.5 | 2.8, 2.7, 2.4 | 2.9, 3.0, 2.6 |
+| 64 KiB files a second | 1,168, 1,380, 1,030 | 2,518, 2,305, 2,104 | 2,581, 2,618, 2,915 | 2,164, 2,415, 2,781 |
+
+Four beat 32 in every round, so we set a cap. A second measurement, with 4 KiB files, did not bear
+that out: medians of 3,059, 2,975 and 3,039 a second with 4, 8 and 32, and 1.66, 1.72 and 1.74 ms of
+CPU for each. We took the cap out again.
+
 ## What is left
 
 For small files the profile is now flat: a fifth is applying (on three replicas), a fifth the
 scheduler, a ninth socket writes, and a tenth the log. Another halving needs fewer calls for each
 file, not cheaper ones.
 
-On the machine of the second table, three copies of 1 MiB took 5.0 ms to sync, and 2,700 files of
-64 KiB a second are 540 MiB/s. So that scenario was probably near the limit of the disk.
+Small files stay near 3,000 a second through 8 mounts. We guessed that the disk was the limit, but
+files of 4 KiB go no faster, while 256 clients of the library make 34,000 empty files a second on the
+same metas. That points to each mount's calls, which go in turn, at over 1 ms for a lone create.
+
+With a shard's leader paused at 700 saves of 16 KiB a second, the longest save took 1.42, 1.39 and
+1.50 s, and the longest snapshot request 0.60, 0.59 and 0.73 s (see [bugs.md](bugs.md)).

@@ -1,6 +1,6 @@
 # Two questions about the timeline
 
-All figures are from one busy 32-core machine (load average 30 to 45), with three metas on loopback,
+All figures are from one 32-core virtual machine that ran nothing else, with three metas on loopback,
 without TLS. Neither question was measured on separate machines.
 
 ## Should a confirmation wait until every shard has the newest snapshot?
@@ -12,12 +12,13 @@ that has not. S holds B's file without A's. No promise is broken, as S was still
 Commit `23ffef1` holds each confirmation back until all shards have the newest snapshot. We ran it
 beside a build without the wait, three times:
 
-    realmfs bench --dir DIR --scenario churn --size 16K --rate 300 --duration 3s
+    realmfs bench --dir DIR --scenario churn --size 16K --rate 300 --duration 2500ms
 
-| With 30 snapshots a second | Held back | Not held |
+| | Held back | Not held |
 |---|---|---|
-| p50 save, ms | 9.0, 13.7, 8.0 | 9.3, 12.7, 8.2 |
-| p99 save, ms | 45, 48, 25 | 56, 44, 24 |
+| p99 save with no snapshots, ms | 17.4, 16.0, 15.9 | 15.6, 15.9, 16.6 |
+| p99 save with 30 a second, ms | 16.5, 15.4, 17.2 | 16.2, 16.9, 19.2 |
+| p50 save with 30 a second, ms | 8.2, 8.2, 8.4 | 8.0, 7.9, 8.6 |
 
 We had expected a visible cost, and found none: the shards apply an event at almost the same time.
 
@@ -31,15 +32,16 @@ have to wait as well, for the order to be complete. This is reasoning; we did no
 A mkdir is three commits in turn (prepare, decide, apply), and every shard applies the last. Making
 an empty file is one, and shows the most that a mkdir inside one shard could reach.
 
-    realmfs bench --metas HOST:PORT --clients 256 --workers 256 --scenario directories --duration 2s
+    realmfs bench --metas HOST:PORT --clients 256 --workers 256 --scenario directories --duration 1s
 
 | | Empty files | Directories |
 |---|---|---|
-| One client: p50, ms | 1.3, 1.2, 1.3 | 4.6, 4.4, 4.7 |
-| 256 clients: a second | 20,221, 17,732, 15,427 | 5,521, 4,348, 4,701 |
+| One client: p50, ms | 1.2, 1.4, 1.0 | 4.5, 4.6, 4.2 |
+| 256 clients: a second | 31,184, 34,037, 36,293 | 8,588, 9,277, 9,387 |
 
-So the ceiling is about 4,500 a second here, and more shards will not raise it. A farm makes a
-directory for each pass of a shot, which is hundreds of frames, so its files reach their limit long
+So the ceiling is about 9,000 a second here (4,300 to 5,500 on a busy machine), and more shards
+will not raise it. A farm makes a directory for each pass of a shot, which is hundreds of frames, so
+its files reach their limit long
 before its directories do. **We keep the timeline**, and did not build the other side: shards would no
 longer all know the tree (R1), and a rename or a snapshot would first have to publish a directory.
 Unpacking a source tree from one client is what pays for that.
