@@ -29,8 +29,9 @@ leader. A lease on the directory makes readers wait for a paused writer. A durab
 
 Smaller objects are on their way while the frame is still being written, which took 0.5 ms off a lone
 writer's fsync in one run. The main job did not show it, and every map is four times as long. With
-4 MiB, a lone save was no faster. In the run of large frames that build hung, and a store filled its
-disk; we did not find out why. So the constant cannot simply be raised. 1 MiB stays.
+4 MiB, a lone save was no faster. In the run of large frames that build crashed its stores, and the
+one left filled its disk: the engine keeps an object's blocks in a 16-bit set, which 4 MiB overflows. So
+that side has no figure for large frames, and raising the constant alone no longer compiles. 1 MiB stays.
 
 Tiny files in the inode were not built. We measured the most that they could save: create, 1,000 bytes
 and fsync took 3.1 to 3.4 ms, and the same with a truncation, which stages nothing, 2.4 to 2.7. A fifth

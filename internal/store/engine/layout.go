@@ -69,6 +69,9 @@ func (x extent) clip(start, end uint32) (extent, bool) {
 // blocks is a set of the blocks of a blob.
 type blocks uint16
 
+// Larger objects need a wider set: this overflows if they are raised without one.
+const _ blocks = 1<<maxBlocks - 1
+
 func blocksOf(from, length uint32) blocks {
 	if length == 0 {
 		return 0
