@@ -59,6 +59,7 @@ var serverFaults = []faultKind{
 	{"empty disk", (*fault).emptyDisk},
 	{"old disk", (*fault).oldDisk},
 	{"destroy one of few copies", (*fault).hardCase},
+	{"commit after a holder is gone", (*fault).lateCommit},
 	{"corrupt bytes", (*fault).corrupt},
 }
 
@@ -266,6 +267,10 @@ func (f *fault) fill(ctx context.Context) {
 
 // destroy damages a server's data, unless an earlier loss is still unrepaired.
 func (f *fault) destroy(ctx context.Context, server *Server, damage func()) {
+	f.destroyFor(ctx, server, f.span(), damage)
+}
+
+func (f *fault) destroyFor(ctx context.Context, server *Server, span time.Duration, damage func()) {
 	damaged, repaired := &f.storeDamaged, f.storesSound
 	if slices.Contains(f.Metas, server) {
 		damaged, repaired = &f.metaDamaged, f.metasSound
@@ -274,7 +279,7 @@ func (f *fault) destroy(ctx context.Context, server *Server, damage func()) {
 		return
 	}
 	damage()
-	f.last(ctx, f.span(), server.Name)
+	f.last(ctx, span, server.Name)
 	server.Start()
 	limited, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
@@ -349,6 +354,44 @@ func (f *fault) hardCase(ctx context.Context) {
 		victim.SwapDisk(pick(f.random, simdisk.New(DiskCapacity), f.backups[victim].Copy()))
 		victim.Start()
 	})
+	both.Wait()
+}
+
+// lateCommit holds up commits whose versions only two stores have. One of those goes
+// back to an old disk, and is repaired, which brings back nothing uncommitted. Then
+// the commits arrive, and the other loses its disk before it can pass anything on.
+func (f *fault) lateCommit(ctx context.Context) {
+	gate := make(chan struct{})
+	if !f.dataGate.CompareAndSwap(nil, &gate) {
+		return
+	}
+	order := f.random.Perm(len(f.Stores))
+	first, second, bystander := f.Stores[order[0]], f.Stores[order[1]], f.Stores[order[2]]
+	var mounts []string
+	for _, m := range f.mounts {
+		mounts = append(mounts, m.name)
+	}
+	began, backup := time.Now(), first.Disk().Copy()
+	backup.SetCapacity(DiskCapacity)
+	f.Net.Partition([]string{bystander.Name}, mounts)
+	for range 3 {
+		f.stir()
+		_ = wire.Sleep(ctx, 100*time.Millisecond)
+	}
+	f.destroyFor(ctx, first, 0, func() { first.SwapDisk(backup) })
+	for _, m := range f.mounts {
+		m.hinder(time.Since(began))
+	}
+	f.dataGate.Store(nil)
+	var both sync.WaitGroup
+	other := &fault{nemesis: f.nemesis, random: f.stream(), kind: "partition"}
+	both.Go(func() {
+		other.sever(ctx, "<>", time.Second, []string{second.Name}, []string{first.Name, bystander.Name}, f.mounts...)
+		other.sever(ctx, "<>", 0, []string{bystander.Name}, mounts) // Only to mend it.
+	})
+	close(gate)
+	_ = wire.Sleep(ctx, upTo(f.random, 500*time.Millisecond))
+	f.destroy(ctx, second, func() { second.SwapDisk(simdisk.New(DiskCapacity)) })
 	both.Wait()
 }
 

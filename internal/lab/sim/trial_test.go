@@ -19,9 +19,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 var (
@@ -39,6 +42,8 @@ type trial struct {
 	largeOneIn int
 	// filled is set once disks have been full, so that ENOSPC is a fair answer.
 	filled atomic.Bool
+	// dataGate, while set, holds up the commits that name staged versions.
+	dataGate atomic.Pointer[chan struct{}]
 
 	mu      sync.Mutex
 	streams uint64
@@ -85,8 +90,19 @@ func (t *trial) boot(options Options) {
 		t.counts["calls on the network"]++
 		_, _ = io.WriteString(t.trace, call.From+call.To+strconv.FormatInt(time.Now().UnixNano(), 36))
 		_, _ = t.trace.Write(call.Request.Message)
+		if gate := t.dataGate.Load(); gate != nil && commitsData(call) {
+			return simnet.Fate{HoldRequest: *gate}
+		}
 		return simnet.Fate{}
 	})
+}
+
+func commitsData(call simnet.Call) bool {
+	var commit pb.CommitRequest
+	return call.Request.Method == wire.Commit.ID && proto.Unmarshal(call.Request.Message, &commit) == nil &&
+		slices.ContainsFunc(commit.Steps, func(step *pb.Step) bool {
+			return slices.ContainsFunc(step.GetChanges().GetFiles(), func(file *pb.FileChange) bool { return len(file.Objects) > 0 })
+		})
 }
 
 // stream returns a new source of random numbers.
