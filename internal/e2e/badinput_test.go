@@ -83,26 +83,29 @@ func TestMalformedMessagesCrashNothingAndLoseNothing(t *testing.T) {
 	t.Logf("seed %d", seed)
 	vandal := &vandal{Rand: random.New(random.NewPCG(seed, 0)), session: opened.Session}
 
-	var calls errgroup.Group
-	calls.SetLimit(256)
-	for method := range uint16(100) {
-		for _, message := range vandal.messages(method) {
-			for _, server := range servers {
-				calls.Go(func() error {
-					// Some wait for a position that never comes.
-					ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-					defer cancel()
-					network.Call(ctx, cluster.Address(server), wire.Request{Method: method, Cluster: router.Cluster().Id, Message: message})
-					return nil
-				})
+	assault := func(first, last uint16) {
+		t.Helper()
+		var calls errgroup.Group
+		calls.SetLimit(256)
+		for method := first; method <= last; method++ {
+			for _, message := range vandal.messages(method) {
+				for _, server := range servers {
+					calls.Go(func() error {
+						// Some wait for a position that never comes.
+						ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+						defer cancel()
+						network.Call(ctx, cluster.Address(server), wire.Request{Method: method, Cluster: router.Cluster().Id, Message: message})
+						return nil
+					})
+				}
 			}
 		}
+		calls.Wait()
+		if after := pids(cluster); !maps.Equal(before, after) {
+			t.Fatalf("the processes were %v and are %v", before, after)
+		}
 	}
-	calls.Wait()
-
-	if after := pids(cluster); !maps.Equal(before, after) {
-		t.Fatalf("the processes were %v and are %v", before, after)
-	}
+	assault(0, 99)
 	awaitHealth(t, "--dir", cluster.Dir)
 	// A chmod of the top directory makes sense, and would shut out an ordinary user.
 	_, err = wire.Commit.Ask(t.Context(), router, 1, &pb.CommitRequest{
@@ -113,6 +116,15 @@ func TestMalformedMessagesCrashNothingAndLoseNothing(t *testing.T) {
 	shot.verify(t, cluster.MountPath(0))
 	saveShot(t, cluster.MountPath(0), "next").verify(t, cluster.MountPath(0))
 	succeeds(t, "fsck", "--dir", cluster.Dir)
+
+	// What it says in a store's name is believed, and may do harm, but must crash nothing.
+	timeline, err := wire.TimelineStatus.Ask(t.Context(), router, realm.Timeline, &pb.Empty{})
+	check(t, err)
+	vandal.poses = timeline.Map.Stores
+	assault(wire.Report.ID, wire.Report.ID)
+	assault(wire.Commit.ID, wire.Commit.ID)
+	shot.verify(t, cluster.MountPath(0))
+	awaitHealth(t, "--dir", cluster.Dir)
 }
 
 // sendNoise sends what is no frame of ours, and frames that are too large.
@@ -173,12 +185,13 @@ var requests = sync.OnceValue(func() map[uint16]proto.Message {
 })
 
 // vandal makes requests that decode but make no sense. It has a session of its
-// own, to get past the first checks, and never poses as another client or as a
-// store: nodes do not authenticate, so they would rightly obey that.
+// own, to get past the first checks, and never poses as another client, nor unasked
+// as a store: nodes do not authenticate, so they would rightly obey that.
 type vandal struct {
 	*random.Rand
 	session uint64
 	numbers uint64
+	poses   []*pb.Store
 }
 
 func (v *vandal) messages(method uint16) [][]byte {
@@ -213,6 +226,15 @@ func (v *vandal) fill(message protoreflect.Message) {
 		default:
 			message.Set(field, v.value(field, message.NewField(field)))
 		}
+	}
+	if len(v.poses) == 0 {
+		return
+	}
+	switch store := pick(v, v.poses...); message := message.Interface().(type) {
+	case *pb.StoreStatus:
+		message.Id, message.Incarnation = store.Id, store.Incarnation
+	case *pb.Staged_Holder:
+		message.Store, message.Incarnation = store.Id, store.Incarnation
 	}
 }
 

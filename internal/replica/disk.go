@@ -36,10 +36,12 @@ type disk struct {
 	identity     atomic.Pointer[pb.MetaIdentity] // Replaced, never changed.
 	identityTurn chan struct{}                   // Holds a token while nobody changes it.
 	condemned    atomic.Bool
+	recorded     chan struct{} // Closed once the directory says that it is condemned.
 }
 
 func openDisk(life context.Context, config Config, fail func(error)) (*disk, error) {
 	d := &disk{fs: scrub.Wrap(config.FS), dir: config.FS.PathJoin(config.Dir, dataDir), fail: fail, identityTurn: make(chan struct{}, 1)}
+	d.recorded = make(chan struct{})
 	d.identityTurn <- struct{}{}
 	if err := makeDir(d.fs, d.dir); err != nil {
 		return nil, err

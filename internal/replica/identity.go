@@ -181,7 +181,9 @@ func (d *disk) condemn(reason string) error {
 			err = fmt.Errorf("%s, and that cannot be recorded: %w", reason, failure)
 		}
 		d.fail(err)
+		close(d.recorded)
 	}
+	<-d.recorded // The caller may be about to panic.
 	return err
 }
 

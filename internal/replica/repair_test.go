@@ -5,10 +5,12 @@ import (
 	"log/slog"
 	"path"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -149,5 +151,31 @@ func TestRottenMembersMakeWayInTurnAndOnlyWhenTheyCanRecover(t *testing.T) {
 			}
 		}
 		c.verify(c.all()...)
+	})
+}
+
+// Whoever meets rot in the state goes on to panic, so none may return early.
+func TestNobodyPassesDamageBeforeItIsRecorded(t *testing.T) {
+	bubble(t, 1, 1, func(c *cluster) {
+		c.adjust = func(_ int, config *Config) {
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, damagedFile) {
+					time.Sleep(time.Second)
+				}
+				return nil
+			}))
+		}
+		c.up()
+		disk := c.node(a).disk
+		var readers sync.WaitGroup
+		for range 2 {
+			readers.Go(func() {
+				_ = disk.condemn("rot")
+				if _, err := disk.readFile(damagedFile); err != nil {
+					c.t.Error(err)
+				}
+			})
+		}
+		readers.Wait()
 	})
 }
