@@ -118,10 +118,39 @@ Test: `TestReleasedVersionOfAnIdleSessionDoesNotComeBack`.
   process, so those files are no longer corrupted in the simulation. `realmfs torture` corrupts real disks.
 - One seed lost confirmed snapshots, by going beyond P4. It flipped bits in one meta's Raft log, took
   the node's "healthy" for "repaired", and then did the same to a second while the third had a slow
-  disk. A power cut followed. Rot in a meta now counts as unrepaired for the rest of the seed.
-  **What it shows about the system is still open:** nothing scrubs a meta's files, so rot there waits
-  unseen; and at the next start these two logs were cut short with no warning, like old disks, so the
-  cluster carried on from an earlier position instead of waiting for an operator.
+  disk. A power cut followed. For a while, rot in a meta then counted as unrepaired for the rest of
+  the seed. That has been taken back: see below.
+
+### A second look at those, by someone who had not made them
+
+| Change | Verdict |
+|---|---|
+| The bound on old records | Right. Every shard does keep that record, and the bound is still 0 once all is deleted. |
+| The model test's own writes | Right. Only those that were synced leave its list. |
+| 6 s towards the 30 | Fair, as a client whose commit is lost is hindered. It is a flat allowance, given also where messages come over 1 s late, so the 26 s faults are strict only on the other networks, two seeds in three. |
+| Reads take time | Right. It changes no check. |
+| No rot in a state's tables | Kept, since a panic would end the test. But it hid the lack of a scrub, and the second entry below. The Raft host's own tests rot those tables. |
+| No second meta after rot | It hid a failing of the system, the next entry. Undone: a meta counts as repaired once it is healthy and a scrub is clean, as a store does. |
+| The senseless requests never pose as a store | Right for the checks on data, but it left what lies behind a true incarnation untested. A second round now poses as one, and must crash nothing. Putting the top directory's mode back is fair. |
+
+## Two metas with rot agreed on a shorter log
+
+**Symptom.** Fault seed 4374 at 7cacdf7 lost confirmed snapshots, with no warning. Two metas had rot
+in their logs, from different times, and the third lagged.
+**Cause.** Nothing read a meta's files while it ran. At a start, Pebble looks for proof of rot only in
+later 32 KiB blocks, so it took rot in the last block for a torn write. Both looked like old disks.
+**Fix.** Each write carries a stamp that proves the one before it synced (`replica/stamp.go`). A log
+that opens with less is damaged, and two such members wait for an operator (R15). A scrub reads all
+files every ten minutes, and the member mends or refills itself (`replica/repair.go`). Tests:
+`TestR15TwoRottenLogsDoNotAgreeOnAShorterOne`, the others in its file, and `TestMetaWithRotInItsStateRefillsItself`.
+**What is left.** Rot in the very last write, within 2 s of a crash, cannot be told from a torn one.
+
+## A meta could die of rot before it had recorded it
+
+**Symptom.** Found by reading, then seen in a test. The next start would have used the same files.
+**Cause.** The first reader to meet rot writes the file that condemns the directory. A second did not
+wait for that, and went on to its panic.
+**Fix.** It waits. Test: `TestNobodyPassesDamageBeforeItIsRecorded`.
 
 ## A nonsensical request locked root out of the top directory
 

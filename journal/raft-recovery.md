@@ -73,9 +73,12 @@ it was not kept stops, sets its data aside, and returns empty.
 
 ## Damage
 
-Damaged data is renamed, never deleted, and the member starts empty. Pebble may take a flipped
-byte near the end of its write-ahead log for a torn tail; the result is an old disk, which is
-handled anyway. A single meta node has nobody to recover from, so it refuses to start on damage
+Damaged data is renamed, never deleted, and the member starts empty. Pebble takes a flipped
+byte near the end of its write-ahead log for a torn tail. We first let that pass as an old disk, but
+two of those can lose data in silence ([bugs](bugs.md)). Recording the log's length elsewhere would
+cost a second sync for each write, so each write vouches for the one before it, and only a log at rest
+gets the second sync. The scrub sets a member's data aside only once a majority without it is whole,
+since a rotten copy is better than none. A single meta node has nobody to recover from, so it refuses to start on damage
 that it notices, and cannot notice an old disk.
 
 ## Can the tests fail?

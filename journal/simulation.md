@@ -56,8 +56,9 @@ kinds of fault, so that the same ones meet again and again.
 | A restarted meta votes without regard to the others' logs | 1 of 195 |
 | A repeated commit is carried out again | 30 of 45 |
 | A handle that lost a write reports no error | 2 of 45 |
-| The acknowledgement of a store that has since restarted still counts | 0 of 45 |
+| The acknowledgement of a store that has since restarted still counts | 4 of 150 |
 
 The second and the sixth were missed at first, in 45 seeds each, so we added runs of alternating
-writes, snapshots in quick series, and the fault that destroys one of few copies. The last is not
-caught: repair makes up the copy before the simulation allows itself to destroy another.
+writes, snapshots in quick series, and the fault that destroys one of few copies. So was the last:
+repair made up the copy before the simulation allowed itself to destroy another. A fault now holds
+commits up until the first holder has been repaired, and destroys the second as they arrive.
