@@ -71,6 +71,7 @@ type Client struct {
 	session  *session  // Never nil. It may have ended.
 	beatAt   time.Time // When the last heartbeat that is over, answered or not, began.
 	space    Space
+	saves    []byte // For the next heartbeat.
 	counters Counters
 	changed  signal // The session, the backlog or the holds have changed.
 	ticks    uint64 // See stamp.

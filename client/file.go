@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"syscall"
+	"time"
 
 	"github.com/realmfs/realmfs/client/internal/objectmap"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -42,6 +43,8 @@ type File struct {
 	writes, flushed uint64 // How many changes it has logged, and how many are confirmed.
 	unconfirmed     int64  // Bytes written since the last confirmation.
 	reads           readPattern
+	waited          time.Duration // In opening and confirming.
+	reclaim         *time.Timer
 }
 
 // Node returns what is open.
@@ -111,12 +114,14 @@ func (c *Client) OpenNode(ctx context.Context, ref Ref, options OpenOptions) (*F
 func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent) error) (*File, error) {
 	var f *File
 	var attr Attr
+	began := time.Now()
 	err := find(intent{pin: true, objects: objectmap.PageObjects, use: func(n *inode) {
 		held := options
 		if options.has(os.O_TRUNC) {
 			held.Flags |= os.O_RDWR
 		}
 		f, attr = c.newFile(n, held), c.attr(n)
+		f.waited = time.Since(began)
 	}})
 	if err != nil {
 		return nil, err
@@ -149,12 +154,14 @@ func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*Fi
 		Lease: options.has(os.O_WRONLY | os.O_RDWR),
 	}
 	var f *File
+	began := time.Now()
 	err := c.make(ctx, at, request, true, func(e *entry, n *inode, outcome *pb.Outcome) {
 		// If the lease has been recalled already, its release is in the log.
 		if n.learnContext(outcome.Context); request.Lease && n.lease.state == unleased {
 			n.lease.state = held
 		}
 		f = c.newFile(n, options)
+		f.waited = time.Since(began)
 		if f.created = true; e.orphaned {
 			f.drop()
 		}
@@ -183,7 +190,7 @@ func (f *File) check() error {
 // Sync commits everything that the client has written so far, in every file.
 //
 // A handle's first Sync is most often followed by its close, so that commit gives
-// up the lease too. One that writes on takes the lease again, and then keeps it.
+// up the lease too. One that writes on, or just stays open, takes the lease again.
 func (f *File) Sync(ctx context.Context) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
@@ -202,7 +209,11 @@ func (f *File) confirm(ctx context.Context, done bool) error {
 		return err
 	}
 	c.review(n)
+	began := time.Now()
 	err := c.barrier(ctx)
+	if f.waited += time.Since(began); done {
+		f.reclaimLater()
+	}
 	if f.lost != nil {
 		c.reported(f)
 		return f.lost
@@ -250,6 +261,7 @@ func (f *File) drop() {
 	}
 	c, n := f.client, f.inode
 	f.closed = true
+	f.endSave()
 	if n.handles--; f.writable {
 		n.writers--
 	}

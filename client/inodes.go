@@ -164,7 +164,7 @@ func (c *Client) attr(n *inode) Attr {
 	attr := Attr{
 		Node: n.node, Mode: r.Mode, UID: r.Uid, GID: r.Gid, Links: r.Links, Rdev: r.Rdev,
 		Size: r.Size, Allocated: r.Allocated, Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
-		Generation: r.Generation, Expires: c.expiry(n.node, n.asOf),
+		Generation: r.Generation, Writing: r.Writer != 0, Expires: c.expiry(n.node, n.asOf),
 	}
 	for _, ch := range n.changes {
 		attr.Size, attr.Mtime, attr.Ctime, attr.Dirty = ch.Size, ch.mtime, max(attr.Ctime, ch.mtime), true

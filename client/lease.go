@@ -33,11 +33,7 @@ type lease struct {
 // holds nothing that another client could be waiting for, and tries again.
 func (c *Client) awaitLease(ctx context.Context, s *session, n *inode) error {
 	if n.lease.state == unleased {
-		failure := new(error)
-		n.lease.state, n.lease.failure = acquiring, failure
-		c.track(n)
-		// It outlives an interrupted caller, who could not tell if it was granted.
-		c.spawn(func() { c.acquire(s, n, failure) })
+		c.requestLease(s, n)
 	}
 	failure := n.lease.failure
 	n.lease.waiters++
@@ -47,6 +43,14 @@ func (c *Client) awaitLease(ctx context.Context, s *session, n *inode) error {
 		err = *failure
 	}
 	return err
+}
+
+func (c *Client) requestLease(s *session, n *inode) {
+	failure := new(error)
+	n.lease.state, n.lease.failure = acquiring, failure
+	c.track(n)
+	// It outlives an interrupted caller, who could not tell if it was granted.
+	c.spawn(func() { c.acquire(s, n, failure) })
 }
 
 func (c *Client) acquire(s *session, n *inode, failure *error) {

@@ -117,7 +117,8 @@ func (c *Client) beat() (reopen bool) {
 	started := time.Now()
 	c.mu.Lock()
 	s, reason := c.session, c.session.reason
-	request := &pb.HeartbeatRequest{Stuck: c.stuck()}
+	request := &pb.HeartbeatRequest{Stuck: c.stuck(), Saves: c.saves}
+	c.saves = nil
 	if !s.ended || request.Stuck {
 		request.Session = uint64(s.id)
 	}

@@ -16,11 +16,14 @@ import (
 
 // Snapshot describes a snapshot as seen from a directory that it holds.
 type Snapshot struct {
-	Name     string // In that directory's .snap: NAME, or _NAME_INODE for an ancestor's.
-	Sequence uint64
-	Dir      uint64 // On which it was taken.
-	Created  time.Time
-	UID      uint32
+	Name      string // In that directory's .snap: NAME, or _NAME_INODE for an ancestor's.
+	Sequence  uint64
+	Dir       uint64 // On which it was taken.
+	Created   time.Time
+	UID       uint32
+	Held      bool   // It cannot be deleted,
+	HeldBy    uint32 // by this user's wish.
+	Scheduled bool   // A schedule took it.
 }
 
 func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
@@ -28,7 +31,10 @@ func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
 	if snapshot.GetDir() != from {
 		name = fmt.Sprintf("_%s_%d", name, snapshot.GetDir())
 	}
-	return Snapshot{name, snapshot.GetSequence(), snapshot.GetDir(), time.Unix(0, snapshot.GetCreated()), snapshot.GetUid()}
+	return Snapshot{
+		Name: name, Sequence: snapshot.GetSequence(), Dir: snapshot.GetDir(), Created: time.Unix(0, snapshot.GetCreated()), UID: snapshot.GetUid(),
+		Held: snapshot.GetHold() != nil, HeldBy: snapshot.GetHold().GetUid(), Scheduled: snapshot.GetSchedule() != 0,
+	}
 }
 
 // SnapshotOptions say how to take a snapshot.
@@ -63,7 +69,7 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Ref, name string, optio
 	return describe(reply.Snapshot, dir.Node.Ino), nil
 }
 
-// DeleteSnapshot deletes one of a directory's own snapshots.
+// DeleteSnapshot deletes one of a directory's own snapshots. One that is held gives EPERM.
 func (c *Client) DeleteSnapshot(ctx context.Context, dir Ref, name string) error {
 	if errno := realm.CheckSnapshotName([]byte(name)); errno != 0 {
 		if _, err := c.findSnapshot(ctx, dir, name); err != nil {

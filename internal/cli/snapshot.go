@@ -28,11 +28,20 @@ type snapshotReport struct {
 	Created   time.Time `json:"created"`
 	UID       uint32    `json:"uid"`
 	Inherited bool      `json:"inherited"` // Taken of an ancestor.
+	Held      bool      `json:"held"`
+	Scheduled bool      `json:"scheduled"`
+	// Frees is what deleting it alone would free, one copy counted. Only list has it.
+	Frees *uint64 `json:"frees_bytes,omitempty"`
+	// Warnings say which frames are not fit for review. Only create has them.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 func reportSnapshot(dir string, s client.Snapshot) snapshotReport {
 	path := filepath.Join(dir, realm.SnapDir, s.Name)
-	return snapshotReport{s.Name, path, s.Sequence, s.Created, s.UID, strings.HasPrefix(s.Name, "_")}
+	return snapshotReport{
+		Name: s.Name, Path: path, Sequence: s.Sequence, Created: s.Created, UID: s.UID,
+		Inherited: strings.HasPrefix(s.Name, "_"), Held: s.Held, Scheduled: s.Scheduled,
+	}
 }
 
 func newSnapshot() *cobra.Command {
@@ -49,6 +58,7 @@ rmdir in its hidden .snap directory do the same.`,
 	asJSON := cmd.PersistentFlags().Bool("json", false, "print JSON")
 	cmd.AddCommand(newSnapshotCreate(asJSON), newSnapshotList(asJSON), newSnapshotDelete(asJSON))
 	cmd.AddCommand(newSnapshotDiff(asJSON), newSnapshotRollback(asJSON), newSnapshotClone(asJSON))
+	cmd.AddCommand(newSnapshotFrames(asJSON), newSnapshotHold(asJSON), newSnapshotRelease(asJSON), newSchedule(asJSON))
 	return cmd
 }
 
@@ -60,7 +70,10 @@ func newSnapshotCreate(asJSON *bool) *cobra.Command {
 		Long: `Take a snapshot of a directory and all beneath it. NAME is the time, if left out.
 
 It holds every write that close or fsync had confirmed, and waits for no client.
-With --flush it also holds what reachable clients had written and not confirmed.`,
+With --flush it also holds what reachable clients had written and not confirmed.
+
+It then takes a short look for frames that are missing, empty or still being
+written, and warns of them. 'realmfs snapshot frames' looks at all of a large tree.`,
 		Example: `  realmfs snapshot create shots/010 before-review
   realmfs snapshot create shots/010 --flush 2s`,
 		Args: cobra.RangeArgs(1, 2),
@@ -77,10 +90,14 @@ With --flush it also holds what reachable clients had written and not confirmed.
 				return fmt.Errorf("cannot create snapshot %q of %s: %w", name, dir, explainSnapshotError(err))
 			}
 			report := reportSnapshot(dir, snapshot)
+			report.Warnings = frameWarnings(dir, name)
 			if *asJSON {
 				return printJSON(cmd, report)
 			}
 			cmd.Println("Created", report.Path)
+			for _, warning := range report.Warnings {
+				cmd.PrintErrln("Warning:", warning)
+			}
 			return nil
 		},
 	}
@@ -94,17 +111,28 @@ func newSnapshotList(asJSON *bool) *cobra.Command {
 		Short: "List the snapshots that hold a directory, oldest first",
 		Long: `List the snapshots that hold a directory, oldest first.
 
-Those that were taken of an ancestor are called _NAME_INODE.`,
+Those that were taken of an ancestor are called _NAME_INODE.
+
+FREES is the file data that nothing else holds, which deleting that snapshot alone
+would free; the stores hold three copies of it. Data that two snapshots share counts
+for neither. A 1 MiB piece of a file that was overwritten only in part counts in full.`,
 		Example: "  realmfs snapshot list shots/010",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			snapshots, err := control.Snapshots(args[0])
+			var frees []uint64
+			if err == nil {
+				progress, erase := showProgress(cmd, "Measuring", len(snapshots))
+				frees, err = control.Exclusive(args[0], snapshots, progress)
+				erase()
+			}
 			if err != nil {
 				return fmt.Errorf("cannot list the snapshots of %s: %w", args[0], explainSnapshotError(err))
 			}
 			reports := []snapshotReport{}
-			for _, s := range snapshots {
+			for i, s := range snapshots {
 				reports = append(reports, reportSnapshot(args[0], s))
+				reports[i].Frees = &frees[i]
 			}
 			if *asJSON {
 				return printJSON(cmd, reports)
@@ -120,15 +148,25 @@ func printSnapshots(cmd *cobra.Command, dir string, reports []snapshotReport) er
 		return nil
 	}
 	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tCREATED\tBY\tSEQUENCE")
+	fmt.Fprintln(table, "NAME\tCREATED\tBY\tFREES\tHELD")
 	for _, s := range reports {
-		by := fmt.Sprint(s.UID)
-		if known, err := user.LookupId(by); err == nil {
-			by = known.Username
+		by, held := userName(s.UID), "-"
+		if s.Scheduled {
+			by += " (schedule)"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\n", s.Name, s.Created.Local().Format(time.DateTime), by, s.Sequence)
+		if s.Held {
+			held = "held"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", printable(s.Name), s.Created.Local().Format(time.DateTime), by, formatBytes(*s.Frees), held)
 	}
 	return table.Flush()
+}
+
+func userName(uid uint32) string {
+	if known, err := user.LookupId(fmt.Sprint(uid)); err == nil {
+		return known.Username
+	}
+	return fmt.Sprint(uid)
 }
 
 func newSnapshotDelete(asJSON *bool) *cobra.Command {
@@ -156,22 +194,39 @@ holds is freed in the background.`,
 	return cmd
 }
 
-func deleteSnapshot(cmd *cobra.Command, dir, name string, yes bool) (report snapshotReport, err error) {
+// ownSnapshot finds one that was taken of the directory itself.
+func ownSnapshot(dir, name string) (client.Snapshot, error) {
 	snapshots, err := control.Snapshots(dir)
+	if err != nil {
+		return client.Snapshot{}, err
+	}
+	index := slices.IndexFunc(snapshots, func(s client.Snapshot) bool { return s.Name == name })
+	switch {
+	case index < 0:
+		return client.Snapshot{}, errors.New("there is none of that name; see 'realmfs snapshot list'")
+	case strings.HasPrefix(name, "_"):
+		return client.Snapshot{}, errors.New("it was taken of an ancestor; give that directory")
+	}
+	return snapshots[index], nil
+}
+
+func deleteSnapshot(cmd *cobra.Command, dir, name string, yes bool) (report snapshotReport, err error) {
+	snapshot, err := ownSnapshot(dir, name)
 	if err != nil {
 		return report, err
 	}
-	index := slices.IndexFunc(snapshots, func(s client.Snapshot) bool { return s.Name == name })
-	if index < 0 {
-		return report, errors.New("there is none of that name; see 'realmfs snapshot list'")
+	if report = reportSnapshot(dir, snapshot); report.Held {
+		return report, fmt.Errorf("it is held by %s; see 'realmfs snapshot release'", userName(snapshot.HeldBy))
 	}
-	if report = reportSnapshot(dir, snapshots[index]); report.Inherited {
-		return report, errors.New("it was taken of an ancestor, and can be deleted only there")
-	}
-	question := fmt.Sprintf("Delete %s, taken %s? What only it holds is lost for good.",
-		report.Path, report.Created.Local().Format(time.DateTime))
-	if !yes && !confirm(cmd, question) {
-		return report, errors.New("not confirmed; answer y, or pass --yes")
+	if !yes {
+		frees, err := control.Exclusive(dir, []client.Snapshot{snapshot}, nil)
+		if err != nil {
+			return report, err
+		}
+		if !confirm(cmd, fmt.Sprintf("Delete %s, taken %s? What only it holds (%s) is lost for good.",
+			report.Path, report.Created.Local().Format(time.DateTime), formatBytes(frees[0]))) {
+			return report, errors.New("not confirmed; answer y, or pass --yes")
+		}
 	}
 	// Not report.Path, in which Join has resolved any ".." without the kernel.
 	return report, syscall.Rmdir(dir + "/" + realm.SnapDir + "/" + name)

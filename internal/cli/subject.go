@@ -85,6 +85,6 @@ func showProgress(cmd *cobra.Command, doing string, total int) (progress func(ui
 		if total > 0 {
 			bar = strings.Repeat("=", int(min(names*width/uint64(total), width)))
 		}
-		fmt.Fprintf(out, "\r\x1b[K%s [%-*s] %d names", doing, width, bar, names)
+		fmt.Fprintf(out, "\r\x1b[K%s [%-*s] %d", doing, width, bar, names)
 	}, func() { _, _ = io.WriteString(out, "\r\x1b[K") }
 }

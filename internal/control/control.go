@@ -28,7 +28,7 @@ import (
 const (
 	version    = 1
 	bufferSize = 16000 // An ioctl's number has 14 bits for it.
-	pageSize   = 32    // So many snapshots fit, with the longest names.
+	pageSize   = 24    // So many snapshots fit, with the longest names.
 
 	// Ioctl is _IOWR(0xe7, version, [bufferSize]byte).
 	Ioctl = 3<<30 | bufferSize<<16 | 0xe7<<8 | version

@@ -1,4 +1,5 @@
-// Package frames knows how the files of an image sequence are named. It does no I/O.
+// Package frames knows how the files of an image sequence are named, and finds
+// what a sequence lacks. It does no I/O of its own.
 package frames
 
 import (
@@ -13,6 +14,26 @@ import (
 // lastNumber splits a name that has lost its extension, which may have digits too.
 var lastNumber = regexp.MustCompile(`(?s)^(.*\D)?(\d{1,18})(\D*)$`)
 
+// frame is a path around its frame number. Without one, it is all in before.
+type frame struct {
+	before, digits, after string
+	number                uint64
+}
+
+func split(p string) frame {
+	dir, name := path.Split(p)
+	extension := path.Ext(name)
+	if len(extension) > 1 && extension[1] >= '0' && extension[1] <= '9' {
+		extension = ""
+	}
+	parts := lastNumber.FindStringSubmatch(name[:len(name)-len(extension)])
+	if parts == nil {
+		return frame{before: p}
+	}
+	number, _ := strconv.ParseUint(parts[2], 10, 64)
+	return frame{dir + parts[1], parts[2], parts[3] + extension, number}
+}
+
 // Run is one path, or several that differ only in a frame number that counts up.
 type Run struct {
 	Text  string // Such as beauty.1001-1096.exr.
@@ -21,22 +42,9 @@ type Run struct {
 
 // Fold returns the runs in a set of paths, in order.
 func Fold(paths []string) (runs []Run) {
-	type frame struct {
-		before, digits, after string
-		number                uint64
-	}
 	all := make([]frame, len(paths))
 	for i, p := range paths {
-		all[i] = frame{before: p}
-		dir, name := path.Split(p)
-		extension := path.Ext(name)
-		if len(extension) > 1 && extension[1] >= '0' && extension[1] <= '9' {
-			extension = ""
-		}
-		if parts := lastNumber.FindStringSubmatch(name[:len(name)-len(extension)]); parts != nil {
-			number, _ := strconv.ParseUint(parts[2], 10, 64)
-			all[i] = frame{dir + parts[1], parts[2], parts[3] + extension, number}
-		}
+		all[i] = split(p)
 	}
 	slices.SortFunc(all, func(a, b frame) int {
 		return cmp.Or(cmp.Compare(a.before, b.before), cmp.Compare(a.after, b.after),

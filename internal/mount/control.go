@@ -12,13 +12,16 @@ import (
 // Ioctl answers package control. The kernel has checked that the caller may read
 // the directory, and OpenDir that it came the right way.
 func (f *fileSystem) Ioctl(interrupt <-chan struct{}, in *fuse.IoctlIn, message []byte, _ *fuse.IoctlOut, answer []byte) fuse.Status {
-	if in.Cmd != control.Ioctl && in.Cmd != control.DeskIoctl || in.Flags&fuse.IOCTL_DIR == 0 {
+	if in.Cmd != control.Ioctl && in.Cmd != control.DeskIoctl && in.Cmd != control.KeepIoctl || in.Flags&fuse.IOCTL_DIR == 0 {
 		return fuse.Status(syscall.ENOTTY)
 	}
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	if in.Cmd == control.DeskIoctl {
 		return r.status(orMissing(f.desk.Serve(message, answer, reviewer{&r})))
+	}
+	if in.Cmd == control.KeepIoctl {
+		return r.status(orMissing(control.ServeKeeper(message, answer, keeper{reviewer{&r}})))
 	}
 	return r.status(orMissing(control.Serve(message, answer, &r)))
 }

@@ -173,6 +173,8 @@ func (u *update) advance(events []*pb.Event) {
 			u.CreateSnapshot(what.Created)
 		case *pb.Event_Deleted:
 			u.DeleteSnapshot(realm.Position(what.Deleted))
+		case *pb.Event_Held:
+			u.AmendSnapshot(what.Held)
 		case *pb.Event_Opened:
 			u.putSession(realm.Session(event.Position), &pb.ShardSession{})
 		case *pb.Event_Ended:

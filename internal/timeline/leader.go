@@ -14,7 +14,9 @@ import (
 
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/schedule"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/latency"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
@@ -49,6 +51,7 @@ type leader struct {
 	free     uint64
 	capacity uint64
 	metas    roster.Health
+	saves    latency.History
 
 	drivers drivers
 
@@ -76,6 +79,8 @@ func (s *Service) lead(ctx context.Context, _ uint64) {
 	}
 	defer l.endSeeding()
 	defer l.drivers.wait()
+	clock := schedule.NewClock(l.router, keeper{l}, l.log)
+	defer clock.Wait()
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	for wire.Sleep(ctx, tick) == nil {
@@ -83,6 +88,7 @@ func (s *Service) lead(ctx context.Context, _ uint64) {
 		l.tendMap()
 		l.tendCrews()
 		l.driveRestores()
+		clock.Tick(ctx, l.currentSchedules())
 		l.forgetEvents()
 	}
 }
@@ -210,6 +216,7 @@ func (l *leader) heartbeat(_ context.Context, request *pb.HeartbeatRequest) (rep
 			Map:       l.machine.cluster.Since(realm.Position(request.MapPosition)),
 			FreeBytes: l.free, CapacityBytes: l.capacity, Sessions: uint32(len(l.machine.sessions)), Roster: l.machine.rosterAfter(request.RosterVersion),
 		}
+		l.saves.Add(time.Now(), request.Saves)
 		switch {
 		case id == 0:
 		case request.Session > l.machine.totals.Position:

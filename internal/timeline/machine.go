@@ -18,6 +18,7 @@
 //	j store              the nonce of its last join
 //	m ...                the cluster map (see package saved)
 //	J number             pb.Restore: a rollback or a clone that is under way
+//	S id                 pb.Schedule
 //	R                    pb.Cluster: the roster of meta nodes
 package timeline
 
@@ -46,6 +47,7 @@ var (
 	joinKeys     = prefix.Byte('j')
 	mapKeys      = prefix.Byte('m')
 	restoreKeys  = prefix.Byte('J')
+	scheduleKeys = prefix.Byte('S')
 	rosterKey    = prefix.Byte('R')
 )
 
@@ -58,13 +60,14 @@ const maxEventBytes = 64 << 10
 
 // Machine is the timeline's replicated state.
 type Machine struct {
-	roster   *pb.Cluster // Replaced, never changed. Its first leader gives it one.
-	totals   *pb.TimelineTotals
-	sessions map[realm.Session]*pb.TimelineSession
-	nonces   map[uint64]realm.Session
-	cluster  *placement.Map
-	fenced   []*pb.Event
-	restores map[uint64]*pb.Restore
+	roster    *pb.Cluster // Replaced, never changed. Its first leader gives it one.
+	totals    *pb.TimelineTotals
+	sessions  map[realm.Session]*pb.TimelineSession
+	nonces    map[uint64]realm.Session
+	cluster   *placement.Map
+	fenced    []*pb.Event
+	restores  map[uint64]*pb.Restore
+	schedules []*pb.Schedule // Replaced, never changed.
 }
 
 // Load implements replica.Machine.
@@ -79,6 +82,7 @@ func (m *Machine) Load(state pebble.Reader) error {
 	}
 	m.cluster, m.roster = saved.Map(state, mapKeys), kv.Get[pb.Cluster](state, rosterKey)
 	m.loadRestores(state)
+	m.loadSchedules(state)
 	return nil
 }
 
@@ -117,6 +121,10 @@ func (m *Machine) Apply(state *pebble.Batch, _ uint64, encoded []byte) any {
 		return u.once(what.Restore.Ticket, func() *pb.SnapshotOutcome { return u.beginRestore(what.Restore) })
 	case *pb.TimelineCommand_RestoreStep:
 		u.stepRestore(what.RestoreStep)
+	case *pb.TimelineCommand_Keep:
+		return u.once(what.Keep.Ticket, func() *pb.SnapshotOutcome { return u.keep(what.Keep) })
+	case *pb.TimelineCommand_Chore:
+		return u.chore(what.Chore)
 	case *pb.TimelineCommand_Decide:
 		return u.decide(what.Decide)
 	case *pb.TimelineCommand_Join:

@@ -64,6 +64,10 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.ReportMeta, (*leader).reportMeta)
 	handle(s, wire.Arrange, (*leader).arrange)
 	handle(s, wire.Restore, (*leader).restore)
+	handle(s, wire.Keep, (*leader).keep)
+	handle(s, wire.Schedules, (*leader).schedules)
+	handle(s, wire.Catalog, (*leader).catalog)
+	handle(s, wire.SaveTimes, (*leader).saveTimes)
 	handle(s, wire.Spread, (*leader).spread)
 	return s
 }

@@ -63,6 +63,9 @@ func (u update) deleteSnapshot(request *pb.DeleteSnapshotRequest) *pb.SnapshotOu
 	if snapshot == nil {
 		return &pb.SnapshotOutcome{Errno: uint32(syscall.ENOENT)}
 	}
+	if snapshot.Hold != nil {
+		return &pb.SnapshotOutcome{Errno: uint32(syscall.EPERM)}
+	}
 	if u.restoreNeeds(snapshot) {
 		return &pb.SnapshotOutcome{Errno: uint32(syscall.EBUSY)}
 	}

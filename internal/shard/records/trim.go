@@ -21,6 +21,12 @@ func (w *Writer) StoreSnapshot(snapshot *pb.Snapshot) {
 	kv.Put(w.batch, w.prefix.Byte(snapshotKeys).Uint(snapshot.Sequence), snapshot)
 }
 
+// AmendSnapshot replaces the description of a live snapshot.
+func (w *Writer) AmendSnapshot(snapshot *pb.Snapshot) {
+	w.snapshots[realm.Position(snapshot.Sequence)] = snapshot
+	w.StoreSnapshot(snapshot)
+}
+
 // DeleteSnapshot leaves what is filed under the snapshot for Trim.
 func (w *Writer) DeleteSnapshot(sequence realm.Position) {
 	w.table.Remove(sequence, realm.Ino(w.snapshots[sequence].Dir))

@@ -38,6 +38,7 @@ type Event struct {
 	//	*Event_Decision
 	//	*Event_Map
 	//	*Event_Restoring
+	//	*Event_Held
 	What          isEvent_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -157,6 +158,15 @@ func (x *Event) GetRestoring() *Restoring {
 	return nil
 }
 
+func (x *Event) GetHeld() *Snapshot {
+	if x != nil {
+		if x, ok := x.What.(*Event_Held); ok {
+			return x.Held
+		}
+	}
+	return nil
+}
+
 type isEvent_What interface {
 	isEvent_What()
 }
@@ -189,6 +199,10 @@ type Event_Restoring struct {
 	Restoring *Restoring `protobuf:"bytes,40,opt,name=restoring,proto3,oneof"`
 }
 
+type Event_Held struct {
+	Held *Snapshot `protobuf:"bytes,50,opt,name=held,proto3,oneof"` // Its hold was set or released.
+}
+
 func (*Event_Created) isEvent_What() {}
 
 func (*Event_Deleted) isEvent_What() {}
@@ -202,6 +216,8 @@ func (*Event_Decision) isEvent_What() {}
 func (*Event_Map) isEvent_What() {}
 
 func (*Event_Restoring) isEvent_What() {}
+
+func (*Event_Held) isEvent_What() {}
 
 // Restoring is news of a rollback or a clone.
 type Restoring struct {
@@ -1002,6 +1018,8 @@ type TimelineCommand struct {
 	//	*TimelineCommand_Forget
 	//	*TimelineCommand_Restore
 	//	*TimelineCommand_RestoreStep
+	//	*TimelineCommand_Keep
+	//	*TimelineCommand_Chore
 	//	*TimelineCommand_Roster
 	What          isTimelineCommand_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
@@ -1142,6 +1160,24 @@ func (x *TimelineCommand) GetRestoreStep() *RestoreStep {
 	return nil
 }
 
+func (x *TimelineCommand) GetKeep() *KeepRequest {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_Keep); ok {
+			return x.Keep
+		}
+	}
+	return nil
+}
+
+func (x *TimelineCommand) GetChore() *Chore {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_Chore); ok {
+			return x.Chore
+		}
+	}
+	return nil
+}
+
 func (x *TimelineCommand) GetRoster() *Cluster {
 	if x != nil {
 		if x, ok := x.What.(*TimelineCommand_Roster); ok {
@@ -1195,6 +1231,14 @@ type TimelineCommand_RestoreStep struct {
 	RestoreStep *RestoreStep `protobuf:"bytes,41,opt,name=restore_step,json=restoreStep,proto3,oneof"`
 }
 
+type TimelineCommand_Keep struct {
+	Keep *KeepRequest `protobuf:"bytes,50,opt,name=keep,proto3,oneof"`
+}
+
+type TimelineCommand_Chore struct {
+	Chore *Chore `protobuf:"bytes,51,opt,name=chore,proto3,oneof"`
+}
+
 type TimelineCommand_Roster struct {
 	Roster *Cluster `protobuf:"bytes,30,opt,name=roster,proto3,oneof"` // Ignored unless its version is higher.
 }
@@ -1219,6 +1263,10 @@ func (*TimelineCommand_Restore) isTimelineCommand_What() {}
 
 func (*TimelineCommand_RestoreStep) isTimelineCommand_What() {}
 
+func (*TimelineCommand_Keep) isTimelineCommand_What() {}
+
+func (*TimelineCommand_Chore) isTimelineCommand_What() {}
+
 func (*TimelineCommand_Roster) isTimelineCommand_What() {}
 
 type TimelineTotals struct {
@@ -1228,6 +1276,7 @@ type TimelineTotals struct {
 	Snapshots     uint64                 `protobuf:"varint,3,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Spread        uint64                 `protobuf:"varint,4,opt,name=spread,proto3" json:"spread,omitempty"`         // Directories that were dealt out to shards in turn.
 	Reshuffled    uint64                 `protobuf:"varint,5,opt,name=reshuffled,proto3" json:"reshuffled,omitempty"` // The last change of members or incarnations.
+	Schedules     uint64                 `protobuf:"varint,50,opt,name=schedules,proto3" json:"schedules,omitempty"`  // The last id given out.
 	Restores      uint64                 `protobuf:"varint,40,opt,name=restores,proto3" json:"restores,omitempty"`
 	Frozen        uint64                 `protobuf:"varint,41,opt,name=frozen,proto3" json:"frozen,omitempty"` // When the last of those began.
 	unknownFields protoimpl.UnknownFields
@@ -1295,6 +1344,13 @@ func (x *TimelineTotals) GetSpread() uint64 {
 func (x *TimelineTotals) GetReshuffled() uint64 {
 	if x != nil {
 		return x.Reshuffled
+	}
+	return 0
+}
+
+func (x *TimelineTotals) GetSchedules() uint64 {
+	if x != nil {
+		return x.Schedules
 	}
 	return 0
 }
@@ -1448,6 +1504,7 @@ type SnapshotOutcome struct {
 	Snapshot      *Snapshot              `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Milestone     *Milestone             `protobuf:"bytes,3,opt,name=milestone,proto3" json:"milestone,omitempty"`
 	Restore       uint64                 `protobuf:"varint,40,opt,name=restore,proto3" json:"restore,omitempty"` // The rollback or clone that must be over first.
+	Schedule      *Schedule              `protobuf:"bytes,50,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1508,6 +1565,13 @@ func (x *SnapshotOutcome) GetRestore() uint64 {
 		return x.Restore
 	}
 	return 0
+}
+
+func (x *SnapshotOutcome) GetSchedule() *Schedule {
+	if x != nil {
+		return x.Schedule
+	}
+	return nil
 }
 
 type ShardCommand struct {
@@ -2715,7 +2779,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\arealmfs\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xd9\x02\n" +
+	"meta.proto\x12\arealmfs\x1a\rkeeping.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\x82\x03\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12-\n" +
@@ -2725,7 +2789,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x05ended\x18\x06 \x01(\x04H\x00R\x05ended\x12/\n" +
 	"\bdecision\x18\a \x01(\v2\x11.realmfs.DecisionH\x00R\bdecision\x12&\n" +
 	"\x03map\x18\b \x01(\v2\x12.realmfs.MapChangeH\x00R\x03map\x122\n" +
-	"\trestoring\x18( \x01(\v2\x12.realmfs.RestoringH\x00R\trestoringB\x06\n" +
+	"\trestoring\x18( \x01(\v2\x12.realmfs.RestoringH\x00R\trestoring\x12'\n" +
+	"\x04held\x182 \x01(\v2\x11.realmfs.SnapshotH\x00R\x04heldB\x06\n" +
 	"\x04what\"e\n" +
 	"\tRestoring\x12*\n" +
 	"\arestore\x18\x01 \x01(\v2\x10.realmfs.RestoreR\arestore\x12,\n" +
@@ -2802,7 +2867,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
 	"\fFlushRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\x98\x05\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xec\x05\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x121\n" +
 	"\x04open\x18\x02 \x01(\v2\x1b.realmfs.OpenSessionRequestH\x00R\x04open\x12.\n" +
@@ -2815,11 +2880,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x06forget\x18\t \x01(\x04H\x00R\x06forget\x123\n" +
 	"\arestore\x18( \x01(\v2\x17.realmfs.RestoreRequestH\x00R\arestore\x129\n" +
 	"\frestore_step\x18) \x01(\v2\x14.realmfs.RestoreStepH\x00R\vrestoreStep\x12*\n" +
+	"\x04keep\x182 \x01(\v2\x14.realmfs.KeepRequestH\x00R\x04keep\x12&\n" +
+	"\x05chore\x183 \x01(\v2\x0e.realmfs.ChoreH\x00R\x05chore\x12*\n" +
 	"\x06roster\x18\x1e \x01(\v2\x10.realmfs.ClusterH\x00R\x06roster\x1aH\n" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
 	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06changeB\x06\n" +
-	"\x04what\"\xd4\x01\n" +
+	"\x04what\"\xf2\x01\n" +
 	"\x0eTimelineTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
@@ -2827,7 +2894,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06spread\x18\x04 \x01(\x04R\x06spread\x12\x1e\n" +
 	"\n" +
 	"reshuffled\x18\x05 \x01(\x04R\n" +
-	"reshuffled\x12\x1a\n" +
+	"reshuffled\x12\x1c\n" +
+	"\tschedules\x182 \x01(\x04R\tschedules\x12\x1a\n" +
 	"\brestores\x18( \x01(\x04R\brestores\x12\x16\n" +
 	"\x06frozen\x18) \x01(\x04R\x06frozen\"\xa4\x01\n" +
 	"\x0fTimelineSession\x12*\n" +
@@ -2839,12 +2907,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +
 	"\x04name\x18\n" +
-	" \x01(\fR\x04name\"\xa2\x01\n" +
+	" \x01(\fR\x04name\"\xd1\x01\n" +
 	"\x0fSnapshotOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12\x18\n" +
-	"\arestore\x18( \x01(\x04R\arestore\"\xc4\x06\n" +
+	"\arestore\x18( \x01(\x04R\arestore\x12-\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xc4\x06\n" +
 	"\fShardCommand\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
 	"\x06commit\x18\x02 \x01(\v2\x16.realmfs.CommitRequestH\x00R\x06commit\x12-\n" +
@@ -2965,14 +3034,17 @@ var file_meta_proto_goTypes = []any{
 	(*JoinRequest)(nil),                    // 47: realmfs.JoinRequest
 	(*RestoreRequest)(nil),                 // 48: realmfs.RestoreRequest
 	(*RestoreStep)(nil),                    // 49: realmfs.RestoreStep
-	(*Cluster)(nil),                        // 50: realmfs.Cluster
-	(*Session)(nil),                        // 51: realmfs.Session
-	(*CommitRequest)(nil),                  // 52: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 53: realmfs.EditsRequest
-	(*Outcome)(nil),                        // 54: realmfs.Outcome
-	(*Claims)(nil),                         // 55: realmfs.Claims
-	(*Lock)(nil),                           // 56: realmfs.Lock
-	(*Entry)(nil),                          // 57: realmfs.Entry
+	(*KeepRequest)(nil),                    // 50: realmfs.KeepRequest
+	(*Chore)(nil),                          // 51: realmfs.Chore
+	(*Cluster)(nil),                        // 52: realmfs.Cluster
+	(*Session)(nil),                        // 53: realmfs.Session
+	(*Schedule)(nil),                       // 54: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 55: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 56: realmfs.EditsRequest
+	(*Outcome)(nil),                        // 57: realmfs.Outcome
+	(*Claims)(nil),                         // 58: realmfs.Claims
+	(*Lock)(nil),                           // 59: realmfs.Lock
+	(*Entry)(nil),                          // 60: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
 	36, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
@@ -2980,68 +3052,72 @@ var file_meta_proto_depIdxs = []int32{
 	3,  // 2: realmfs.Event.decision:type_name -> realmfs.Decision
 	38, // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	1,  // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	39, // 5: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	24, // 6: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	2,  // 7: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	24, // 8: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	40, // 9: realmfs.Decision.made:type_name -> realmfs.Inode
-	25, // 10: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	26, // 11: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	27, // 12: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	41, // 13: realmfs.Part.changes:type_name -> realmfs.Changes
-	2,  // 14: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	4,  // 15: realmfs.Prepared.part:type_name -> realmfs.Part
-	42, // 16: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	5,  // 17: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	28, // 18: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	0,  // 19: realmfs.Events.events:type_name -> realmfs.Event
-	10, // 20: realmfs.Events.seed:type_name -> realmfs.Seed
-	28, // 21: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	28, // 22: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	24, // 23: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	36, // 24: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	29, // 25: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	38, // 26: realmfs.Seed.map:type_name -> realmfs.MapChange
-	42, // 27: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	43, // 28: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	44, // 29: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	45, // 30: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	46, // 31: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	3,  // 32: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	47, // 33: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	30, // 34: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	48, // 35: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	49, // 36: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	50, // 37: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	51, // 38: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	2,  // 39: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	36, // 40: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	11, // 41: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	9,  // 42: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	52, // 43: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	5,  // 44: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	31, // 45: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	33, // 46: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	37, // 47: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
-	34, // 48: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	53, // 49: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	28, // 50: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	54, // 51: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	11, // 52: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	2,  // 53: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	55, // 54: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	56, // 55: realmfs.Locks.locks:type_name -> realmfs.Lock
-	40, // 56: realmfs.Remains.inode:type_name -> realmfs.Inode
-	57, // 57: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	2,  // 58: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	38, // 59: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	32, // 60: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	35, // 61: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	36, // 5: realmfs.Event.held:type_name -> realmfs.Snapshot
+	39, // 6: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	24, // 7: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	2,  // 8: realmfs.Decision.attempt:type_name -> realmfs.Attempt
+	24, // 9: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	40, // 10: realmfs.Decision.made:type_name -> realmfs.Inode
+	25, // 11: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	26, // 12: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	27, // 13: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	41, // 14: realmfs.Part.changes:type_name -> realmfs.Changes
+	2,  // 15: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	4,  // 16: realmfs.Prepared.part:type_name -> realmfs.Part
+	42, // 17: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	5,  // 18: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	28, // 19: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	0,  // 20: realmfs.Events.events:type_name -> realmfs.Event
+	10, // 21: realmfs.Events.seed:type_name -> realmfs.Seed
+	28, // 22: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	28, // 23: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	24, // 24: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	36, // 25: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	29, // 26: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	38, // 27: realmfs.Seed.map:type_name -> realmfs.MapChange
+	42, // 28: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	43, // 29: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	44, // 30: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	45, // 31: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	46, // 32: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	3,  // 33: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	47, // 34: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	30, // 35: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	48, // 36: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	49, // 37: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	50, // 38: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	51, // 39: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	52, // 40: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	53, // 41: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	2,  // 42: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	36, // 43: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	11, // 44: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	54, // 45: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	9,  // 46: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	55, // 47: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	5,  // 48: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	31, // 49: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	33, // 50: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	37, // 51: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
+	34, // 52: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	56, // 53: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	28, // 54: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	57, // 55: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	11, // 56: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	2,  // 57: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	58, // 58: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	59, // 59: realmfs.Locks.locks:type_name -> realmfs.Lock
+	40, // 60: realmfs.Remains.inode:type_name -> realmfs.Inode
+	60, // 61: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	2,  // 62: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	38, // 63: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	32, // 64: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	35, // 65: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3049,6 +3125,7 @@ func file_meta_proto_init() {
 	if File_meta_proto != nil {
 		return
 	}
+	file_keeping_proto_init()
 	file_restore_proto_init()
 	file_shard_proto_init()
 	file_timeline_proto_init()
@@ -3061,6 +3138,7 @@ func file_meta_proto_init() {
 		(*Event_Decision)(nil),
 		(*Event_Map)(nil),
 		(*Event_Restoring)(nil),
+		(*Event_Held)(nil),
 	}
 	file_meta_proto_msgTypes[13].OneofWrappers = []any{
 		(*TimelineCommand_Open)(nil),
@@ -3073,6 +3151,8 @@ func file_meta_proto_init() {
 		(*TimelineCommand_Forget)(nil),
 		(*TimelineCommand_Restore)(nil),
 		(*TimelineCommand_RestoreStep)(nil),
+		(*TimelineCommand_Keep)(nil),
+		(*TimelineCommand_Chore)(nil),
 		(*TimelineCommand_Roster)(nil),
 	}
 	file_meta_proto_msgTypes[18].OneofWrappers = []any{

@@ -225,6 +225,7 @@ type HeartbeatRequest struct {
 	// Set, with the ended session, by a client that refuses changes until its
 	// lost writes are reported. The answer is then not FENCED.
 	Stuck         bool   `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Saves         []byte `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"` // Since the last heartbeat, one byte each (see package latency).
 	RosterVersion uint64 `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -279,6 +280,13 @@ func (x *HeartbeatRequest) GetStuck() bool {
 		return x.Stuck
 	}
 	return false
+}
+
+func (x *HeartbeatRequest) GetSaves() []byte {
+	if x != nil {
+		return x.Saves
+	}
+	return nil
 }
 
 func (x *HeartbeatRequest) GetRosterVersion() uint64 {
@@ -1389,11 +1397,12 @@ const file_timeline_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"-\n" +
 	"\x0fEndSessionReply\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\x8c\x01\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xa2\x01\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x14\n" +
-	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12%\n" +
+	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12\x14\n" +
+	"\x05saves\x182 \x01(\fR\x05saves\x12%\n" +
 	"\x0eroster_version\x18\n" +
 	" \x01(\x04R\rrosterVersion\"\xd8\x01\n" +
 	"\x0eHeartbeatReply\x12$\n" +

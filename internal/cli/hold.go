@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/control"
+)
+
+func newSnapshotHold(asJSON *bool) *cobra.Command {
+	return &cobra.Command{
+		Use:   "hold PATH NAME",
+		Short: "Protect a snapshot from deletion",
+		Long: `Protect a snapshot, such as one that was approved. Until it is released, nobody
+can delete it, not even root with rmdir, and no schedule lets it expire.`,
+		Example: "  realmfs snapshot hold shots/010 approved",
+		Args:    cobra.ExactArgs(2),
+		RunE:    changeHold(asJSON, "hold", "Held", control.Hold),
+	}
+}
+
+func newSnapshotRelease(asJSON *bool) *cobra.Command {
+	return &cobra.Command{
+		Use:   "release PATH NAME",
+		Short: "Take the hold off a snapshot",
+		Long: `Take the hold off a snapshot, which whoever held it, the directory's owner and
+root may do. If a schedule took it, that may now let it expire.`,
+		Example: "  realmfs snapshot release shots/010 approved",
+		Args:    cobra.ExactArgs(2),
+		RunE:    changeHold(asJSON, "release", "Released", control.Release),
+	}
+}
+
+func changeHold(asJSON *bool, verb, done string, change func(dir, name string) (client.Snapshot, error)) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		dir, name := args[0], args[1]
+		snapshot, err := ownSnapshot(dir, name)
+		if holder := snapshot.HeldBy; err == nil {
+			if snapshot, err = change(dir, name); errors.Is(err, syscall.EPERM) {
+				err = fmt.Errorf("it is held by %s, and only they, the directory's owner and root may", userName(holder))
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("cannot %s snapshot %q of %s: %w", verb, name, dir, explainSnapshotError(err))
+		}
+		report := reportSnapshot(dir, snapshot)
+		if *asJSON {
+			return printJSON(cmd, report)
+		}
+		cmd.Println(done, report.Path)
+		return nil
+	}
+}

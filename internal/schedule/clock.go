@@ -1,0 +1,183 @@
+package schedule
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// patience is how long a round waits for one shard, before it goes on to
+	// directories elsewhere.
+	patience = 5 * time.Second
+	// retryAfter spaces out the rounds of a slot in which something failed.
+	retryAfter = 5 * time.Second
+	// maxExpired bounds one command. The rest expire in later slots.
+	maxExpired = 256
+)
+
+// Timeline is what a Clock needs of the leader that it runs on.
+type Timeline interface {
+	// Realm returns a directory's own snapshots, and the shards that may hold
+	// something below it: none if it has been removed.
+	Realm(dir uint64) ([]*pb.Snapshot, *pb.Milestone)
+	Do(context.Context, *pb.Chore) error
+}
+
+// Clock runs schedules for as long as one leadership lasts.
+type Clock struct {
+	router   *wire.Router
+	timeline Timeline
+	log      *slog.Logger
+	rounds   sync.WaitGroup
+
+	mu      sync.Mutex
+	due     map[uint64]time.Time // By id.
+	running map[uint64]bool
+}
+
+// NewClock returns a clock for which every schedule is due.
+func NewClock(router *wire.Router, timeline Timeline, log *slog.Logger) *Clock {
+	return &Clock{router: router, timeline: timeline, log: log, due: map[uint64]time.Time{}, running: map[uint64]bool{}}
+}
+
+// Wait returns once the rounds have ended, as they do with their context.
+func (c *Clock) Wait() { c.rounds.Wait() }
+
+// Tick starts a round of each schedule that is due.
+func (c *Clock) Tick(ctx context.Context, schedules []*pb.Schedule) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.due) > len(schedules) {
+		maps.DeleteFunc(c.due, func(id uint64, _ time.Time) bool {
+			return !slices.ContainsFunc(schedules, func(s *pb.Schedule) bool { return s.Id == id })
+		})
+	}
+	for _, s := range schedules {
+		if !c.running[s.Id] && !time.Now().Before(c.due[s.Id]) {
+			c.running[s.Id] = true
+			c.rounds.Go(func() { c.run(ctx, s) })
+		}
+	}
+}
+
+func (c *Clock) run(ctx context.Context, s *pb.Schedule) {
+	every := time.Duration(s.EveryNanoseconds)
+	r := &round{Clock: c, schedule: s, slot: time.Now().Truncate(every), silent: map[realm.Shard]error{}}
+	next := r.slot.Add(every)
+	if r.visit(ctx, s.Dir, parts(s)); r.failure != nil && ctx.Err() == nil {
+		c.log.Warn("a schedule will try some directories again", "schedule", s.Name, "error", r.failure)
+		next = time.Now().Add(min(retryAfter, time.Until(next)))
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.due[s.Id] = next
+	delete(c.running, s.Id)
+}
+
+// round is one pass over a schedule's directories. It takes one at a time, so that
+// a thousand shots are not a burst for the timeline.
+type round struct {
+	*Clock
+	schedule *pb.Schedule
+	slot     time.Time
+	silent   map[realm.Shard]error
+	failure  error // The first.
+}
+
+// ask gives each shard one chance in a round to keep it waiting.
+func ask[Q, R any](ctx context.Context, r *round, method wire.Method[Q, R], shard realm.Shard, request *Q) (*R, error) {
+	if err := r.silent[shard]; err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	reply, err := method.Ask(ctx, r.router, shard, request)
+	if err != nil && ctx.Err() != nil {
+		r.silent[shard] = err
+	}
+	return reply, err
+}
+
+// visit tends the directories below one that match the rest of the pattern. As in
+// a shell, a wildcard does not match a leading dot.
+func (r *round) visit(ctx context.Context, dir uint64, pattern []string) {
+	if len(pattern) == 0 {
+		r.failure = cmp.Or(r.failure, r.tend(ctx, dir))
+		return
+	}
+	shard := realm.Ino(dir).Shard()
+	request := &pb.ListRequest{Header: &pb.Header{Shard: uint32(shard)}, Dir: dir}
+	for ctx.Err() == nil {
+		page, err := ask(ctx, r, wire.List, shard, request)
+		if err != nil && !errors.Is(err, syscall.ESTALE) {
+			r.failure = cmp.Or(r.failure, err)
+		}
+		for _, entry := range page.GetEntries() {
+			hidden := entry.Name[0] == '.' && !strings.HasPrefix(pattern[0], ".")
+			if match, _ := path.Match(pattern[0], string(entry.Name)); match && !hidden && realm.Ino(entry.Ino).IsDir() {
+				r.visit(ctx, entry.Ino, pattern[1:])
+			}
+			request.After = entry.Name
+		}
+		if !page.GetMore() {
+			return
+		}
+	}
+}
+
+func (r *round) tend(ctx context.Context, dir uint64) error {
+	s := r.schedule
+	taken, spread := r.timeline.Realm(dir)
+	if len(spread.Shards) == 0 {
+		return nil
+	}
+	taken = slices.DeleteFunc(taken, func(snapshot *pb.Snapshot) bool { return snapshot.Schedule != s.Id })
+	slices.SortFunc(taken, func(a, b *pb.Snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	wanted := len(taken) == 0
+	if !wanted {
+		newest := taken[len(taken)-1]
+		wanted = newest.Created < r.slot.UnixNano() && (!s.SkipUnchanged || !r.unchanged(ctx, newest, spread))
+	}
+	chore := &pb.Chore{Schedule: s.Id, Dir: dir}
+	if now := time.Now(); wanted {
+		chore.Take = []byte(s.Name + now.UTC().Format("-2006-01-02-150405"))
+		taken = append(taken, &pb.Snapshot{Created: now.UnixNano()})
+	}
+	unwanted := expired(s, taken)
+	for _, snapshot := range unwanted[:min(len(unwanted), maxExpired)] {
+		chore.Expire = append(chore.Expire, snapshot.Name)
+	}
+	if !wanted && len(unwanted) == 0 {
+		return nil
+	}
+	return r.timeline.Do(ctx, chore)
+}
+
+// unchanged is true only if every shard says so. Any change below a directory
+// rewrites an inode that was there: a file's, or that of a directory which gains a name.
+func (r *round) unchanged(ctx context.Context, since *pb.Snapshot, spread *pb.Milestone) bool {
+	for _, shard := range spread.Shards {
+		request := &pb.ChangesRequest{Header: &pb.Header{Shard: shard, Position: spread.Position}, Dir: since.Dir, From: since.Sequence}
+		for more := true; more; more = len(request.Resume) > 0 {
+			page, err := ask(ctx, r, wire.ChangedInodes, realm.Shard(shard), request)
+			if err != nil || len(page.Pairs) > 0 {
+				return false
+			}
+			request.Resume = page.Resume
+		}
+	}
+	return true
+}

@@ -1,0 +1,92 @@
+// Package schedule takes snapshots by the clock, and lets old ones expire.
+//
+// The timeline stores the schedules, and its leader runs a Clock. Time is cut into
+// slots of a schedule's period. In each, every directory that matches gets a
+// snapshot, unless it has one from that slot. So all that a new leader must know is
+// in the snapshots themselves: it takes none twice, and does not make up for slots
+// that passed while there was no leader.
+//
+// A schedule deletes only snapshots that it took, and never one that is held.
+package schedule
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// Max is how many schedules a cluster may have.
+	Max = 256
+	// MaxPattern is the length of the longest pattern.
+	MaxPattern = 1024
+
+	// minEvery is the resolution of the snapshots' names.
+	minEvery = time.Second
+	maxEvery = 366 * day
+	maxKept  = 10_000
+	day      = 24 * time.Hour
+)
+
+var soundName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,39}$`)
+
+// Check returns what is wrong with a new schedule, in words for its author.
+func Check(s *pb.Schedule) error {
+	switch every := time.Duration(s.GetEveryNanoseconds()); {
+	case every < minEvery || every > maxEvery:
+		return fmt.Errorf("the period must be from a second to a year, not %v", every)
+	case s.Name != "" && !soundName.MatchString(s.Name):
+		return errors.New(`a schedule's name is up to 40 letters, digits, ".", "-" and "_", and starts with a letter or a digit`)
+	case s.Last == 0:
+		return errors.New("it must keep at least the last snapshot")
+	case max(s.Last, s.Hourly, s.Daily) > maxKept:
+		return fmt.Errorf("it can keep at most %d snapshots of each kind", maxKept)
+	case len(s.Pattern) > MaxPattern:
+		return fmt.Errorf("a pattern may have %d bytes", MaxPattern)
+	}
+	for _, part := range parts(s) {
+		if _, err := path.Match(part, ""); err != nil || realm.CheckName([]byte(part)) != 0 {
+			return fmt.Errorf("%q is not a pattern for a directory's name", part)
+		}
+	}
+	return nil
+}
+
+func parts(s *pb.Schedule) []string {
+	if len(s.Pattern) == 0 {
+		return nil
+	}
+	return strings.Split(string(s.Pattern), "/")
+}
+
+// expired returns which of a directory's snapshots, given oldest first, the schedule
+// no longer wants. Behind the last few it keeps the first of each hour, and behind
+// those the first of each day (UTC). It is the first, since that never changes as
+// time goes on. Hours and days without a snapshot do not count, so a pause costs none.
+func expired(s *pb.Schedule, taken []*pb.Snapshot) []*pb.Snapshot {
+	opens := func(i int, period time.Duration) bool {
+		return i == 0 || taken[i].Created/int64(period) != taken[i-1].Created/int64(period)
+	}
+	var unwanted []*pb.Snapshot
+	last, hourly, daily := s.Last, s.Hourly, s.Daily
+	for i, snapshot := range slices.Backward(taken) {
+		switch {
+		case last > 0:
+			last--
+		case hourly > 0 && opens(i, time.Hour):
+			hourly--
+		case daily > 0 && opens(i, day):
+			daily--
+		case snapshot.Hold == nil:
+			unwanted = append(unwanted, snapshot)
+		}
+	}
+	return unwanted
+}

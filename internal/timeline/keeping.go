@@ -1,0 +1,173 @@
+package timeline
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/schedule"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Holds, and the timeline's share of schedules. See package schedule.
+
+func (m *Machine) loadSchedules(state pebble.Reader) {
+	m.schedules = nil
+	for _, value := range kv.Under(state, scheduleKeys) {
+		m.schedules = append(m.schedules, kv.Decode[pb.Schedule](value))
+	}
+}
+
+func (u update) keep(request *pb.KeepRequest) *pb.SnapshotOutcome {
+	switch what := request.What.(type) {
+	case *pb.KeepRequest_Hold:
+		return u.setHold(what.Hold)
+	case *pb.KeepRequest_Add:
+		return u.addSchedule(what.Add)
+	default:
+		return u.removeSchedule(request.GetRemove())
+	}
+}
+
+// setHold tells the shards too, since it is they who list snapshots. A second hold
+// leaves the first one's owner in place.
+func (u update) setHold(request *pb.KeepRequest_SetHold) *pb.SnapshotOutcome {
+	key := snapshotKeys.Uint(request.Dir).Bytes(request.Name)
+	snapshot := kv.Get[pb.Snapshot](u.state, key)
+	if snapshot == nil {
+		return refusal(syscall.ENOENT)
+	}
+	if (snapshot.Hold == nil) != (request.Hold == nil) {
+		snapshot.Hold = request.Hold
+		kv.Put(u.state, key, snapshot)
+		u.emit(&pb.Event{What: &pb.Event_Held{Held: snapshot}})
+	}
+	milestone := &pb.Milestone{Position: u.totals.Position, Shards: readDir(u.state, request.Dir).Shards}
+	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: milestone}
+}
+
+func (u update) addSchedule(s *pb.Schedule) *pb.SnapshotOutcome {
+	taken := func() bool {
+		return slices.ContainsFunc(u.schedules, func(other *pb.Schedule) bool { return other.Name == s.Name })
+	}
+	switch {
+	case readDir(u.state, s.Dir) == nil:
+		return refusal(syscall.ENOENT)
+	case len(u.schedules) >= schedule.Max:
+		return refusal(syscall.ENOSPC)
+	case taken():
+		return refusal(syscall.EEXIST)
+	case s.Name == "":
+		s.Name = "auto"
+		for n := 2; taken(); n++ {
+			s.Name = fmt.Sprint("auto", n)
+		}
+	}
+	u.totals.Schedules++
+	s.Id = u.totals.Schedules
+	kv.Put(u.state, scheduleKeys.Uint(s.Id), s)
+	u.loadSchedules(u.state)
+	return &pb.SnapshotOutcome{Schedule: s}
+}
+
+func (u update) removeSchedule(id uint64) *pb.SnapshotOutcome {
+	s := kv.Get[pb.Schedule](u.state, scheduleKeys.Uint(id))
+	if s == nil {
+		return refusal(syscall.ENOENT)
+	}
+	kv.Delete(u.state, scheduleKeys.Uint(id))
+	u.loadSchedules(u.state)
+	return &pb.SnapshotOutcome{Schedule: s}
+}
+
+// chore lets nothing expire unless the snapshot that takes its place exists.
+func (u update) chore(chore *pb.Chore) any {
+	s := kv.Get[pb.Schedule](u.state, scheduleKeys.Uint(chore.Schedule))
+	if s == nil {
+		return &pb.Empty{}
+	}
+	if len(chore.Take) > 0 {
+		snapshot := &pb.Snapshot{Dir: chore.Dir, Name: chore.Take, Created: u.time, Uid: s.Uid, Schedule: s.Id}
+		if errno := u.createSnapshot(snapshot).Errno; errno != 0 {
+			return wire.Refused(syscall.Errno(errno))
+		}
+	}
+	for _, name := range chore.Expire {
+		if kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(chore.Dir).Bytes(name)).GetSchedule() == s.Id {
+			u.deleteSnapshot(&pb.DeleteSnapshotRequest{Dir: chore.Dir, Name: name})
+		}
+	}
+	return &pb.Empty{}
+}
+
+func (l *leader) keep(ctx context.Context, request *pb.KeepRequest) (*pb.KeepReply, error) {
+	if add := request.GetAdd(); add != nil {
+		if err := schedule.Check(add); err != nil {
+			return nil, wire.Malformed("%v", err)
+		}
+		add.Path = nil
+	}
+	outcome, err := propose[pb.SnapshotOutcome](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Keep{Keep: request}})
+	if err != nil {
+		return nil, err
+	}
+	if _, err := l.reach(ctx, outcome.Milestone); err != nil {
+		return nil, err
+	}
+	if outcome.Errno != 0 {
+		return nil, wire.Refused(syscall.Errno(outcome.Errno))
+	}
+	reply := &pb.KeepReply{Position: outcome.Milestone.GetPosition(), Snapshot: outcome.Snapshot}
+	if outcome.Schedule != nil {
+		l.group.View(func(state pebble.Reader) { reply.Schedule = withPath(state, outcome.Schedule) })
+	}
+	return reply, nil
+}
+
+func withPath(state pebble.Reader, s *pb.Schedule) *pb.Schedule {
+	s = proto.CloneOf(s)
+	s.Path = pathOf(state, s.Dir)
+	return s
+}
+
+func (l *leader) schedules(ctx context.Context, _ *pb.Empty) (*pb.SchedulesReply, error) {
+	if err := l.group.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	reply := &pb.SchedulesReply{}
+	l.group.View(func(state pebble.Reader) {
+		for _, s := range l.machine.schedules {
+			reply.Schedules = append(reply.Schedules, withPath(state, s))
+		}
+	})
+	return reply, nil
+}
+
+func (l *leader) currentSchedules() (schedules []*pb.Schedule) {
+	l.group.View(func(pebble.Reader) { schedules = l.machine.schedules })
+	return schedules
+}
+
+// keeper implements schedule.Timeline.
+type keeper struct{ *leader }
+
+func (k keeper) Realm(dir uint64) (snapshots []*pb.Snapshot, spread *pb.Milestone) {
+	k.group.View(func(state pebble.Reader) {
+		for _, value := range kv.Under(state, snapshotKeys.Uint(dir)) {
+			snapshots = append(snapshots, kv.Decode[pb.Snapshot](value))
+		}
+		spread = &pb.Milestone{Position: k.machine.totals.Position, Shards: readDir(state, dir).GetShards()}
+	})
+	return snapshots, spread
+}
+
+func (k keeper) Do(ctx context.Context, chore *pb.Chore) error {
+	_, err := propose[pb.Empty](ctx, k.leader, &pb.TimelineCommand{What: &pb.TimelineCommand_Chore{Chore: chore}})
+	return err
+}
