@@ -228,6 +228,9 @@ Each group paid this by itself.
 `tmp` to `out`: success, but nothing changed. The history checker met it five times in 35 minutes.
 **Cause.** A's stale name and the fresh one led to the same kernel inode. POSIX says that renaming a file
 onto itself does nothing, so the kernel returned without asking the mount.
-**Fix.** When a lookup in a rename finds an inode that the kernel holds under another name, that name is
-checked, and the caller is turned back if it is stale. No more names are cached than a file has links.
+**First fix, which was wrong.** A lookup in a rename checked the inode's other names, and turned the caller
+back if one was stale. That could happen at both of a rename's lookups, and the kernel retries only once:
+the next campaign saw ESTALE from rename over 30 times in 24 minutes, and an open by a name that had gone.
+**Fix.** Such a lookup gets a kernel inode of its own, so the rename always reaches the shard, which goes
+by names. Only one name of a file is cached at a time, since an exchange may look up neither.
 Test: "a rename whose two names the kernel takes for one file".

@@ -4,5 +4,5 @@ package mount
 
 func oldPathArguments(int) []int { return nil }
 
-// isOldRename errs on the safe side, since not every architecture has renameat.
-func isOldRename(int) bool { return true }
+// isOldRename knows renameat by its generic number, which newer architectures leave unused.
+func isOldRename(call int) bool { return call == 38 }

@@ -96,16 +96,6 @@ func (r *request) verify(n *node) error {
 	}, n)
 }
 
-// checkAliases is for a lookup. If both names of a rename lead to one of its inodes,
-// the kernel reports success and asks nobody, so the other name must be true.
-func (r *request) checkAliases(name string, found client.Node) error {
-	aliases := r.table.aliases(r.thread, r.node, name, found)
-	if len(aliases) == 0 || !r.thread.mayBeRenaming() {
-		return nil
-	}
-	return r.examine(aliases)
-}
-
 // names returns the suspect edges that end at the node.
 func (r *request) names(n *node) []*edge {
 	var names []*edge

@@ -20,9 +20,6 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		attr, err = f.client.Lookup(r.ctx, r.place(r.node, name), client.Latest)
 		return err
 	}, r.node)
-	if err == nil {
-		err = r.checkAliases(name, attr.Node)
-	}
 
 	if _, wrong := errors.AsType[*wrongWay](err); wrong {
 		if r.thread.isMaking(name) {
@@ -33,7 +30,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 			return fuse.Status(syscall.ESTALE)
 		}
 	}
-	if err == nil {
+	if err == nil && f.table.hasOtherName(r.node, name, attr.Node) && r.thread.mayBeRenaming() {
+		f.table.enterApart(r.node, name, attr, out)
+	} else if err == nil {
 		f.table.enter(r.thread, r.node, name, attr, out)
 	} else if isGone(err) {
 		f.table.missing(r.node, name)

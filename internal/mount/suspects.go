@@ -59,22 +59,14 @@ func (t *table) isPardoned(caller thread, e *edge, now time.Time) bool {
 	return t.retrying.has(caller, now)
 }
 
-// aliases returns the other names by which the kernel may just have reached a node,
-// but for those over which the thread has been turned back already.
-func (t *table) aliases(caller thread, dir *node, name string, id client.Node) (found []*edge) {
+// hasOtherName reports whether the kernel may just have reached a node by another name.
+func (t *table) hasOtherName(dir *node, name string, id client.Node) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := t.byKey[dir.keyOf(id)]
-	if n == nil {
-		return nil
-	}
-	for _, e := range n.edges {
-		known := e.stale && slices.Contains(e.cleared, caller) && t.retrying.has(caller, time.Now())
-		if (e.parent != dir || e.name != name) && (e.isHeld() || t.isSuspect(e)) && !known {
-			found = append(found, e)
-		}
-	}
-	return found
+	return n != nil && slices.ContainsFunc(n.edges, func(e *edge) bool {
+		return (e.parent != dir || e.name != name) && (e.isHeld() || t.isSuspect(e))
+	})
 }
 
 // condemn marks the edges as stale, and returns those that this mount has not

@@ -20,8 +20,6 @@ const (
 	retryTime = time.Second
 	// hotTime is how long the kernel may not cache a name that another client changed.
 	hotTime = 2 * time.Second
-	// maxCachedLinks bounds the names that one open has to check.
-	maxCachedLinks = 4
 )
 
 // nodeKey makes a directory that turns up under another parent a new inode to the
@@ -199,6 +197,24 @@ func (t *table) enter(caller thread, dir *node, name string, attr client.Attr, o
 	return child
 }
 
+// enterApart is enter with an inode of its own, which the kernel may not cache. If
+// both names of a rename lead to one of its inodes, the kernel reports success and
+// asks nobody, although one of the names may be stale.
+func (t *table) enterApart(dir *node, name string, attr client.Attr, out *fuse.EntryOut) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	if old := dir.dentries[name]; old != nil {
+		t.drop(old, now)
+	}
+	t.last++
+	child := &node{nodeKey: dir.keyOf(attr.Node), number: t.last, lookups: 1}
+	t.byNumber[child.number] = child
+	t.hold(dir, name, child)
+	*out = fuse.EntryOut{NodeId: child.number}
+	t.tell(child, attr, now, &out.Attr)
+}
+
 func (t *table) reference(key nodeKey) *node {
 	n := t.byKey[key]
 	if n == nil {
@@ -221,14 +237,8 @@ func (t *table) mayCache(caller thread, e *edge, now time.Time) bool {
 		// What is not cached cannot go stale, and so cannot fail a retry.
 		return false
 	}
-	cached := 0
-	for _, other := range e.child.edges {
-		if other != e && t.isSuspect(other) {
-			cached++
-		}
-	}
-	// Of more names than links, one is stale, and exchanging the two would do nothing.
-	return cached < min(maxCachedLinks, int(e.child.attr.Nlink))
+	// An exchange of two cached names looks up neither, so enterApart could not help.
+	return !slices.ContainsFunc(e.child.edges, func(other *edge) bool { return other != e && t.isSuspect(other) })
 }
 
 func (t *table) hold(dir *node, name string, child *node) *edge {

@@ -30,6 +30,7 @@ var pathScenarios = []scenario{
 	{"a directory that changes parents on a busy mount", testChangesParents},
 	{"links are never followed to their old target", testSymlinkReplaced},
 	{"a rename whose two names the kernel takes for one file", testRenameOntoMoved},
+	{"renames of names that were hard links", testRenameOfLinks},
 	{"a stale hard link", testStaleHardLink},
 	{"a new name is never missing", testNeverMissing},
 	{"two clients create one name", testCreateRace},
@@ -396,4 +397,36 @@ func testRenameOntoMoved(t *testing.T, d dirs) {
 			}
 		}
 	}
+}
+
+func testRenameOfLinks(t *testing.T, d dirs) {
+	link := func(text string, names ...string) {
+		write(t, d.a+names[0], text)
+		for _, name := range names[1:] {
+			check(t, os.Link(d.a+names[0], d.a+name))
+		}
+		for _, name := range names {
+			wantFile(t, d.b+name, text)
+		}
+	}
+	// POSIX says that this does nothing.
+	link("same", "/a", "/b")
+	check(t, unix.Rename(d.b+"/a", d.b+"/b"))
+	wantFile(t, d.b+"/a", "same")
+
+	// Each of the rename's files has a stale name that the rename does not use.
+	link("source", "/gone1", "/source")
+	link("target", "/gone2", "/target")
+	check(t, os.Remove(d.a+"/gone1"))
+	check(t, os.Remove(d.a+"/gone2"))
+	check(t, unix.Rename(d.b+"/source", d.b+"/target"))
+	wantFile(t, d.a+"/target", "source")
+	wantMissing(t, d.b+"/gone1")
+
+	link("old", "/left", "/right")
+	write(t, d.a+"/new", "new")
+	check(t, os.Rename(d.a+"/new", d.a+"/left"))
+	check(t, unix.Renameat2(unix.AT_FDCWD, d.b+"/left", unix.AT_FDCWD, d.b+"/right", unix.RENAME_EXCHANGE))
+	wantFile(t, d.a+"/left", "old")
+	wantFile(t, d.a+"/right", "new")
 }
