@@ -247,19 +247,23 @@ func TestAFullClusterRefusesWritesBeforeAcceptingThem(t *testing.T) {
 	})
 }
 
-func TestWritesThatFindNoRoomDoNotBlockDeletionsForEver(t *testing.T) {
+func TestWritesThatFindNoRoomWaitAndHoldUpNoOtherClient(t *testing.T) {
 	run(t, func(w *world) {
 		w.save(w.a, "old", noise(1, 100))
+		w.mkdir(w.a, ".snap/s")
 		f := w.open(w.a, "f", create)
 		w.write(f, 0, noise(2, 500_000))
 		for _, store := range w.Stores { // As if another program had filled the disks.
 			store.Disk().SetCapacity(1)
 		}
 		time.Sleep(time.Minute)
-		w.equal("sessions lost while nobody deletes", w.a.Counters().SessionsLost, 0)
-		w.within(time.Second, func() { w.fails(w.a.FS().Unlink(w.ctx, "old"), syscall.EIO) })
-		w.fails(f.Close(w.ctx), syscall.EIO)
-		w.ok(w.a.FS().Unlink(w.ctx, "old"))
+		w.within(time.Second, func() { w.ok(w.b.DeleteSnapshot(w.ctx, client.Ref{Node: client.Root}, "s")) })
+		w.within(time.Second, func() { w.ok(w.b.FS().Unlink(w.ctx, "old")) })
+		for _, store := range w.Stores {
+			store.Disk().SetCapacity(1 << 30)
+		}
+		w.ok(f.Close(w.ctx))
+		w.holds(w.b, "f", noise(2, 500_000))
 	})
 }
 

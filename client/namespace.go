@@ -167,8 +167,6 @@ func (c *Client) Remove(ctx context.Context, at Place, dir bool) error {
 	step := &pb.Step{Op: &pb.Step_Remove{Remove: &pb.Remove{Place: at.encode(), Dir: dir}}}
 	e := c.operation(step, func() { c.forget(at.key()) }, nil)
 	e.crosses = c.leadsAway(at)
-	c.stores.Freeing.Add(1)
-	defer c.stores.Freeing.Add(-1)
 	return c.submit(ctx, e)
 }
 

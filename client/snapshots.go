@@ -77,8 +77,6 @@ func (c *Client) DeleteSnapshot(ctx context.Context, dir Ref, name string) error
 		}
 		return syscall.EPERM // It is an ancestor's.
 	}
-	c.stores.Freeing.Add(1)
-	defer c.stores.Freeing.Add(-1)
 	reply, err := c.changeSnapshots(ctx, dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		return ask(ctx, c, wire.DeleteSnapshot, realm.Timeline,
 			&pb.DeleteSnapshotRequest{Ticket: ticket, Dir: dir.Node.Ino, Name: []byte(name)})

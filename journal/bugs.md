@@ -188,8 +188,12 @@ walk that had used it waited longer than that, and was then let through unchecke
 **Symptom.** Found by reading, then seen in the simulation. If the disks filled under accepted writes,
 every later call of that client waited for good, `rm` too.
 **Cause.** A deletion may not overtake a write (P2), and the write was tried for ever.
-**Fix.** A write that has found no room for 30 s is given up, as in a fence, but only if a deletion
-waits behind it. Test: `TestWritesThatFindNoRoomDoNotBlockDeletionsForEver`.
+**First fix (c11e614), which was wrong.** After 30 s the write was given up, as in a fence, if a deletion
+waited behind it. The simulation then failed: a full disk had lost accepted writes, which it must not.
+**Fix.** The write waits. Room can be made through any other mount; `rm` on this one still waits, and we
+know no way round that which keeps P2. Letting only snapshot deletions overtake the log failed 3 seeds of 100:
+they too commit what came before (R12).
+Test: `TestWritesThatFindNoRoomWaitAndHoldUpNoOtherClient`.
 
 ## A writer's extended attributes lagged without limit
 

@@ -38,8 +38,6 @@ const (
 // Pool is safe for concurrent use.
 type Pool struct {
 	StagedObjects, StagedBytes, Moved, FetchedBytes, Hedged atomic.Uint64
-	// Freeing counts the deletions that wait behind the writes.
-	Freeing atomic.Int32
 
 	ctx     context.Context
 	node    *wire.Node

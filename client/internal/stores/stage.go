@@ -82,21 +82,14 @@ func (s *Staged) Record() *pb.Staged {
 
 // Stage makes a new version durable on two stores. It keeps trying, each time
 // under a new number, and fails only if the context ends, the session is fenced,
-// a store cannot make sense of the write, the base is gone, or it has long found
-// no room and keeps a deletion from making some.
+// a store cannot make sense of the write, or the base is gone.
 func (p *Pool) Stage(ctx context.Context, numbers *Numbers, w Write) (*Staged, error) {
 	patience := minPatience + 4*p.typical(&p.writeTime)
 	var backoff wire.Backoff
 	var absence Absence
-	var refused time.Time // Since when every attempt has found the disks full.
 	for first := true; ; first = false {
 		staged, err := p.attempt(ctx, numbers, &w, patience)
-		if !wire.Is(err, pb.Failure_NO_SPACE) || refused.IsZero() {
-			refused = time.Now()
-		}
 		switch {
-		case time.Since(refused) >= wire.FenceAfter && p.Freeing.Load() > 0:
-			return nil, fmt.Errorf("giving way to a deletion: %w", err)
 		case err == nil:
 			staged.Abandoned = !first || w.Earlier != nil
 			return staged, nil
