@@ -238,3 +238,11 @@ the next campaign saw ESTALE from rename over 30 times in 24 minutes, and an ope
 **Fix.** Such a lookup gets a kernel inode of its own, so the rename always reaches the shard, which goes
 by names. Only one name of a file is cached at a time, since an exchange may look up neither.
 Test: "a rename whose two names the kernel takes for one file".
+
+## One open's retry excused the next
+
+**Symptom.** A removes two hard links. B opens one and gets ENOENT, then opens the other and reads the file.
+**Cause.** A thread that is turned back is excused from the stale names until its call arrives. A retry that
+ends in ENOENT never arrives, so the excuse covered the thread's next open.
+**Fix.** Once a retry has met a missing name, it is excused only from directories' names. Test: "renames of
+names that were hard links".

@@ -35,7 +35,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	} else if err == nil {
 		f.table.enter(r.thread, r.node, name, attr, out)
 	} else if isGone(err) {
-		f.table.missing(r.node, name)
+		f.table.missing(r.thread, r.node, name)
 	}
 	return r.status(err)
 }

@@ -56,7 +56,8 @@ func (t *table) isPardoned(caller thread, e *edge, now time.Time) bool {
 		default:
 		}
 	}
-	return t.retrying.has(caller, now)
+	// A retry that met a missing name may go on to make it, but opens no old file.
+	return t.retrying.has(caller, now) && (e.child.id.IsDir() || !t.thwarted.has(caller, now))
 }
 
 // hasOtherName reports whether the kernel may just have reached a node by another name.
@@ -88,6 +89,7 @@ func (t *table) turnBack(caller thread, stale []*edge) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.retrying.set(caller, time.Now(), retryTime)
+	delete(t.thwarted.until, caller)
 	for _, e := range stale {
 		e.clear(caller)
 	}

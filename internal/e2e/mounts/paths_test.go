@@ -400,6 +400,8 @@ func testRenameOntoMoved(t *testing.T, d dirs) {
 }
 
 func testRenameOfLinks(t *testing.T, d dirs) {
+	runtime.LockOSThread() // The mount tells callers apart by thread.
+	defer runtime.UnlockOSThread()
 	link := func(text string, names ...string) {
 		write(t, d.a+names[0], text)
 		for _, name := range names[1:] {
@@ -422,6 +424,16 @@ func testRenameOfLinks(t *testing.T, d dirs) {
 	check(t, unix.Rename(d.b+"/source", d.b+"/target"))
 	wantFile(t, d.a+"/target", "source")
 	wantMissing(t, d.b+"/gone1")
+
+	// The open that finds one name gone must not excuse the next from checking the other.
+	link("removed", "/x", "/y")
+	defer open(t, d.a+"/x", os.O_RDONLY).Close()
+	check(t, os.Remove(d.a+"/x"))
+	check(t, os.Remove(d.a+"/y"))
+	for _, name := range []string{"/x", "/y"} {
+		_, err := os.ReadFile(d.b + name)
+		wantErrno(t, err, syscall.ENOENT)
+	}
 
 	link("old", "/left", "/right")
 	write(t, d.a+"/new", "new")
