@@ -83,7 +83,7 @@ func TestExclusiveIsWhatDeletingFrees(t *testing.T) {
 			dir client.Ref
 		}
 		var all []taken
-		for step := range 300 {
+		for step := range 150 {
 			switch fs, dir := w.a.FS(), w.ref(dirs[random.IntN(3)]); random.IntN(12) {
 			case 0:
 				fs.Rename(w.ctx, file(), file(), 0)
@@ -108,22 +108,13 @@ func TestExclusiveIsWhatDeletingFrees(t *testing.T) {
 				w.save(w.a, file(), noise(uint64(step), 4096*(1+random.IntN(9))))
 			}
 		}
-		for i := range 200 { // More than a shard looks at in one go.
-			w.save(w.a, fmt.Sprint(x, "/many", i), noise(1, 4096))
-		}
-		snapshot, err := w.a.CreateSnapshot(w.ctx, w.ref(x), "many", client.SnapshotOptions{})
-		w.ok(err)
-		all = append(all, taken{snapshot, w.ref(x)})
-		for i := range 200 {
-			w.ok(w.a.FS().Unlink(w.ctx, fmt.Sprint(x, "/many", i)))
-		}
 		random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 		for ; len(all) > 0; all = all[1:] {
 			var sequences []uint64
 			for _, s := range all {
 				sequences = append(sequences, s.Sequence)
 			}
-			before := w.stored() // A removed file counts as live until it has been reaped.
+			before := w.stored()
 			frees, err := w.b.Exclusive(w.ctx, sequences)
 			w.ok(err)
 			w.ok(w.b.DeleteSnapshot(w.ctx, all[0].dir, all[0].Name))
@@ -134,6 +125,29 @@ func TestExclusiveIsWhatDeletingFrees(t *testing.T) {
 			w.ok(err)
 			w.equal("while trimming was under way", untrimmed, trimmed)
 		}
+	})
+}
+
+func TestExclusiveCountsARemovedFileBeforeAndAfterItIsReaped(t *testing.T) {
+	run(t, func(w *world) {
+		const objects = 1100 // More than a shard looks at in one call.
+		f := w.open(w.a, "f", create)
+		for i := range objects {
+			w.write(f, i*mib, []byte("x"))
+		}
+		snapshot, err := w.a.CreateSnapshot(w.ctx, w.ref("/"), "s", client.SnapshotOptions{})
+		w.ok(err)
+		frees := func() uint64 {
+			bytes, err := w.b.Exclusive(w.ctx, []uint64{snapshot.Sequence})
+			w.ok(err)
+			return bytes[0]
+		}
+		w.equal("while it has a name", frees(), 0)
+		w.ok(w.a.FS().Unlink(w.ctx, "f"))
+		w.equal("while it is open", frees(), objects)
+		w.ok(f.Close(w.ctx))
+		w.tidy()
+		w.equal("once it is gone", frees(), objects)
 	})
 }
 

@@ -67,7 +67,7 @@ func newRoot() *cobra.Command {
 
 	add(groupLocal, "A cluster on this machine:", newUp(), newDown())
 
-	add(groupSnapshot, "Snapshots:", newSnapshot())
+	add(groupSnapshot, "Snapshots:", newSnapshot(), newConsole())
 
 	add(groupNode, "The processes of a cluster:", newMeta(), newStore(), newMount())
 

@@ -83,7 +83,11 @@ func up(cmd *cobra.Command, options local.Options, detach bool) error {
 		}
 		return errors.Join(err, cluster.Down())
 	}
-	cmd.Print(welcome(cluster, time.Since(began), detach))
+	url, err := cluster.StartConsole(ctx)
+	if err != nil {
+		cmd.PrintErrln("The cluster works, but has no web console:", err)
+	}
+	cmd.Print(welcome(cluster, time.Since(began), detach, url))
 	if detach {
 		return nil
 	}
@@ -109,7 +113,7 @@ func noteRememberedCounts(cmd *cobra.Command, asked local.Options, has local.Lay
 	note("store-capacity", asked.StoreCapacity, has.StoreCapacity)
 }
 
-func welcome(cluster *local.Cluster, took time.Duration, detach bool) string {
+func welcome(cluster *local.Cluster, took time.Duration, detach bool, console string) string {
 	var text strings.Builder
 	say := func(format string, args ...any) { fmt.Fprintf(&text, format+"\n", args...) }
 	layout, self, dir := cluster.Layout, invocation(), ""
@@ -122,6 +126,9 @@ func welcome(cluster *local.Cluster, took time.Duration, detach bool) string {
 		if trouble := cluster.Trouble(node); trouble != "" {
 			say("%s", trouble)
 		}
+	}
+	if console != "" {
+		say("The web console is at %s", console)
 	}
 	say("\nTry this:")
 	if mounts := cluster.MountPaths(); len(mounts) > 0 {

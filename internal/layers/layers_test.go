@@ -41,6 +41,7 @@ var mayImport = map[string][]string{
 	"client":           {"internal/compare", "internal/schedule", "internal/wire/transport"},
 	"internal/control": {"client", "internal/frames"},
 	"internal/mount":   {"client", "internal/control"},
+	"internal/console": {"client", "internal/admin", "internal/frames"},
 	"internal/admin":   {"internal/replica"},
 
 	"internal/lab": {
@@ -51,7 +52,7 @@ var mayImport = map[string][]string{
 	"internal/lab/history": nil,
 	"internal/cli": {
 		"client", "internal/admin", "internal/control", "internal/lab", "internal/lab/history",
-		"internal/frames", "internal/meta", "internal/mount", "internal/store", "internal/wire/transport",
+		"internal/console", "internal/frames", "internal/meta", "internal/mount", "internal/store", "internal/wire/transport",
 	},
 	"cmd":   {"internal/cli"},
 	"tools": nil,

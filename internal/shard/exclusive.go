@@ -5,27 +5,30 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/shard/records"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
+// exclusivePage is how many records one call looks at.
+const exclusivePage = 1024
+
 // exclusive works the figure out when it is asked for, so that no save pays for it.
+// It reads a frozen state, so that commits go on meanwhile.
 func (l *leader) exclusive(ctx context.Context, request *pb.ExclusiveRequest) (*pb.ExclusiveReply, error) {
 	if len(request.Snapshots) > wire.MaxSnapshotsPerPage {
 		return nil, wire.Malformed("ask about %d snapshots at a time", wire.MaxSnapshotsPerPage)
 	}
-	if err := l.barrier(ctx); err != nil {
+	var frozen *pebble.Snapshot
+	position, err := l.read(ctx, 0, func(r records.Reader) error {
+		frozen = r.Freeze()
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
-	reply := &pb.ExclusiveReply{Bytes: make([]uint64, len(request.Snapshots)), Resume: request.Resume}
-	for range wire.MaxObjectsPerPage / trimBudget { // Commits get their turn in between.
-		l.group.View(func(state pebble.Reader) {
-			reply.Position = l.machine.totals.Position
-			l.machine.records.Read(state).Exclusive(request.Snapshots, reply, trimBudget)
-		})
-		if len(reply.Resume) == 0 {
-			break
-		}
-	}
-	return reply, nil
+	m := l.machine
+	reply := records.Load(frozen, m.keys.records, m.id).Read(frozen).Exclusive(request, m.keys.orphans, exclusivePage)
+	reply.Position = position
+	return reply, frozen.Close()
 }

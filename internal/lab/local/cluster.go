@@ -8,6 +8,7 @@
 //	data/KIND.K        a server's disk, and nothing else
 //	log/KIND.K.log
 //	run/KIND.K.pid     believed only if that process names this node's path
+//	run/console.url    the web console's address and token, for the owner's eyes only
 //	mnt/K
 //
 // Nothing here restarts a node unless asked to.
@@ -36,6 +37,8 @@ const (
 	Meta  Kind = "meta"
 	Store Kind = "store"
 	Mount Kind = "mount"
+	// Console is no part of the cluster, so Nodes lists it only when asked to.
+	Console Kind = "console"
 )
 
 // Node names one process. Each kind counts from 0.
@@ -192,7 +195,7 @@ func (c *Cluster) Nodes(kinds ...Kind) []Node {
 	if len(kinds) == 0 {
 		kinds = []Kind{Meta, Store, Mount}
 	}
-	counts := map[Kind]int{Meta: len(c.Layout.Metas), Store: len(c.Layout.Stores), Mount: c.Layout.Mounts}
+	counts := map[Kind]int{Meta: len(c.Layout.Metas), Store: len(c.Layout.Stores), Mount: c.Layout.Mounts, Console: 1}
 	var nodes []Node
 	for _, kind := range kinds {
 		for k := range counts[kind] {

@@ -78,10 +78,14 @@ func inspect(pid int) process {
 
 // path is the argument that tells a node's process from every other.
 func (c *Cluster) path(node Node) string {
-	if node.Kind == Mount {
+	switch node.Kind {
+	case Mount:
 		return c.MountPath(node.Index)
+	case Console:
+		return c.Dir
+	default:
+		return c.DataDir(node)
 	}
-	return c.DataDir(node)
 }
 
 // Start starts a node unless it is running, on whatever data it has. It does
@@ -140,6 +144,8 @@ func (c *Cluster) command(node Node) (cmd *exec.Cmd, err error) {
 		}
 	case Mount:
 		args = append(args, c.path(node))
+	case Console:
+		args = []string{string(Console), "--dir", c.Dir, "--url-file", c.consoleURLPath()}
 	}
 	binary := c.options.Binary
 	if binary == "" {

@@ -144,7 +144,7 @@ func (c *Cluster) Down() error {
 	}
 	defer unlock()
 	servers := c.Nodes(Meta, Store)
-	return errors.Join(each(servers, c.Resume), each(c.Nodes(Mount), c.Stop), each(servers, c.Stop))
+	return errors.Join(each(servers, c.Resume), each(c.Nodes(Mount, Console), c.Stop), each(servers, c.Stop))
 }
 
 // IsDown reports whether every node was stopped on purpose, or never started.

@@ -6,7 +6,7 @@ chmod 755 "$T"
 cd "$A/heron"
 head -c 3000000 /dev/urandom >sq1/frame
 mkdir sq1/.snap/approved
-echo retake >sq1/frame
+rm sq1/frame
 realmfs snapshot list sq1 --json | grep -q '"frees_bytes": 3000000'
 fails '(2.9 MiB) is lost' realmfs snapshot delete sq1 approved </dev/null
 

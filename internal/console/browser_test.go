@@ -1,0 +1,139 @@
+package console_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+)
+
+// browser is one page of a headless Chromium, driven through its DevTools pipe.
+type browser struct {
+	t       *testing.T
+	in, out *os.File
+	replies *bufio.Reader
+	calls   int
+	session string
+}
+
+func startBrowser(t *testing.T) *browser {
+	labtest.NeedTool(t, "chromium")
+	cmd := exec.Command("chromium", "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
+		"--disable-background-networking", "--disable-component-update", "--remote-debugging-pipe", "--user-data-dir="+labtest.Dir(t))
+	if os.Geteuid() == 0 {
+		cmd.Args = append(cmd.Args, "--no-sandbox") // It refuses to start as root otherwise.
+	}
+	theirIn, in, err := os.Pipe()
+	check(t, err)
+	out, theirOut, err := os.Pipe()
+	check(t, err)
+	cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{theirIn, theirOut}, &syscall.SysProcAttr{Setpgid: true}
+	check(t, cmd.Start())
+	theirIn.Close()
+	theirOut.Close()
+	t.Cleanup(func() {
+		syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
+		cmd.Wait()
+		in.Close()
+		out.Close()
+	})
+	b := &browser{t: t, in: in, out: out, replies: bufio.NewReader(out)}
+	target := b.call("Target.createTarget", args{"url": "about:blank"}).TargetID
+	b.session = b.call("Target.attachToTarget", args{"targetId": target, "flatten": true}).SessionID
+	b.call("Runtime.enable", nil)
+	b.call("Emulation.setDeviceMetricsOverride", args{"width": 1280, "height": 800, "deviceScaleFactor": 1, "mobile": false})
+	return b
+}
+
+type args map[string]any
+
+// result has the fields of all the replies that these tests need.
+type result struct {
+	TargetID, SessionID string
+	Data                []byte
+	Result              struct{ Value any }
+	ExceptionDetails    json.RawMessage
+}
+
+// call also fails the test if the page throws an exception meanwhile.
+func (b *browser) call(method string, params args) result {
+	b.t.Helper()
+	b.calls++
+	request := args{"id": b.calls, "method": method}
+	if params != nil {
+		request["params"] = params
+	}
+	if b.session != "" {
+		request["sessionId"] = b.session
+	}
+	text, _ := json.Marshal(request)
+	_, err := b.in.Write(append(text, 0))
+	check(b.t, err)
+	for b.out.SetReadDeadline(time.Now().Add(time.Minute)); ; {
+		text, err := b.replies.ReadBytes(0)
+		check(b.t, err)
+		var reply struct {
+			ID     int
+			Method string
+			Error  json.RawMessage
+			Result result
+		}
+		check(b.t, json.Unmarshal(text[:len(text)-1], &reply))
+		if reply.Error != nil || reply.Result.ExceptionDetails != nil || reply.Method == "Runtime.exceptionThrown" {
+			b.t.Fatalf("%s %v: %s", method, params, text)
+		} else if reply.ID == b.calls {
+			return reply.Result
+		}
+	}
+}
+
+// on evaluates an expression about e, the first element that a selector finds, or null.
+func (b *browser) on(selector, expression string) any {
+	b.t.Helper()
+	quoted, _ := json.Marshal(selector)
+	script := "(e => " + expression + ")(document.querySelector(" + string(quoted) + "))"
+	return b.call("Runtime.evaluate", args{"expression": script, "returnByValue": true}).Result.Value
+}
+
+// click uses the mouse, so it misses what is hidden or covered.
+func (b *browser) click(selector string) {
+	b.t.Helper()
+	at := b.on(selector, "(e.scrollIntoView({block: 'nearest'}), e.getBoundingClientRect().toJSON())").(map[string]any)
+	middle := func(start, length string) float64 { return at[start].(float64) + at[length].(float64)/2 }
+	for _, kind := range []string{"mousePressed", "mouseReleased"} {
+		b.call("Input.dispatchMouseEvent", args{"type": kind, "x": middle("x", "width"), "y": middle("y", "height"), "button": "left", "clickCount": 1})
+	}
+}
+
+func (b *browser) write(selector, text string) {
+	b.t.Helper()
+	b.on(selector, "(e.focus(), e.select())")
+	b.call("Input.insertText", args{"text": text})
+}
+
+// await waits until an element is visible and says something.
+func (b *browser) await(selector, want string) {
+	b.t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(20 * time.Millisecond) {
+		got, _ := b.on(selector, "e?.checkVisibility() && e.innerText").(string)
+		if strings.Contains(got, want) {
+			return
+		} else if time.Now().After(deadline) {
+			b.t.Fatalf("%s says %.500q, want %q", selector, got, want)
+		}
+	}
+}
+
+// photograph leaves a picture in the directory $SCREENSHOTS, if that is set.
+func (b *browser) photograph(name string) {
+	if dir := os.Getenv("SCREENSHOTS"); dir != "" {
+		check(b.t, os.WriteFile(filepath.Join(dir, name+".png"), b.call("Page.captureScreenshot", nil).Data, 0o644))
+	}
+}

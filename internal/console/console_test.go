@@ -1,0 +1,197 @@
+package console_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/console"
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/lab/local"
+	"github.com/realmfs/realmfs/internal/wire/transport"
+)
+
+const (
+	token = "sesame"
+	shot  = "/shows/heron/sq10"
+)
+
+func TestMain(m *testing.M) { labtest.Main(m) }
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// start serves the console of a real cluster, whose status is padded to 600 stores.
+func start(t *testing.T) (url string, c *client.Client) {
+	cluster := labtest.Start(t, local.Options{Stores: 3, Shards: 2})
+	network := transport.New()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	config := console.Config{Network: network, Metas: cluster.MetaAddresses(), Token: token, Log: slog.New(slog.DiscardHandler)}
+	config.Status = func(ctx context.Context) (*admin.Report, error) {
+		report, err := cluster.Status(ctx)
+		for err == nil && len(report.Stores) < 600 {
+			store := admin.StoreReport{Name: fmt.Sprint("store.", len(report.Stores)), State: admin.Up}
+			if len(report.Stores) == 417 {
+				store.State = admin.Silent
+				report.Ill("store.417: no answer")
+			}
+			report.Stores = append(report.Stores, store)
+		}
+		return report, err
+	}
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		if err := console.Serve(t.Context(), listener, config); err != nil {
+			t.Error(err)
+		}
+	})
+	c, err = client.Connect(t.Context(), client.Config{Metas: config.Metas})
+	check(t, err)
+	t.Cleanup(func() {
+		serving.Wait()
+		c.Close(t.Context())
+		network.Close()
+	})
+	return "http://" + listener.Addr().String(), c
+}
+
+func TestConsole(t *testing.T) {
+	url, c := start(t)
+	check(t, c.FS().MkdirAll(t.Context(), shot, 0o755))
+	t.Run("only the token's owner gets in", func(t *testing.T) { testRefusals(t, url, c) })
+	t.Run("in a browser", func(t *testing.T) {
+		b := startBrowser(t)
+		b.call("Page.navigate", args{"url": url})
+		b.await("#trouble", "token")
+		b.call("Page.navigate", args{"url": "about:blank"})
+		b.call("Page.navigate", args{"url": url + "/#token=" + token})
+		b.await("#rows", "Take the first")
+		testReview(t, b, c.FS())
+		testScale(t, b, c.FS())
+	})
+}
+
+func testRefusals(t *testing.T, url string, c *client.Client) {
+	const create, good = "/api/snapshot?name=x&path=" + shot, "Bearer " + token
+	for _, test := range []struct {
+		method, path, authorization, origin string
+		want                                int
+	}{
+		{"GET", "/api/shots", "", "", http.StatusUnauthorized},
+		{"POST", create, "", "", http.StatusUnauthorized},
+		{"POST", create, "Bearer ", "", http.StatusUnauthorized},
+		{"POST", create, good, "http://elsewhere.example", http.StatusForbidden},
+		{"GET", create, good, "", http.StatusNotFound},
+		{"POST", "/api/snapshot?name=_x&path=/", good, "", http.StatusBadRequest},
+		{"POST", "/api/snapshot?path=/nowhere", good, "", http.StatusNotFound},
+		{"POST", "/api/rollback?dir=1025&sequence=1", good, "", http.StatusNotFound},
+		{"POST", "/api/hold?dir=0&sequence=x", good, "", http.StatusBadRequest},
+		{"GET", "/api/shots", good, "", http.StatusOK},
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), test.method, url+test.path, nil)
+		check(t, err)
+		request.Header.Set("Authorization", test.authorization)
+		request.Header.Set("Origin", test.origin)
+		response, err := http.DefaultClient.Do(request)
+		check(t, err)
+		if response.Body.Close(); response.StatusCode != test.want {
+			t.Errorf("%+v: got %s", test, response.Status)
+		}
+	}
+	if taken, err := c.FS().ReadDir(t.Context(), shot+"/.snap"); err != nil || len(taken) > 0 {
+		t.Fatalf("refused calls left %v, %v", taken, err)
+	}
+}
+
+func testReview(t *testing.T, b *browser, fs *client.FS) {
+	ctx := t.Context()
+	frame := func(n int) string { return fmt.Sprintf("%s/beauty.%d.exr", shot, n) }
+	for n, data := range map[int]string{1001: "good", 1002: "good", 1005: ""} {
+		check(t, fs.WriteFile(ctx, frame(n), []byte(data)))
+	}
+	_, err := fs.Open(ctx, frame(1006), os.O_WRONLY|os.O_CREATE, 0o644)
+	check(t, err)
+
+	const name = "<img src=x onerror=boom()>"
+	b.click("#take")
+	b.write("[name=path]", shot)
+	b.write("[name=name]", "_bad")
+	b.click("[type=submit]")
+	b.await("dialog .error", "must not")
+	b.write("[name=name]", name)
+	b.click("[type=submit]")
+	b.await("#name", name)
+	b.await("#verdict", "Not ready")
+	b.await("#frames", "missing 1003–1004\nempty 1005–1006\nbeing written 1006")
+
+	b.click("#hold")
+	b.await("#name", "Held")
+	if fs.Rmdir(ctx, shot+"/.snap/"+name) == nil {
+		t.Fatal("a held snapshot was deleted")
+	}
+
+	check(t, fs.WriteFile(ctx, frame(1001), []byte("bad")))
+	check(t, fs.WriteFile(ctx, frame(1002), []byte("bad")))
+	b.click("#rollback")
+	b.await("dialog .preview", "restore\nbeauty.1001-1002.exr")
+	b.photograph("rollback")
+	b.click("[type=submit]")
+	b.await("#toast", "To undo that")
+	b.await("#diff", "Nothing has changed")
+	if data, err := fs.ReadFile(ctx, frame(1001)); string(data) != "good" {
+		t.Fatalf("after the rollback: %q, %v", data, err)
+	}
+	b.click("#snapshots button")
+	b.await("#name", client.UndoPrefix)
+	b.await("#diff", "changed\nbeauty.1001-1002.exr")
+	b.await("#frees", "6 B")
+}
+
+func testScale(t *testing.T, b *browser, fs *client.FS) {
+	var taking errgroup.Group
+	taking.SetLimit(64)
+	for i := range 1998 { // Half of them in one shot.
+		dir := fmt.Sprint("/shows/wren/sq", 10+i%50*(i/50%2))
+		if i < 100 {
+			check(t, fs.MkdirAll(t.Context(), dir, 0o755))
+		}
+		taking.Go(func() error { return fs.Mkdir(t.Context(), fmt.Sprint(dir, "/.snap/take-", i), 0o755) })
+	}
+	check(t, taking.Wait())
+	b.await("#census", "51 shots, 2,000 snapshots")
+	b.write("#filter", "WREN/sq10")
+	b.await("#census", "1 shot, 1,020 snapshots")
+	b.write("#filter", "sq")
+	began := time.Now()
+	b.click("#rows .row:nth-child(2) button")
+	b.await("#frames", "no frames")
+	t.Logf("choosing a shot of 1,020 snapshots took %v", time.Since(began))
+	b.photograph("many-snapshots")
+
+	b.click("#tab-cluster")
+	b.await("#figures", "599 of 600")
+	b.await("#problems", "store.417")
+	b.await("#saves-brief", "p99")
+	b.click("#stores .silent")
+	b.await("#store", "store.417")
+	b.photograph("many-stores")
+	if address := b.on("body", "location.href").(string); strings.Contains(address, token) {
+		t.Errorf("the address bar still shows %s", address)
+	}
+}

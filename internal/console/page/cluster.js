@@ -1,0 +1,86 @@
+// The cluster's health, and how long saves take.
+import { $, bytes, count, duration, element, get } from "./kit.js";
+
+const maxProblems = 12;
+// With more stores than this, each is a square without a name.
+const maxNamed = 40;
+
+const stateOf = (node) => ({ "not answering": "silent", "catching up": "open" })[node.state] ?? (node.full ? "empty" : "done");
+const chip = (node, detail) => element("span.chip", { title: node.state }, element(`i.${stateOf(node)}`), node.name, element("span.dim", null, detail));
+
+function brief(tone, text) {
+  Object.assign($("#health-brief"), { className: `pill ${tone}`, textContent: text });
+}
+
+export async function refreshHealth() {
+  const report = await get("health").catch((error) => {
+    brief("bad", "Unknown");
+    throw error;
+  });
+  if (report.healthy) brief("good", "Healthy");
+  else brief("bad", count(report.problems.length, "problem"));
+
+  const up = (nodes) => `${nodes.filter((node) => node.state === "up").length} of ${nodes.length}`;
+  const [metas, stores] = [report.metas ?? [], report.stores ?? []];
+  const figures = {
+    "Meta nodes up": up(metas),
+    "Stores up": up(stores),
+    "Clients": report.clients.toLocaleString("en"),
+    "Snapshots": report.snapshots?.toLocaleString("en") ?? "?",
+    "Stored, all copies": bytes(report.stored_bytes),
+    "Copies to repair": report.missing_copies.toLocaleString("en"),
+    "Waiting to be freed": report.trim_backlog.toLocaleString("en"),
+  };
+  $("#figures").replaceChildren(...Object.entries(figures).map(([name, value]) =>
+    element("section", null, element("span.dim", null, name), element("strong", null, value))));
+
+  const problems = report.problems.slice(0, maxProblems);
+  if (report.problems.length > maxProblems) problems.push(`And ${report.problems.length - maxProblems} more: see “realmfs status --all”.`);
+  $("#problems").replaceChildren(...problems.map((text) => element("p.error", null, text)));
+  $("#problems").hidden = problems.length === 0;
+
+  const led = (meta) => (report.groups ?? []).filter((group) => group.leader === meta.address).length;
+  $("#metas").replaceChildren(...metas.map((meta) => chip(meta, meta.crew < 0 ? "spare" : `leads ${count(led(meta), "group")}`)));
+  $("#stores").replaceChildren(...stores.map((store) => {
+    const shown = stores.length > maxNamed ? element(`i.${stateOf(store)}`, { title: store.name }) : chip(store, bytes(store.stored_bytes));
+    shown.onpointerenter = () => ($("#store").textContent = `${store.name} at ${store.address} is ${store.state}. ` +
+      `It holds ${bytes(store.stored_bytes)}, has ${bytes(store.free_bytes)} free, and lacks ${store.missing_copies} copies.`);
+    return shown;
+  }));
+}
+
+export async function refreshSaves() {
+  const { windows, all } = await get("saves");
+  $("#saves-brief").textContent = all.saves === 0 ? "No saves in the last 3 minutes" :
+    `${count(all.saves, "save")} in 3 minutes · median ${duration(all.p50_ms)} · p99 ${duration(all.p99_ms)}`;
+  drawChart(windows);
+}
+
+function shape(tag, attributes, text = "") {
+  const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, value);
+  made.textContent = text;
+  return made;
+}
+
+function drawChart(windows) {
+  const [left, right, top, bottom] = [60, 1195, 10, 165];
+  const highest = Math.max(1, ...windows.map((w) => w.p99_ms));
+  const decade = 10 ** Math.floor(Math.log10(highest));
+  const ceiling = decade * [2, 4, 6, 10].find((step) => step * decade >= highest);
+  const x = (i) => left + ((right - left) * i) / (windows.length - 1);
+  const y = (ms) => bottom - ((bottom - top) * ms) / ceiling;
+  // A window without saves breaks the line, and one on its own is a dot.
+  const line = (name) => shape("path", {
+    class: name,
+    d: windows.map((w, i) => (w.saves ? `${windows[i - 1]?.saves ? "L" : "M"}${x(i)} ${y(w[`${name}_ms`])}h0` : "")).join(""),
+  });
+  $("#chart").replaceChildren(
+    ...[0, ceiling / 2, ceiling].flatMap((ms) => [
+      shape("line", { x1: left, x2: right, y1: y(ms), y2: y(ms) }),
+      shape("text", { x: left - 8, y: y(ms) + 4, "text-anchor": "end" }, ms ? duration(ms) : "0"),
+    ]),
+    shape("text", { x: left, y: bottom + 20 }, "3 minutes ago"),
+    shape("text", { x: right, y: bottom + 20, "text-anchor": "end" }, "now"),
+    line("p99"), line("p50"));
+}

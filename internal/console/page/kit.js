@@ -1,0 +1,110 @@
+// What both views use: calls to the server, building elements, and formatting.
+// Names come from users, so text only ever enters the page as text nodes.
+
+export const $ = (selector) => document.querySelector(selector);
+
+/** Returns a new element. Its spec is a tag and classes, as in "span.dim". */
+export function element(spec, properties, ...children) {
+  const [tag, ...classes] = spec.split(".");
+  const { style, ...rest } = properties ?? {};
+  const made = Object.assign(document.createElement(tag), rest);
+  made.classList.add(...classes);
+  Object.assign(made.style, style);
+  made.append(...children);
+  return made;
+}
+
+export const note = (text) => element("p.dim", null, text);
+
+/** Moves the token out of the address bar, where it would be seen and shared. */
+export function takeToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token) {
+    localStorage.setItem("token", token);
+    history.replaceState(null, "", location.pathname);
+  }
+}
+
+async function call(path, options) {
+  const headers = { Authorization: `Bearer ${localStorage.getItem("token")}` };
+  const response = await fetch(`api/${path}`, { ...options, headers }).catch(() => {
+    throw new Error("The console's server does not answer.");
+  });
+  const result = await response.json();
+  if (!response.ok) throw new Error(result.error);
+  return result;
+}
+
+export const get = (name, args, signal) => call(`${name}?${new URLSearchParams(args)}`, { signal });
+export const post = (name, args) => call(name, { method: "POST", body: new URLSearchParams(args) });
+
+const loading = new Map();
+
+/** Fills an element with the answer to a call, and gives up its earlier call. */
+export async function load(target, name, args, render) {
+  loading.get(target)?.abort();
+  const controller = new AbortController();
+  loading.set(target, controller);
+  target.replaceChildren(element("progress", { ariaLabel: "Loading" }));
+  try {
+    target.replaceChildren(...render(await get(name, args, controller.signal)));
+  } catch (error) {
+    if (!controller.signal.aborted) target.replaceChildren(element("p.error", null, error.message));
+  }
+}
+
+const troubles = new Map();
+
+/** Refreshes something for as long as the page is in view, and shows why if it cannot. */
+export async function poll(milliseconds, refresh) {
+  for (;;) {
+    if (!document.hidden) {
+      await refresh().then(() => troubles.delete(refresh), (error) => troubles.set(refresh, error.message));
+      $("#trouble").textContent = [...new Set(troubles.values())].join(" ");
+      $("#trouble").hidden = troubles.size === 0;
+    }
+    await new Promise((resolve) => setTimeout(resolve, milliseconds));
+  }
+}
+
+let toastTimer;
+
+export function toast(text) {
+  Object.assign($("#toast"), { textContent: text, hidden: false });
+  clearTimeout(toastTimer);
+  toastTimer = setTimeout(() => ($("#toast").hidden = true), 8000);
+}
+
+/** Asks before acting. The dialog stays open if the action fails, and says why. */
+export function ask({ title, body, verb, tone, act }) {
+  const dialog = $("#dialog");
+  const submit = dialog.querySelector("[type=submit]");
+  const failure = dialog.querySelector("form > .error");
+  dialog.querySelector("h2").textContent = title;
+  dialog.querySelector(".body").replaceChildren(...body);
+  dialog.querySelector(".cancel").onclick = () => dialog.close();
+  Object.assign(submit, { textContent: verb, className: tone, disabled: false });
+  failure.textContent = "";
+  dialog.querySelector("form").onsubmit = async (event) => {
+    event.preventDefault();
+    submit.disabled = true;
+    failure.replaceChildren(element("progress", { ariaLabel: "Working" }));
+    await act().then(() => dialog.close(), (error) => (failure.textContent = error.message));
+    submit.disabled = false;
+  };
+  dialog.showModal();
+  return submit;
+}
+
+export const count = (n, noun) => `${n.toLocaleString("en")} ${noun}${n === 1 ? "" : "s"}`;
+
+export function bytes(n) {
+  const unit = Math.min(5, Math.floor(Math.log2(Math.max(n, 1)) / 10));
+  return unit === 0 ? `${n} B` : `${(n / 1024 ** unit).toFixed(1)} ${"KMGTP"[unit - 1]}iB`;
+}
+
+export const duration = (ms) => (ms >= 1000 ? `${(ms / 1000).toFixed(1)} s` : `${ms.toFixed(ms < 10 ? 1 : 0)} ms`);
+
+const time = { hour: "2-digit", minute: "2-digit", hourCycle: "h23" };
+export const clock = new Intl.DateTimeFormat(undefined, { ...time, second: "2-digit" }).format;
+export const when = new Intl.DateTimeFormat(undefined, { ...time, month: "short", day: "numeric" }).format;
