@@ -8,6 +8,12 @@ const maxNamed = 40;
 const stateOf = (node) => ({ "not answering": "silent", "catching up": "open" })[node.state] ?? (node.full ? "empty" : "done");
 const chip = (node, detail) => element("span.chip", { title: node.state }, element(`i.${stateOf(node)}`), node.name, element("span.dim", null, detail));
 
+function describe(store) {
+  const state = `${store.name} (${store.address}) is ${store.state}.`;
+  if (stateOf(store) === "silent") return state;
+  return `${state} It holds ${bytes(store.stored_bytes)}, has ${bytes(store.free_bytes)} free, and lacks ${store.missing_copies} copies.`;
+}
+
 function brief(tone, text) {
   Object.assign($("#health-brief"), { className: `pill ${tone}`, textContent: text });
 }
@@ -42,9 +48,8 @@ export async function refreshHealth() {
   const led = (meta) => (report.groups ?? []).filter((group) => group.leader === meta.address).length;
   $("#metas").replaceChildren(...metas.map((meta) => chip(meta, meta.crew < 0 ? "spare" : `leads ${count(led(meta), "group")}`)));
   $("#stores").replaceChildren(...stores.map((store) => {
-    const shown = stores.length > maxNamed ? element(`i.${stateOf(store)}`, { title: store.name }) : chip(store, bytes(store.stored_bytes));
-    shown.onpointerenter = () => ($("#store").textContent = `${store.name} at ${store.address} is ${store.state}. ` +
-      `It holds ${bytes(store.stored_bytes)}, has ${bytes(store.free_bytes)} free, and lacks ${store.missing_copies} copies.`);
+    const shown = stores.length > maxNamed ? element(`i.${stateOf(store)}`, { title: store.name }) : chip(store, stateOf(store) === "silent" ? "" : bytes(store.stored_bytes));
+    shown.onpointerenter = () => ($("#store").textContent = describe(store));
     return shown;
   }));
 }
