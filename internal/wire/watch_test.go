@@ -58,3 +58,36 @@ func TestPausedLeaderDoesNotDelayTheWayToItsHeir(t *testing.T) {
 		})
 	}
 }
+
+// A crew that has too much to do to elect a leader must be left alone enough to do so.
+func TestCallersEaseOffWhileAGroupHasNoLeader(t *testing.T) {
+	for _, c := range []struct {
+		crowd       uint32
+		from, calls int // In the ten seconds from then on.
+	}{{crowd: 1, from: 10, calls: 60}, {crowd: 10000, from: 0, calls: 100}} {
+		synctest.Test(t, func(t *testing.T) {
+			net, names := simnet.New(1), []string{"a:1", "b:1", "c:1"}
+			defer net.Close()
+			cluster, err := roster.Found(names, 1, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			from := time.Now().Add(time.Duration(c.from) * time.Second)
+			var calls atomic.Int32
+			net.SetHook(func(simnet.Call) simnet.Fate {
+				if !time.Now().Before(from) {
+					calls.Add(1)
+				}
+				return simnet.Fate{DropRequest: true}
+			})
+			router := wire.NewRouter(wire.NewNode(net.Node("client")), names, cluster)
+			router.SetCrowd(c.crowd)
+			ctx, cancel := context.WithDeadline(t.Context(), from.Add(10*time.Second))
+			defer cancel()
+			_, _ = wire.Reach.Ask(ctx, router, 0, &pb.Milestone{})
+			if n := int(calls.Load()); n == 0 || n > c.calls {
+				t.Errorf("one of %d callers made %d calls in 10 s", c.crowd, n)
+			}
+		})
+	}
+}
