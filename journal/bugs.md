@@ -246,3 +246,16 @@ Test: "a rename whose two names the kernel takes for one file".
 ends in ENOENT never arrives, so the excuse covered the thread's next open.
 **Fix.** Once a retry has met a missing name, it is excused only from directories' names. Test: "renames of
 names that were hard links".
+
+## An overloaded timeline never elected a leader again
+
+**Symptom.** 1,600 clients started at once, and none was served for the 40 s that the run lasted.
+**Cause.** Each waiting client probed the whole crew ten times a second, which kept it overloaded.
+**Fix.** Probes and retries are spaced out ([the whole farm](the-whole-farm.md)).
+Test: `TestCallersEaseOffWhileAGroupHasNoLeader`.
+
+## Each new leader of the timeline put off repair by a minute
+
+**Symptom.** Three copies 98 s after a machine was lost, where about 65 s were expected.
+**Cause.** How long a store had been silent was known only to the leader.
+**Fix.** The map says since when it is down. Test: `TestNewLeadersDoNotPutOffRepair`.
