@@ -138,6 +138,7 @@ func (n *node) serve(ctx context.Context, founding *pb.Cluster) (err error) {
 }
 
 func (n *node) serveDiscovery(endpoint *wire.Node) {
+	n.router.ServeRelay()
 	wire.Hello.Handle(endpoint, func(ctx context.Context, _ *pb.Empty) (*pb.Cluster, error) {
 		_, err := n.host.Cluster(ctx)
 		return n.host.Roster(), err

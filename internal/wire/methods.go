@@ -38,6 +38,7 @@ var (
 	// Leader asks whom a node takes for the leader of the header's group. It
 	// fails with NOT_LEADER unless that is the node itself.
 	Leader = Method[pb.Header, pb.Empty]{ID: 2}
+	// Method 3 passes another call on: see Router.ServeRelay.
 )
 
 // Served by the timeline's leader.

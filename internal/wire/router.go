@@ -45,8 +45,13 @@ type Router struct {
 type route struct {
 	group   realm.Shard
 	address string
+	via     string    // If set, calls go through this node.
+	tried   time.Time // When they last tried not to; guarded by Router.mu.
 	heard   time.Time // Of the last answer; guarded by Router.mu.
 }
+
+// hop is the node that the route's calls reach first.
+func (r *route) hop() string { return cmp.Or(r.via, r.address) }
 
 // NewRouter returns a router that starts from a roster, which may be empty.
 func NewRouter(node *Node, seeds []string, known *pb.Cluster) *Router {
@@ -142,7 +147,7 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 	defer cancel()
 	for backoff, tries := (Backoff{}), 0; ; tries++ {
 		a := r.begin(ctx, group, m.Patient)
-		reply, err := m.Call(a.ctx, r.Node, a.route.address, build())
+		reply, err := m.Call(a.ctx, r.through(a.route.via), a.route.address, build())
 		final := err == nil || !Passing(err)
 		if r.end(a, final); final {
 			return reply, err
@@ -189,11 +194,11 @@ func (r *Router) reroute(ctx context.Context, from *route, cause error) time.Dur
 	e, _ := errors.AsType[*Error](cause)
 	hinted := slices.Contains(r.Cluster().Metas, e.Leader)
 	if hinted {
-		r.replace(from, e.Leader)
+		r.replace(from, e.Leader, "")
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.route(from.group).address != from.address {
+	if r.route(from.group) != from {
 		return 0
 	}
 	if !hinted && r.mayProbe(from.group) {
@@ -211,8 +216,11 @@ func (r *Router) search(ctx context.Context, from *route) {
 	for _, address := range roster.Addresses(roster.CrewOf(r.Cluster(), from.group)) {
 		if address != from.address {
 			probes.Go(func() {
-				if r.leads(ctx, from.group, address) {
-					r.replace(from, address)
+				if r.leads(ctx, from.group, address, "") {
+					r.replace(from, address, "")
+					cancel()
+				} else if address != from.via && r.needsDetour(from) && r.leads(ctx, from.group, from.address, address) {
+					r.replace(from, from.address, address)
 					cancel()
 				}
 			})
@@ -260,20 +268,20 @@ func probing(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, probeLimit<<max(0, rand.IntN(8)-5))
 }
 
-func (r *Router) leads(ctx context.Context, group realm.Shard, address string) bool {
+func (r *Router) leads(ctx context.Context, group realm.Shard, address, via string) bool {
 	ctx, cancel := probing(ctx)
 	defer cancel()
-	_, err := Leader.Call(ctx, r.Node, address, &pb.Header{Shard: uint32(group)})
+	_, err := Leader.Call(ctx, r.through(via), address, &pb.Header{Shard: uint32(group)})
 	return err == nil
 }
 
-func (r *Router) replace(from *route, address string) {
+func (r *Router) replace(from *route, address, via string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.routes[from.group] != from || address == from.address {
+	if r.routes[from.group] != from || address == from.address && via == from.via {
 		return
 	}
-	r.routes[from.group] = &route{group: from.group, address: address}
+	r.routes[from.group] = &route{group: from.group, address: address, via: via, tried: time.Now()}
 	for a := range r.attempts {
 		if a.route == from {
 			a.cancel()

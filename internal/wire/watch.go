@@ -46,6 +46,7 @@ func (r *Router) begin(ctx context.Context, group realm.Shard, patient bool) *at
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	a.route, r.attempts[a] = r.route(group), true
+	r.tryDirect(a.ctx, a.route)
 	if !r.watching {
 		r.watching = true
 		time.AfterFunc(watchEvery, r.watch)
@@ -67,7 +68,7 @@ func (r *Router) confirm(route *route) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	route.heard = time.Now()
-	r.contacts[route.address] = contact{heard: route.heard}
+	r.contacts[route.hop()] = contact{heard: route.heard}
 	r.troubles[route.group] = trouble{next: r.troubles[route.group].next}
 }
 
@@ -85,12 +86,12 @@ func (r *Router) watch() {
 	defer r.mu.Unlock()
 	now, allowed, probed := time.Now(), map[*route]bool{}, map[string]bool{}
 	for a := range r.attempts {
-		route, node := a.route, r.contacts[a.route.address]
+		route, node := a.route, r.contacts[a.route.hop()]
 		if now.Sub(a.began) >= attemptLimit {
 			a.cancel()
 			continue
 		}
-		probe := !probed[route.address] && a.suspects(now, node)
+		probe := !probed[route.hop()] && a.suspects(now, node)
 		if !node.probed && !probe || !allowed[route] && !r.mayProbe(route.group) {
 			continue
 		}
@@ -99,7 +100,7 @@ func (r *Router) watch() {
 		}
 		allowed[route] = true
 		if probe {
-			probed[route.address] = true
+			probed[route.hop()] = true
 			go r.probe(a.ctx, route)
 		}
 	}
@@ -112,7 +113,7 @@ func (r *Router) watch() {
 }
 
 func (r *Router) probe(ctx context.Context, route *route) {
-	if r.leads(ctx, route.group, route.address) {
+	if r.leads(ctx, route.group, route.address, route.via) {
 		r.confirm(route)
 	} else if ctx.Err() == nil {
 		r.search(ctx, route)

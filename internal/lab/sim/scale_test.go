@@ -116,3 +116,32 @@ func TestShardThatIsDownDelaysOnlyItsOwnSnapshots(t *testing.T) {
 		}
 	})
 }
+
+func TestOneBrokenLinkToALeaderFencesNobody(t *testing.T) {
+	directed(t, Options{}, func(ctx context.Context, c *Cluster, must func(error)) {
+		render := c.Connect("render")
+		for _, meta := range c.Metas {
+			var cut atomic.Bool
+			var direct atomic.Int32
+			cut.Store(true)
+			c.Net.SetHook(func(call simnet.Call) simnet.Fate {
+				onLink := call.From == "render" && call.To == meta.Name
+				if onLink && !cut.Load() && call.Request.Method != wire.Leader.ID {
+					direct.Add(1)
+				}
+				return simnet.Fate{DropRequest: onLink && cut.Load()}
+			})
+			for i := range 50 {
+				soon, cancel := context.WithTimeout(ctx, 5*time.Second)
+				must(render.FS().WriteFile(soon, "frame", []byte{byte(i)}))
+				cancel()
+				time.Sleep(time.Second)
+				cut.Store(i < 40)
+			}
+			leads := meta.Name == c.Router.Leader(realm.Timeline)
+			if lost := render.Counters().SessionsLost; lost > 0 || leads && direct.Load() == 0 {
+				t.Errorf("cut off from %s, it lost %d sessions, and then made %d direct calls", meta.Name, lost, direct.Load())
+			}
+		}
+	})
+}

@@ -2102,6 +2102,67 @@ func (x *Remains) GetNextObject() uint64 {
 	return 0
 }
 
+// A call for a meta node to pass on to another. The reply is that node's own.
+type Relayed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Method        uint32                 `protobuf:"varint,2,opt,name=method,proto3" json:"method,omitempty"`
+	Message       []byte                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relayed) Reset() {
+	*x = Relayed{}
+	mi := &file_meta_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relayed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relayed) ProtoMessage() {}
+
+func (x *Relayed) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
+func (*Relayed) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Relayed) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Relayed) GetMethod() uint32 {
+	if x != nil {
+		return x.Method
+	}
+	return 0
+}
+
+func (x *Relayed) GetMessage() []byte {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
 type Decision_Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
@@ -2113,7 +2174,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2186,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2233,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2245,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2286,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2298,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2347,7 @@ type Part_LinkEdit struct {
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2359,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2413,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2425,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2465,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2477,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2517,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2529,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2571,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2583,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2637,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2649,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2688,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2700,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2671,7 +2732,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2744,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2779,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2791,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3029,11 @@ const file_meta_proto_rawDesc = "" +
 	"\aRemains\x12$\n" +
 	"\x05inode\x18\x01 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12\x1f\n" +
 	"\vnext_object\x18\x02 \x01(\x04R\n" +
-	"nextObjectB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"nextObject\"U\n" +
+	"\aRelayed\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06method\x18\x02 \x01(\rR\x06method\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\fR\amessageB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_meta_proto_rawDescOnce sync.Once
@@ -2982,7 +3047,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 	return file_meta_proto_rawDescData
 }
 
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_meta_proto_goTypes = []any{
 	(*Event)(nil),                          // 0: realmfs.Event
 	(*Restoring)(nil),                      // 1: realmfs.Restoring
@@ -3008,111 +3073,112 @@ var file_meta_proto_goTypes = []any{
 	(*TreeLink)(nil),                       // 21: realmfs.TreeLink
 	(*Locks)(nil),                          // 22: realmfs.Locks
 	(*Remains)(nil),                        // 23: realmfs.Remains
-	(*Decision_Move)(nil),                  // 24: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 25: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 26: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 27: realmfs.Part.LinkEdit
-	(*Seed_Mark)(nil),                      // 28: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 29: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 30: realmfs.TimelineCommand.Replan
-	(*ShardCommand_Acquire)(nil),           // 31: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 32: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 33: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 34: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Delivered_Stretch)(nil), // 35: realmfs.ShardCommand.Delivered.Stretch
-	(*Snapshot)(nil),                       // 36: realmfs.Snapshot
-	(*Empty)(nil),                          // 37: realmfs.Empty
-	(*MapChange)(nil),                      // 38: realmfs.MapChange
-	(*Restore)(nil),                        // 39: realmfs.Restore
-	(*Inode)(nil),                          // 40: realmfs.Inode
-	(*Changes)(nil),                        // 41: realmfs.Changes
-	(*Header)(nil),                         // 42: realmfs.Header
-	(*OpenSessionRequest)(nil),             // 43: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 44: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 45: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 46: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 47: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 48: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 49: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 50: realmfs.KeepRequest
-	(*Chore)(nil),                          // 51: realmfs.Chore
-	(*Cluster)(nil),                        // 52: realmfs.Cluster
-	(*Session)(nil),                        // 53: realmfs.Session
-	(*Schedule)(nil),                       // 54: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 55: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 56: realmfs.EditsRequest
-	(*Outcome)(nil),                        // 57: realmfs.Outcome
-	(*Claims)(nil),                         // 58: realmfs.Claims
-	(*Lock)(nil),                           // 59: realmfs.Lock
-	(*Entry)(nil),                          // 60: realmfs.Entry
+	(*Relayed)(nil),                        // 24: realmfs.Relayed
+	(*Decision_Move)(nil),                  // 25: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 26: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 27: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 28: realmfs.Part.LinkEdit
+	(*Seed_Mark)(nil),                      // 29: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 30: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 31: realmfs.TimelineCommand.Replan
+	(*ShardCommand_Acquire)(nil),           // 32: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 33: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 34: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 35: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Delivered_Stretch)(nil), // 36: realmfs.ShardCommand.Delivered.Stretch
+	(*Snapshot)(nil),                       // 37: realmfs.Snapshot
+	(*Empty)(nil),                          // 38: realmfs.Empty
+	(*MapChange)(nil),                      // 39: realmfs.MapChange
+	(*Restore)(nil),                        // 40: realmfs.Restore
+	(*Inode)(nil),                          // 41: realmfs.Inode
+	(*Changes)(nil),                        // 42: realmfs.Changes
+	(*Header)(nil),                         // 43: realmfs.Header
+	(*OpenSessionRequest)(nil),             // 44: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 45: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 46: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 47: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 48: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 49: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 50: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 51: realmfs.KeepRequest
+	(*Chore)(nil),                          // 52: realmfs.Chore
+	(*Cluster)(nil),                        // 53: realmfs.Cluster
+	(*Session)(nil),                        // 54: realmfs.Session
+	(*Schedule)(nil),                       // 55: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 56: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 57: realmfs.EditsRequest
+	(*Outcome)(nil),                        // 58: realmfs.Outcome
+	(*Claims)(nil),                         // 59: realmfs.Claims
+	(*Lock)(nil),                           // 60: realmfs.Lock
+	(*Entry)(nil),                          // 61: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	36, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	37, // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	37, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	38, // 1: realmfs.Event.opened:type_name -> realmfs.Empty
 	3,  // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	38, // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	39, // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	1,  // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	36, // 5: realmfs.Event.held:type_name -> realmfs.Snapshot
-	39, // 6: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	24, // 7: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	37, // 5: realmfs.Event.held:type_name -> realmfs.Snapshot
+	40, // 6: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	25, // 7: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
 	2,  // 8: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	24, // 9: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	40, // 10: realmfs.Decision.made:type_name -> realmfs.Inode
-	25, // 11: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	26, // 12: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	27, // 13: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	41, // 14: realmfs.Part.changes:type_name -> realmfs.Changes
+	25, // 9: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	41, // 10: realmfs.Decision.made:type_name -> realmfs.Inode
+	26, // 11: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	27, // 12: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	28, // 13: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	42, // 14: realmfs.Part.changes:type_name -> realmfs.Changes
 	2,  // 15: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	4,  // 16: realmfs.Prepared.part:type_name -> realmfs.Part
-	42, // 17: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	43, // 17: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	5,  // 18: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	28, // 19: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	29, // 19: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
 	0,  // 20: realmfs.Events.events:type_name -> realmfs.Event
 	10, // 21: realmfs.Events.seed:type_name -> realmfs.Seed
-	28, // 22: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	28, // 23: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	24, // 24: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	36, // 25: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	29, // 26: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	38, // 27: realmfs.Seed.map:type_name -> realmfs.MapChange
-	42, // 28: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	43, // 29: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	44, // 30: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	45, // 31: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	46, // 32: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	29, // 22: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	29, // 23: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	25, // 24: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	37, // 25: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	30, // 26: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	39, // 27: realmfs.Seed.map:type_name -> realmfs.MapChange
+	43, // 28: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	44, // 29: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	45, // 30: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	46, // 31: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	47, // 32: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	3,  // 33: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	47, // 34: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	30, // 35: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	48, // 36: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	49, // 37: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	50, // 38: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	51, // 39: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	52, // 40: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	53, // 41: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	48, // 34: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	31, // 35: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	49, // 36: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	50, // 37: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	51, // 38: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	52, // 39: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	53, // 40: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	54, // 41: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	2,  // 42: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	36, // 43: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	37, // 43: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	11, // 44: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	54, // 45: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	55, // 45: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
 	9,  // 46: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	55, // 47: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	56, // 47: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	5,  // 48: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	31, // 49: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	33, // 50: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	37, // 51: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
-	34, // 52: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	56, // 53: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	28, // 54: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	57, // 55: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	32, // 49: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	34, // 50: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	38, // 51: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
+	35, // 52: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	57, // 53: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	29, // 54: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	58, // 55: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
 	11, // 56: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
 	2,  // 57: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	58, // 58: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	59, // 59: realmfs.Locks.locks:type_name -> realmfs.Lock
-	40, // 60: realmfs.Remains.inode:type_name -> realmfs.Inode
-	60, // 61: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	59, // 58: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	60, // 59: realmfs.Locks.locks:type_name -> realmfs.Lock
+	41, // 60: realmfs.Remains.inode:type_name -> realmfs.Inode
+	61, // 61: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
 	2,  // 62: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	38, // 63: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	32, // 64: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	35, // 65: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	39, // 63: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	33, // 64: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	36, // 65: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
 	66, // [66:66] is the sub-list for method output_type
 	66, // [66:66] is the sub-list for method input_type
 	66, // [66:66] is the sub-list for extension type_name
@@ -3171,7 +3237,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
