@@ -176,10 +176,8 @@ func (p *Plan) treeOf(client int) int   { return client % p.trees() }
 func (p *Plan) memberOf(client int) int { return client / p.trees() }
 
 func (p *Plan) isMount(client int) bool {
-	if p.trees()%2 == 0 {
-		client += p.memberOf(client) // Or some trees would have only mounts, and the rest none.
-	}
-	return p.MountEvery > 0 && (client+1)%p.MountEvery == 0
+	// A fixed place among each MountEvery would give some trees only mounts, and the rest none.
+	return p.MountEvery > 0 && client%p.MountEvery == rand.New(rand.NewPCG(0, uint64(client/p.MountEvery))).IntN(p.MountEvery)
 }
 
 func treeName(tree int) string     { return fmt.Sprint("seq", tree) }
