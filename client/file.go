@@ -44,7 +44,6 @@ type File struct {
 	unconfirmed     int64  // Bytes written since the last confirmation.
 	reads           readPattern
 	waited          time.Duration // In opening and confirming.
-	reclaim         *time.Timer
 }
 
 // Node returns what is open.
@@ -211,8 +210,9 @@ func (f *File) confirm(ctx context.Context, done bool) error {
 	c.review(n)
 	began := time.Now()
 	err := c.barrier(ctx)
-	if f.waited += time.Since(began); done {
-		f.reclaimLater()
+	took := time.Since(began)
+	if f.waited += took; done {
+		f.reclaimLater(took)
 	}
 	if f.lost != nil {
 		c.reported(f)

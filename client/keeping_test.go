@@ -42,20 +42,23 @@ func (w *world) stored() (bytes uint64) {
 func TestASnapshotKnowsWhatWasOpenForWriting(t *testing.T) {
 	run(t, func(w *world) {
 		taken := 0
-		writing := func() bool {
+		writing := func(taker *client.Client) bool {
 			taken++
-			w.mkdir(w.b, fmt.Sprint(".snap/", taken))
+			w.mkdir(taker, fmt.Sprint(".snap/", taken))
 			return w.stat(w.b, fmt.Sprint(".snap/", taken, "/f")).Writing
 		}
 		f := w.open(w.a, "f", create)
-		w.equal("when new", writing(), true)
+		w.equal("when new", writing(w.b), true)
 		w.write(f, 0, []byte("half"))
 		w.ok(f.Sync(w.ctx))
+		w.equal("at once after its fsync, to its own client", writing(w.a), true)
+		w.write(f, 4, []byte("more"))
+		w.ok(f.Flush(w.ctx)) // As when a child process exits.
 		time.Sleep(time.Second)
-		w.equal("long after its fsync", writing(), true)
+		w.equal("a moment after the close of a duplicate", writing(w.b), true)
 		w.ok(f.Close(w.ctx))
 		w.ok(w.a.Sync(w.ctx))
-		w.equal("when closed", writing(), false)
+		w.equal("when closed", writing(w.b), false)
 
 		w.equal("commits of a plain save", w.cost(func() {
 			f := w.open(w.a, "g", create|os.O_EXCL)

@@ -71,6 +71,14 @@ func TestUpStatusDownAndUpAgain(t *testing.T) {
 		t.Errorf("status says:\n%s", text)
 	}
 
+	console := local.Node{Kind: local.Console}
+	consolePid, _ := cluster.Process(console)
+	url, err := os.ReadFile(dir + "/run/console.url")
+	check(t, err)
+	if text := succeeds(t, "up", "--detach", "--dir", dir); consolePid == 0 || !strings.Contains(text, " "+string(url)) {
+		t.Errorf("the console is process %d at %s, and up says:\n%s", consolePid, url, text)
+	}
+
 	before := pids(cluster)
 	if up(t, dir, "--stores", "9"); !maps.Equal(before, pids(cluster)) {
 		t.Errorf("up on a running cluster changed %v to %v", before, pids(cluster))
@@ -80,6 +88,7 @@ func TestUpStatusDownAndUpAgain(t *testing.T) {
 		check(t, cluster.Pause(node))
 	}
 	succeeds(t, "down", "--dir", dir)
+	before[console] = consolePid
 	wantAllGone(t, dir, before)
 	fails(t, "realmfs up", "status", "--dir", dir)
 	succeeds(t, "down", "--dir", dir)

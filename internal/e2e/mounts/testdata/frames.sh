@@ -7,6 +7,7 @@ echo scene >comp_v003.nk
 # The shell closes a duplicate after each echo, so the lease has to be taken back.
 exec 3>render/beauty.1008.exr 4>render.log
 echo half >&3
+fails 'being written 1008' realmfs snapshot frames . "$(mkdir .snap/now && echo now)"
 taken=1
 until [[ $(realmfs snapshot create "$B/shot" s$taken 2>&1) == *'missing 1004-1005; empty 1007; still being written 1008' ]]; do
   ((++taken < 50))
