@@ -149,7 +149,7 @@ func testReview(t *testing.T, b *browser, fs *client.FS) {
 	check(t, fs.WriteFile(ctx, frame(1001), []byte("bad")))
 	check(t, fs.WriteFile(ctx, frame(1002), []byte("bad")))
 	b.click("#rollback")
-	b.await("dialog .preview", "restore\nbeauty.1001-1002.exr")
+	b.await("dialog .preview", "revert\nbeauty.1001-1002.exr")
 	b.photograph("rollback")
 	b.click("[type=submit]")
 	b.await("#toast", "To undo that")

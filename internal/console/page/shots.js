@@ -133,6 +133,6 @@ $("#rollback").onclick = () => {
   submit.disabled = true; // Until it has shown what it will do.
   load(preview, "diff", args, (diff) => {
     if (preview.isConnected) submit.disabled = false;
-    return diffLines(diff, { added: "remove", changed: "restore", removed: "bring back", renamed: "undo" });
+    return diffLines(diff, { added: "remove", changed: "revert", removed: "restore", renamed: "undo" });
   });
 };
