@@ -259,3 +259,10 @@ Test: `TestCallersEaseOffWhileAGroupHasNoLeader`.
 **Symptom.** Three copies 98 s after a machine was lost, where about 65 s were expected.
 **Cause.** How long a store had been silent was known only to the leader.
 **Fix.** The map says since when it is down. Test: `TestNewLeadersDoNotPutOffRepair`.
+
+## A forced recovery reached only one node
+
+**Symptom.** On two busy cores, the end-to-end test of `force-recovery` once waited for good.
+**Cause.** The others hear of a forced recovery from the forced node's next poll. If a poll was already under
+way, that one was enough for it to recover, and it never polled again.
+**Fix.** Only a poll that told the others counts as forced. Test: `TestAForcedRecoveryOvertakesAPoll`.

@@ -38,6 +38,7 @@ type poll struct {
 	own     *pb.MetaIdentity
 	cluster uint64          // 0 if neither this member nor any that replied has joined the crew.
 	replies []*pb.PollReply // From members of that cluster, or of none yet.
+	trusted uint64          // The members that suffice, if this poll told them that recovery is forced.
 	heard   uint64          // The set of those, and this member.
 	silent  []string        // The others, each with the reason.
 	foreign []error         // Of those that belong elsewhere.
@@ -93,10 +94,13 @@ func (h *Host) recoverOnce() (done bool, err error) {
 
 func (h *Host) pollOthers(ctx context.Context) *poll {
 	p := &poll{own: h.identity(), heard: h.self.bit()}
+	if trusted := h.trusted.Load(); trusted == p.own.Era.GetKept() {
+		p.trusted = trusted
+	}
 	replies, errs := make([]*pb.PollReply, h.seats), make([]error, h.seats)
 	var calls sync.WaitGroup
 	for m := range h.others {
-		request := &pb.PollRequest{Asker: p.own, Run: h.run, Target: uint32(m), Forced: h.trusted.Load() != 0}
+		request := &pb.PollRequest{Asker: p.own, Run: h.run, Target: uint32(m), Forced: p.trusted != 0}
 		calls.Go(func() { replies[m], errs[m] = h.pollOne(ctx, request) })
 	}
 	calls.Wait()
@@ -212,7 +216,7 @@ func (h *Host) awaited(p *poll) string {
 		blank++
 	}
 	silent := strings.Join(p.silent, "; ")
-	switch trusted := h.trusted.Load(); {
+	switch trusted := p.trusted; {
 	case p.cluster == 0 && silent != "":
 		return "an answer from " + silent + ". A crew is founded only when all its meta nodes are up and empty: start them all"
 	case p.cluster == 0 && h.founded():

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -384,5 +385,31 @@ func TestStateTransferSurvivesCrashes(t *testing.T) {
 			c.t.Errorf("a whole transfer has left %d commands", len(commands))
 		}
 		c.verify(c.all()...)
+	})
+}
+
+func TestAForcedRecoveryOvertakesAPoll(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.up()
+		c.commit(0, "x")
+		time.Sleep(time.Second)
+		c.crash(c.all()...)
+		c.net.Kill("A", simnet.Refusing) // So that forcing is quicker than a poll's patience.
+		c.start(b, cc)
+		c.expectWaiting(b, "force")
+		caught, release := make(chan struct{}), make(chan struct{})
+		var once sync.Once
+		c.net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+			if call.From == "B" && call.To == "C" && call.Request.Method == sendPoll.ID {
+				once.Do(func() { fate.HoldReply = release; close(caught) })
+			}
+			return fate
+		})
+		<-caught
+		if _, err := c.force(b, true); err != nil {
+			c.t.Fatal(err)
+		}
+		close(release)
+		c.verify(b, cc)
 	})
 }
