@@ -266,3 +266,20 @@ Test: `TestCallersEaseOffWhileAGroupHasNoLeader`.
 **Cause.** The others hear of a forced recovery from the forced node's next poll. If a poll was already under
 way, that one was enough for it to recover, and it never polled again.
 **Fix.** Only a poll that told the others counts as forced. Test: `TestAForcedRecoveryOvertakesAPoll`.
+
+## A rollback of contents alone could not be undone
+
+**Symptom.** The model test found a diff that left out a file, after two rollbacks. Worse, rolling back to
+the undo snapshot left such a file as it was.
+**Cause.** A comparison looks for changed names only in directories whose inodes were rewritten. A rollback
+replaces a changed file with a new inode, and if nothing else had happened in that directory, it changed the
+entry and not the directory's inode.
+**Fix.** The shard rewrites the inode with every entry. Test: `TestRollbackOfContentsAloneCanBeUndone`. It took
+the model 183 seeds to meet so plain a case, so `TestRestores` now runs it with nine times as many rollbacks.
+
+## The check of diffs refused a true one (a bug in the test)
+
+**Symptom.** `TestRestores`, seed 46: a path "was not added".
+**Cause.** A directory had been renamed, a new one made in its place, and a file of the first linked into the
+second. The same path led to the same file, but it was a new link, as the diff said.
+**Fix.** That check is waived only below a directory that the diff, truthfully, calls renamed away.

@@ -34,7 +34,8 @@ but every later read pays for the chain, and trimming must understand it. Restor
 and what changed is what is filed under the snapshot and its successors. It means that several records
 can name one version, so the shard counts names for each version. Truncation needed that count anyway:
 it shortens an object's record without asking the stores, and the old record names the same version.
-The counts are also the index from which stores learn what they must hold.
+The counts are also the index from which stores learn what they must hold. ([rollback.md](rollback.md)
+tells what came of this.)
 
 ## A thing that was nearly wrong
 

@@ -61,7 +61,10 @@ func (c *Comparison) Changes(ctx context.Context, options Options) ([]Change, er
 	for _, e := range stayed {
 		d.add(Changed, e)
 	}
-	gone, came = d.pairByInode(gone, came)
+	gone, came, err := d.pairByInode(ctx, gone, came)
+	if err != nil {
+		return nil, err
+	}
 	if err := d.pairByPath(ctx, gone, came); err != nil {
 		return nil, err
 	}
@@ -123,26 +126,33 @@ func (d *differ) mayShow(ctx context.Context, tree *Tree, e Edge) (bool, error) 
 }
 
 // pairByInode finds the renames, and returns the other edges.
-func (d *differ) pairByInode(gone, came []Edge) (_, _ []Edge) {
+func (d *differ) pairByInode(ctx context.Context, gone, came []Edge) (_, unpaired []Edge, _ error) {
 	sources := map[uint64][]int{}
 	for i, e := range gone {
 		sources[e.Ino] = append(sources[e.Ino], i)
 	}
-	came = slices.DeleteFunc(came, func(e Edge) bool {
+	for _, e := range came {
 		if len(sources[e.Ino]) == 0 {
-			return false
+			unpaired = append(unpaired, e)
+			continue
 		}
 		from := &gone[sources[e.Ino][0]]
 		if from.Path != e.Path { // Or only the directories on its path were replaced.
 			d.changes = append(d.changes, Change{Kind: Renamed, Path: e.Path, From: from.Path, Dir: e.IsDir()})
 		}
-		if !e.IsDir() && d.Altered(e.Ino) {
+		changed := !e.IsDir() && d.Altered(e.Ino)
+		if d.Old.top == 0 { // Nobody has asked the shards what was rewritten below one name.
+			alike, err := d.alike(ctx, *from, e)
+			if changed = !alike; err != nil {
+				return nil, nil, err
+			}
+		}
+		if changed {
 			d.add(Changed, e)
 		}
 		sources[e.Ino], from.Ino = sources[e.Ino][1:], 0
-		return true
-	})
-	return slices.DeleteFunc(gone, func(e Edge) bool { return e.Ino == 0 }), came
+	}
+	return slices.DeleteFunc(gone, func(e Edge) bool { return e.Ino == 0 }), unpaired, nil
 }
 
 // pairByPath finds what was replaced. The rest was added or removed.

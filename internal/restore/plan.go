@@ -114,16 +114,17 @@ func (p *plan) relink(ctx context.Context, e compare.Edge, ino, from uint64) err
 			return err
 		}
 	}
+	// The link comes first, so that an audit never finds a name without one.
 	name := p.name(e, ino)
 	link := &pb.Edit{What: &pb.Edit_Link_{Link: &pb.Edit_Link{Ino: ino, From: from, To: dir, Name: []byte(e.Name)}}}
 	if hidden := p.copies[e.Dir] != 0 && ino != e.Ino; hidden {
-		if err := p.out.edit(ctx, realm.Ino(dir).Shard(), name); err != nil {
+		if err := p.out.edit(ctx, shard, link); err != nil {
 			return err
 		}
-		return p.out.edit(ctx, shard, link)
+		return p.out.edit(ctx, realm.Ino(dir).Shard(), name)
 	}
-	p.later(naming, dir, name)
 	p.later(naming, ino, link)
+	p.later(naming, dir, name)
 	if e.IsDir() {
 		p.moves = append(p.moves, move{strings.Count(e.Path, "/"), &pb.TreeEdit{Kind: pb.TreeEdit_MOVE, Dir: ino, Parent: dir, Name: []byte(e.Name)}})
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/realmfs/realmfs/client"
@@ -35,6 +36,20 @@ func (t tree) find(p place) id {
 		return p.dir
 	}
 	return t[p.dir].entries[p.name]
+}
+
+// only hides all else of a place's directory, if the place has a name.
+func (t tree) only(p place) tree {
+	if p.name == "" {
+		return t
+	}
+	dir := &node{mode: syscall.S_IFDIR, entries: map[string]id{}}
+	if i := t.find(p); i != 0 {
+		dir.entries[p.name] = i
+	}
+	t = maps.Clone(t)
+	t[p.dir] = dir
+	return t
 }
 
 func (n *node) sameAccess(other *node) bool {
@@ -205,20 +220,20 @@ func (w *worker) planClone() call {
 }
 
 func (w *worker) planDiff() call {
-	dir, _, from, found := w.somePast()
+	dir, p, from, found := w.somePast()
 	if !found {
 		return call{}
 	}
-	holders, whole := w.model.holders(dir.id), place{dir: dir.id}
+	holders := w.model.holders(dir.id)
 	later := holders[slices.IndexFunc(holders, func(s snapshot) bool { return s.dir == from.dir && s.name == from.name }):]
 	to, live := pick(w.random, later...), w.oneIn(2)
 	if live {
 		to = snapshot{from.dir, from.name, w.model.nodes}
 	}
 	return call{
-		text: fmt.Sprintf("diff %v from %s of %d to %s of %d (or live: %v)", dir, from.name, from.dir, to.name, to.dir, live),
-		do: w.onPast(dir, whole, from, func(ctx context.Context, at client.Place, first client.Snapshot) error {
-			return w.onPast(dir, whole, to, func(ctx context.Context, _ client.Place, second client.Snapshot) error {
+		text: fmt.Sprintf("diff %v, name %q, from %s of %d to %s of %d (or live: %v)", dir, p.name, from.name, from.dir, to.name, to.dir, live),
+		do: w.onPast(dir, p, from, func(ctx context.Context, at client.Place, first client.Snapshot) error {
+			return w.onPast(dir, p, to, func(ctx context.Context, _ client.Place, second client.Snapshot) error {
 				if live {
 					second.Sequence = 0
 				}
@@ -227,7 +242,7 @@ func (w *worker) planDiff() call {
 					return err
 				}
 				w.count("changes in diffs", len(changes))
-				if err := checkDiff(changes, from.nodes, to.nodes, dir.id); err != nil {
+				if err := checkDiff(changes, from.nodes.only(p), to.nodes.only(p), dir.id); err != nil {
 					return fmt.Errorf("%w in %+v", err, changes)
 				}
 				return nil
@@ -255,7 +270,9 @@ func checkDiff(changes []client.Change, old, now tree, top id) error {
 	sources, used := map[string]string{}, map[string]bool{}
 	for _, at := range slices.Sorted(maps.Keys(is)) {
 		if _, added := said[client.Added][at]; added {
-			if sources[at] = at; was[at] == is[at] {
+			// If the old name has left with its directory, this is a new link to the same file.
+			left := slices.ContainsFunc(slices.Collect(maps.Values(said[client.Renamed])), func(from string) bool { return strings.HasPrefix(at, from+"/") })
+			if sources[at] = at; was[at] == is[at] && !left {
 				return fmt.Errorf("%q was not added", at)
 			}
 			continue

@@ -1,0 +1,93 @@
+package control
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// visitor is a user, in a directory whose diff fills several messages.
+type visitor uint32
+
+var longDiff = slices.Repeat([]client.Change{{Kind: client.Added, Path: strings.Repeat("\xff", 4000)}}, 9)
+
+func (v visitor) UID() uint32                                { return uint32(v) }
+func (visitor) FindSnapshot(string) (client.Snapshot, error) { return largest(1), nil }
+func (visitor) Offer(string, uint64) (Source, error)         { return Source{}, nil }
+func (visitor) Clone(Source, string, func(uint64)) error     { return nil }
+
+func (visitor) Diff(string, uint64, uint64, func(uint64)) ([]client.Change, error) {
+	return longDiff, nil
+}
+
+func (visitor) Rollback(string, uint64, func(uint64)) (client.Snapshot, error) {
+	return client.Snapshot{}, &client.InTheWay{Path: strings.Repeat("deep/", bufferSize)}
+}
+
+func (v visitor) send(desk *Desk, in deskRequest) (out deskReply, err error) {
+	buffer := make([]byte, bufferSize)
+	if err = encode(buffer, in); err == nil {
+		err = desk.Serve(slices.Clone(buffer), buffer, v)
+	}
+	if err == nil {
+		err = decode(buffer, &out)
+	}
+	return out, err
+}
+
+func TestOnlyItsOwnerFetchesALongResult(t *testing.T) {
+	var desk Desk
+	if _, err := visitor(1).send(&desk, deskRequest{Operation: opDiff, Token: 7}); err != nil {
+		t.Fatal(err)
+	}
+	if out, err := visitor(2).send(&desk, deskRequest{Operation: opFetch, Token: 7}); err == nil {
+		t.Fatalf("another user got %d bytes", len(out.Chunk))
+	}
+	var result bytes.Buffer
+	for more := true; more; {
+		out, err := visitor(1).send(&desk, deskRequest{Operation: opFetch, Token: 7, Offset: result.Len()})
+		if err != nil {
+			t.Fatal(err)
+		}
+		result.Write(out.Chunk)
+		more = out.More
+	}
+	var changes []client.Change
+	if err := gob.NewDecoder(&result).Decode(&changes); err != nil || !slices.Equal(changes, longDiff) || len(desk.folders) > 0 {
+		t.Fatalf("%d changes came back, and %d folders are left: %v", len(changes), len(desk.folders), err)
+	}
+}
+
+func TestDeskIsBounded(t *testing.T) {
+	var desk Desk
+	for token := range uint64(maxFolders + 1) {
+		if _, err := visitor(1).send(&desk, deskRequest{Operation: opOffer, Token: token}); errors.Is(err, syscall.EAGAIN) != (token == maxFolders) {
+			t.Fatalf("offer %d gave %v", token, err)
+		}
+	}
+}
+
+func FuzzDeskAnswersOrGivesAnErrno(f *testing.F) {
+	for _, message := range []string{
+		`{"Operation":"find"}`, `{"Operation":"rollback"}`, `{"Operation":"clone"}`, `{"Operation":"progress","Token":1}`,
+		`{"Operation":"fetch","Offset":-1}`, `{"Operation":"fetch","Offset":99999}`, `null`, "",
+	} {
+		f.Add([]byte(message))
+	}
+	f.Fuzz(func(t *testing.T, message []byte) {
+		var desk Desk
+		if _, err := visitor(1).send(&desk, deskRequest{Operation: opDiff}); err != nil {
+			t.Fatal(err)
+		}
+		err := desk.Serve(message, make([]byte, bufferSize), visitor(1))
+		if err != nil && !slices.Contains([]syscall.Errno{syscall.EINVAL, syscall.EXDEV, syscall.ETIMEDOUT}, client.Errno(err)) {
+			t.Fatal(err)
+		}
+	})
+}
