@@ -275,7 +275,13 @@ the undo snapshot left such a file as it was.
 replaces a changed file with a new inode, and if nothing else had happened in that directory, it changed the
 entry and not the directory's inode.
 **Fix.** The shard rewrites the inode with every entry. Test: `TestRollbackOfContentsAloneCanBeUndone`. It took
-the model 183 seeds to meet so plain a case, so `TestRestores` now runs it with nine times as many rollbacks.
+the model 183 seeds to meet so plain a case, so `TestRestores` now runs it with about six times as many rollbacks.
+
+## A diff took hard links that had not moved for renames
+
+**Symptom.** `TestRestores`: in a directory that had been replaced, a path was both added and renamed away.
+**Cause.** A file's old and new names were paired in the order in which they were met.
+**Fix.** Those with equal paths are paired first. Test: `TestDiffOfAReplacedDirectory`.
 
 ## The check of diffs refused a true one (a bug in the test)
 

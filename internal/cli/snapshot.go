@@ -255,6 +255,8 @@ func explainSnapshotError(err error) error {
 		return errors.New(`a name must not be empty, ".", ".." or ".snap", start with "_", or contain "/"`)
 	case errors.Is(err, syscall.ENAMETOOLONG):
 		return fmt.Errorf("%w: a snapshot's may have %d bytes", err, realm.MaxSnapshotName)
+	case errors.Is(err, syscall.EBUSY):
+		return errors.New("a rollback or a clone is using it; try again when that is over")
 	case errors.Is(err, syscall.EROFS):
 		return errors.New("that path is in .snap; give the live directory")
 	}

@@ -131,12 +131,18 @@ func (d *differ) pairByInode(ctx context.Context, gone, came []Edge) (_, unpaire
 	for i, e := range gone {
 		sources[e.Ino] = append(sources[e.Ino], i)
 	}
-	for _, e := range came {
+	// Of a file's several links, those that have kept their paths are paired first.
+	kept := func(e Edge) int {
+		return slices.IndexFunc(sources[e.Ino], func(i int) bool { return gone[i].Path == e.Path })
+	}
+	moved := slices.DeleteFunc(slices.Clone(came), func(e Edge) bool { return kept(e) >= 0 })
+	for _, e := range append(slices.DeleteFunc(came, func(e Edge) bool { return kept(e) < 0 }), moved...) {
 		if len(sources[e.Ino]) == 0 {
 			unpaired = append(unpaired, e)
 			continue
 		}
-		from := &gone[sources[e.Ino][0]]
+		choice := max(kept(e), 0)
+		from := &gone[sources[e.Ino][choice]]
 		if from.Path != e.Path { // Or only the directories on its path were replaced.
 			d.changes = append(d.changes, Change{Kind: Renamed, Path: e.Path, From: from.Path, Dir: e.IsDir()})
 		}
@@ -150,7 +156,7 @@ func (d *differ) pairByInode(ctx context.Context, gone, came []Edge) (_, unpaire
 		if changed {
 			d.add(Changed, e)
 		}
-		sources[e.Ino], from.Ino = sources[e.Ino][1:], 0
+		sources[e.Ino], from.Ino = slices.Delete(sources[e.Ino], choice, choice+1), 0
 	}
 	return slices.DeleteFunc(gone, func(e Edge) bool { return e.Ino == 0 }), unpaired, nil
 }

@@ -289,7 +289,7 @@ func checkDiff(changes []client.Change, old, now tree, top id) error {
 		switch {
 		case a == nil:
 			return fmt.Errorf("%q comes from nowhere", at)
-		case !changed && !(a.sameAccess(b) && (a.isDir() || a.sum == b.sum && a.atime == b.atime && a.target == b.target)):
+		case !changed && (!a.sameAccess(b) || !a.isDir() && (a.sum != b.sum || a.atime != b.atime || a.target != b.target)):
 			return fmt.Errorf("the change to %q is missing", at)
 		case changed && was[sources[at]] == is[at] && (a.sameState(b) || a.isDir() && a.sameAccess(b)):
 			return fmt.Errorf("%q has not changed", at)

@@ -424,6 +424,22 @@ func TestDiffFindsWhatOtherRealmsHaveInherited(t *testing.T) {
 	})
 }
 
+func TestDiffOfAReplacedDirectory(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/d/b", "linked", "x/d/f", "one")
+		first := s.snapshot("x", "first")
+		s.must(s.a.Rename(s.ctx, "x/d", "y/d", 0), s.a.Mkdir(s.ctx, "x/d", 0o755),
+			s.a.Link(s.ctx, "y/d/b", "x/d/a"), s.a.Link(s.ctx, "y/d/b", "x/d/b"), s.a.Rename(s.ctx, "y/d/f", "x/d/f", 0))
+		s.write("x/d/f", "two")
+		for _, name := range []string{"", "d"} {
+			changes, err := s.boss.Diff(s.ctx, client.Place{Dir: s.dir("x").Dir, Name: name}, first.Sequence, 0, client.DiffOptions{})
+			if got := fmt.Sprint(changes); err != nil || got != "[{added d/a  false} {changed d/f  false}]" {
+				t.Fatalf("the diff of %q is %s, %v", name, got, err)
+			}
+		}
+	})
+}
+
 // The cost is counted in calls to the shards, of which none may be a listing.
 func TestDiffAndRollbackCostWhatChanged(t *testing.T) {
 	supervise(t, func(s supervised) {
