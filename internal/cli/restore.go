@@ -18,6 +18,11 @@ import (
 // previewLines is how much of the changes a rollback shows before it asks.
 const previewLines = 40
 
+const writersWarning = `A mount that has unconfirmed writes in the tree loses them as it would in a fence,
+and with them all that it wrote afterwards and has not confirmed, in any directory,
+and its locks. Each descriptor that lost any gets EIO, as may that mount's other
+calls meanwhile, and then it carries on by itself.`
+
 // restoreReport is a rollback or a clone in --json.
 type restoreReport struct {
 	Path        string          `json:"path"`
@@ -37,7 +42,9 @@ removed since. Root may do this, and the owner of the directory.
 
 It first takes a snapshot of the present state, so it can be undone, and it keeps
 all others. No data is copied, and nobody sees half of it. Programs that are writing
-there get an error. Once it has begun, the cluster finishes it, even if you interrupt.`,
+there get an error. Once it has begun, the cluster finishes it, even if you interrupt.
+
+` + writersWarning,
 		Example: `  realmfs snapshot rollback shots/010 before-review
   realmfs snapshot rollback shots/010/render/beauty.1042.exr before-review --yes`,
 		Args: cobra.ExactArgs(2),
@@ -86,7 +93,8 @@ func rollBack(cmd *cobra.Command, path, name string, yes bool) (*restoreReport, 
 		}
 		verbs := map[client.ChangeKind]string{client.Added: "remove", client.Changed: "revert", client.Removed: "restore", client.Renamed: "rename"}
 		printChanges(cmd.ErrOrStderr(), changes, previewLines, func(kind client.ChangeKind) string { return verbs[kind] })
-		if !confirm(cmd, "Roll "+path+" back? The present state is kept as a snapshot, but open files lose unconfirmed writes.") {
+		cmd.PrintErrln(writersWarning)
+		if !confirm(cmd, "Roll "+path+" back? The present state is kept as a snapshot.") {
 			return nil, errors.New("not confirmed; answer y, or pass --yes")
 		}
 	}

@@ -106,7 +106,7 @@ func (r reviewer) Clone(source control.Source, name string, progress func(uint64
 }
 
 // outdate makes the kernel ask again about all that it has cached below a directory,
-// so that even a stat shows this mount's own rollback at once. A directory that is
+// so that a stat seldom lags behind this mount's own rollback. A directory that is
 // still there keeps its dentry, which may be somebody's working directory.
 func (r reviewer) outdate(top *node) {
 	r.forgetAttr(top)

@@ -115,17 +115,49 @@ func (l *leader) restore(ctx context.Context, request *pb.RestoreRequest) (*pb.S
 		return nil, err
 	}
 	command := &pb.TimelineCommand{What: &pb.TimelineCommand_Restore{Restore: request}}
-	outcome, err := propose[pb.SnapshotOutcome](ctx, l, command)
-	if err != nil {
+	if _, err := propose[pb.SnapshotOutcome](ctx, l, command); err != nil && !wire.Is(err, pb.Failure_FENCED) {
 		return nil, err
 	}
 	l.driveRestores()
 	poll, cancel := context.WithTimeout(ctx, progressEvery)
 	defer cancel()
-	if l.group.Await(poll, func(pebble.Reader) bool { return l.machine.restores[outcome.Restore] == nil }) != nil {
-		return &pb.SnapshotReply{Pending: true, Restored: l.drivers.progress(outcome.Restore)}, nil
+	var number uint64
+	if l.group.Await(poll, func(pebble.Reader) bool { number = l.machine.restoreOf(request.Ticket); return number == 0 }) != nil {
+		return &pb.SnapshotReply{Pending: true, Restored: l.drivers.progress(number)}, nil
 	}
-	return l.snapshotRequest(ctx, command)
+	reply, err := l.snapshotRequest(ctx, command)
+	if wire.Is(err, pb.Failure_FENCED) {
+		if undo, milestone := l.undoOf(request.Restore); undo != nil {
+			_, err = l.reach(ctx, milestone)
+			reply = &pb.SnapshotReply{Position: milestone.Position, Snapshot: undo}
+		}
+	}
+	return reply, err
+}
+
+// restoreOf returns the number of the restore that a ticket has under way, or 0.
+func (m *Machine) restoreOf(ticket *pb.Ticket) uint64 {
+	for number, job := range m.restores {
+		if job.Ticket.Session == ticket.GetSession() && job.Ticket.Number == ticket.GetNumber() {
+			return number
+		}
+	}
+	return 0
+}
+
+// undoOf tells the outcome of a rollback that is over, and whose ticket has gone with
+// its session, as when it voids its own client's writes. It succeeded if its undo
+// snapshot is there.
+func (l *leader) undoOf(job *pb.Restore) (undo *pb.Snapshot, milestone *pb.Milestone) {
+	l.group.View(func(state pebble.Reader) {
+		for _, dir := range []uint64{job.Snapshot.Dir, job.Target.Dir} {
+			found := kv.Get[pb.Snapshot](state, snapshotKeys.Uint(dir).Bytes(job.Undo.GetName()))
+			if found != nil && found.Created == job.Undo.GetCreated() {
+				undo, milestone = found, &pb.Milestone{Position: l.machine.totals.Position, Shards: readDir(state, dir).GetShards()}
+			}
+		}
+	})
+	return undo, milestone
 }
 
 // spread covers the past too, since a directory's set of shards only grows.

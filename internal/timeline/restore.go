@@ -107,7 +107,7 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 	}
 	u.restores[job.Number] = job
 	kv.Put(u.state, restoreKeys.Uint(job.Number), job)
-	return &pb.SnapshotOutcome{Restore: job.Number}
+	return &pb.SnapshotOutcome{} // Until endRestore.
 }
 
 // stepRestore skips what an earlier leader has done already.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -90,7 +91,7 @@ func (s supervised) holdEdits(fits func(*pb.Edit) bool) (held <-chan struct{}, r
 	reached, proceed := make(chan struct{}), make(chan struct{})
 	s.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
 		var request pb.EditsRequest
-		if call.Request.Method == wire.Edits.ID && proto.Unmarshal(call.Request.Message, &request) == nil && fits(request.Edits[0]) {
+		if call.Request.Method == wire.Edits.ID && proto.Unmarshal(call.Request.Message, &request) == nil && slices.ContainsFunc(request.Edits, fits) {
 			first.Do(func() { fate.HoldReply = proceed; close(reached) })
 		}
 		return fate
@@ -189,6 +190,35 @@ func TestPausedWriterDelaysNoRollbackAndGetsAnError(t *testing.T) {
 		s.wantErrno(file.Close(s.ctx), syscall.EIO)
 		s.wantFile("x/f", "one")
 		replay()
+	})
+}
+
+// The rollback costs its own client the session, and with it the ticket.
+func TestRollbackUnderOnesOwnWritesTellsItsOutcome(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.a = s.boss.FS()
+		s.write("x/f", "old")
+		first, x := s.snapshot("x", "first"), s.dir("x")
+		var once sync.Once
+		asked, proceed, done := make(chan struct{}), make(chan struct{}), make(chan error)
+		s.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+			if call.Request.Method == wire.Restore.ID {
+				once.Do(func() { fate.HoldRequest = proceed; close(asked) })
+			}
+			return fate
+		})
+		s.write("x/f", "new")
+		go func() { _, err := s.boss.Rollback(s.ctx, x, first, client.RestoreOptions{}); done <- err }()
+		<-asked
+		file := s.dirty("x/f", []byte("unconfirmed"))
+		held, release := s.holdEdits(func(*pb.Edit) bool { return true })
+		close(proceed)
+		<-held
+		s.wantErrno(file.Close(s.ctx), syscall.EIO)
+		time.Sleep(2 * time.Second)
+		release()
+		s.must(<-done)
+		s.wantFile("x/f", "old")
 	})
 }
 

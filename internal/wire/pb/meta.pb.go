@@ -1503,7 +1503,6 @@ type SnapshotOutcome struct {
 	Errno         uint32                 `protobuf:"varint,1,opt,name=errno,proto3" json:"errno,omitempty"`
 	Snapshot      *Snapshot              `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Milestone     *Milestone             `protobuf:"bytes,3,opt,name=milestone,proto3" json:"milestone,omitempty"`
-	Restore       uint64                 `protobuf:"varint,40,opt,name=restore,proto3" json:"restore,omitempty"` // The rollback or clone that must be over first.
 	Schedule      *Schedule              `protobuf:"bytes,50,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1558,13 +1557,6 @@ func (x *SnapshotOutcome) GetMilestone() *Milestone {
 		return x.Milestone
 	}
 	return nil
-}
-
-func (x *SnapshotOutcome) GetRestore() uint64 {
-	if x != nil {
-		return x.Restore
-	}
-	return 0
 }
 
 func (x *SnapshotOutcome) GetSchedule() *Schedule {
@@ -2968,12 +2960,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +
 	"\x04name\x18\n" +
-	" \x01(\fR\x04name\"\xd1\x01\n" +
+	" \x01(\fR\x04name\"\xb7\x01\n" +
 	"\x0fSnapshotOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
-	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12\x18\n" +
-	"\arestore\x18( \x01(\x04R\arestore\x12-\n" +
+	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
 	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xc4\x06\n" +
 	"\fShardCommand\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
