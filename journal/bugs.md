@@ -263,9 +263,17 @@ Test: `TestCallersEaseOffWhileAGroupHasNoLeader`.
 ## A forced recovery reached only one node
 
 **Symptom.** On two busy cores, the end-to-end test of `force-recovery` once waited for good.
-**Cause.** The others hear of a forced recovery from the forced node's next poll. If a poll was already under
-way, that one was enough for it to recover, and it never polled again.
-**Fix.** Only a poll that told the others counts as forced. Test: `TestAForcedRecoveryOvertakesAPoll`.
+**Cause.** The others hear of a forced recovery from the forced node's polls, once its new era is on disk. A
+poll made during that write was enough for it to recover, and it never polled again. (Our first guess was a
+poll already under way. The test for that passed without the fix.)
+**Fix.** Only a poll that told the others counts as forced. Test: `TestAForcedRecoveryWhoseEraIsSlowToReachTheDisk`.
+
+## link() was turned back twice
+
+**Symptom.** ESTALE from `link` by path, twice in ten minutes of the history checker.
+**Cause.** The source and the target were checked in turn, and each could turn the caller back; the kernel
+retries once. Also, the new name's being missing ended the retry's excuse for the source's stale names.
+**Fix.** Both are examined together, and a name that the call is about to make ends no excuse.
 
 ## A rollback of contents alone could not be undone
 

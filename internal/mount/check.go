@@ -83,17 +83,20 @@ func (r *request) examine(edges []*edge) error {
 
 // verify checks the way to a node, for an operation that cannot carry a trail.
 func (r *request) verify(n *node) error {
-	return r.checked(func() error {
-		for _, e := range r.names(n) {
-			attr, err := r.client.Lookup(r.ctx, r.place(e.parent, e.name), client.Latest)
-			if isGone(err) || err == nil && attr.Node != n.id {
-				return syscall.ESTALE
-			} else if err != nil {
-				return err
-			}
+	return r.checked(func() error { return r.checkNames(n) }, n)
+}
+
+// checkNames fails with ESTALE unless all suspect ways to a node lead there.
+func (r *request) checkNames(n *node) error {
+	for _, e := range r.names(n) {
+		attr, err := r.client.Lookup(r.ctx, r.place(e.parent, e.name), client.Latest)
+		if isGone(err) || err == nil && attr.Node != n.id {
+			return syscall.ESTALE
+		} else if err != nil {
+			return err
 		}
-		return nil
-	}, n)
+	}
+	return nil
 }
 
 // names returns the suspect edges that end at the node.

@@ -35,7 +35,10 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	} else if err == nil {
 		f.table.enter(r.thread, r.node, name, attr, out)
 	} else if isGone(err) {
-		f.table.missing(r.thread, r.node, name)
+		f.table.missing(r.node, name)
+		if f.table.isRetrying(r.thread) && !r.thread.isMaking(name) {
+			f.table.thwart(r.thread)
+		}
 	}
 	return r.status(err)
 }
@@ -71,16 +74,17 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	source := f.table.node(in.Oldnodeid)
-	if err := r.verify(source); err != nil {
-		return r.finish(err)
-	}
+	// Both ways are examined together, since the caller can be turned back only once.
 	return r.finish(r.checked(func() error {
+		if err := r.checkNames(source); err != nil {
+			return err
+		}
 		attr, err := f.client.Link(r.ctx, source.id, r.place(r.node, name))
 		if err == nil {
 			f.table.enter(r.thread, r.node, name, attr, out)
 		}
 		return err
-	}, r.node))
+	}, source, r.node))
 }
 
 func (f *fileSystem) Unlink(interrupt <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {

@@ -95,6 +95,19 @@ func (t *table) turnBack(caller thread, stale []*edge) {
 	}
 }
 
+func (t *table) isRetrying(caller thread) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.retrying.has(caller, time.Now())
+}
+
+// thwart notes that a thread's retry has met a missing name, and so may be over.
+func (t *table) thwart(caller thread) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.thwarted.set(caller, time.Now(), retryTime)
+}
+
 // arrive notes that a thread's call by path is over.
 func (t *table) arrive(caller thread) {
 	t.mu.Lock()

@@ -267,14 +267,11 @@ func (t *table) heat(e *edge, now time.Time) {
 }
 
 // missing notes that the kernel is told that a name does not exist.
-func (t *table) missing(caller thread, dir *node, name string) {
+func (t *table) missing(dir *node, name string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := time.Now()
-	if t.retrying.has(caller, now) {
-		t.thwarted.set(caller, now, retryTime)
-	}
 	if e := dir.dentries[name]; e != nil {
+		now := time.Now()
 		t.heat(e, now)
 		t.drop(e, now)
 	}

@@ -3,12 +3,12 @@ package replica
 import (
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -388,28 +388,27 @@ func TestStateTransferSurvivesCrashes(t *testing.T) {
 	})
 }
 
-func TestAForcedRecoveryOvertakesAPoll(t *testing.T) {
+func TestAForcedRecoveryWhoseEraIsSlowToReachTheDisk(t *testing.T) {
 	bubble(t, 3, 1, func(c *cluster) {
+		var slow atomic.Bool
+		c.adjust = func(_ int, config *Config) {
+			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, identityFile) && slow.CompareAndSwap(true, false) {
+					time.Sleep(5 * time.Second)
+				}
+				return nil
+			}))
+		}
 		c.up()
 		c.commit(0, "x")
 		time.Sleep(time.Second)
 		c.crash(c.all()...)
-		c.net.Kill("A", simnet.Refusing) // So that forcing is quicker than a poll's patience.
 		c.start(b, cc)
 		c.expectWaiting(b, "force")
-		caught, release := make(chan struct{}), make(chan struct{})
-		var once sync.Once
-		c.net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
-			if call.From == "B" && call.To == "C" && call.Request.Method == sendPoll.ID {
-				once.Do(func() { fate.HoldReply = release; close(caught) })
-			}
-			return fate
-		})
-		<-caught
+		slow.Store(true)
 		if _, err := c.force(b, true); err != nil {
 			c.t.Fatal(err)
 		}
-		close(release)
 		c.verify(b, cc)
 	})
 }

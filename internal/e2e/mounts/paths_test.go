@@ -435,6 +435,15 @@ func testRenameOfLinks(t *testing.T, d dirs) {
 		wantErrno(t, err, syscall.ENOENT)
 	}
 
+	// The source has a stale name, and the target's directory another.
+	check(t, os.Mkdir(d.a+"/dir", 0o755))
+	link("linked", "/dir/stale", "/kept")
+	check(t, os.Remove(d.a+"/dir/stale"))
+	check(t, os.Rename(d.a+"/dir", d.a+"/retired"))
+	check(t, os.Mkdir(d.a+"/dir", 0o755))
+	check(t, unix.Link(d.b+"/kept", d.b+"/dir/link"))
+	wantFile(t, d.a+"/dir/link", "linked")
+
 	link("old", "/left", "/right")
 	write(t, d.a+"/new", "new")
 	check(t, os.Rename(d.a+"/new", d.a+"/left"))
