@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/realmfs/realmfs/internal/control"
 	"github.com/realmfs/realmfs/internal/lab/faults"
 	"github.com/realmfs/realmfs/internal/lab/history"
 	"github.com/realmfs/realmfs/internal/lab/history/load"
@@ -135,7 +136,27 @@ func (f *recordFlags) run(ctx context.Context, seed uint64, args []string, run f
 	if err != nil {
 		return err
 	}
-	return errors.Join(run(ctx, load.Config{Mounts: namedMounts(args), Seed: seed, Recorder: recorder}), recorder.Close())
+	return errors.Join(run(ctx, load.Config{Mounts: namedMounts(args), Seed: seed, Recorder: recorder, Restorer: restorer{}}), recorder.Close())
+}
+
+// restorer asks a mount as "realmfs snapshot" does. The load must not start that.
+type restorer struct{}
+
+func (restorer) Rollback(dir, name, snapshot string) (string, error) {
+	to, err := control.FindSnapshot(dir, snapshot)
+	if err != nil {
+		return "", err
+	}
+	undo, err := control.Subject{Dir: dir, Name: name}.Rollback(to.Sequence, nil)
+	return undo.Name, err
+}
+
+func (restorer) Clone(dir, name, snapshot, toDir, toName string) error {
+	from, err := control.FindSnapshot(dir, snapshot)
+	if err != nil {
+		return err
+	}
+	return control.Subject{Dir: dir, Name: name}.Clone(from.Sequence, control.Subject{Dir: toDir, Name: toName}, nil)
 }
 
 // namedMounts calls a mount without a name after its host and path.

@@ -68,6 +68,7 @@ type judge struct {
 	writers   []*writer
 	byName    map[string]*writer
 	snapshots map[string]*snapshot
+	stages    map[string]*stage
 	faults    *faults
 }
 
@@ -90,13 +91,20 @@ func Judge(events []*Event, options Options) (*Report, error) {
 		j.judgeOrder(w)
 		j.judgeFences(w)
 	}
+	for _, name := range slices.Sorted(maps.Keys(j.stages)) {
+		j.judgeStageOrder(j.stages[name])
+	}
 	slices.SortStableFunc(j.report.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
 	return &j.report, nil
 }
 
 func (j *judge) index() error {
-	calls := map[string][]*Event{}
+	calls, staged := map[string][]*Event{}, map[string][]*Event{}
 	for _, e := range j.events {
+		if e.Stage != "" {
+			staged[e.Stage] = append(staged[e.Stage], e)
+			continue
+		}
 		switch e.Kind {
 		case Snapshot:
 			j.snapshots[e.Name] = &snapshot{request: e, doomed: never, gone: never, final: never}
@@ -105,6 +113,14 @@ func (j *judge) index() error {
 			calls[e.Who] = append(calls[e.Who], e)
 			j.report.Checked[checkedCalls]++
 		}
+	}
+	j.stages = map[string]*stage{}
+	for name, events := range staged {
+		s, err := newStage(name, events)
+		if err != nil {
+			return err
+		}
+		j.stages[name] = s
 	}
 	for _, name := range slices.Sorted(maps.Keys(calls)) {
 		w, err := newWriter(calls[name])
@@ -125,6 +141,9 @@ func (j *judge) index() error {
 
 func (j *judge) judgeEvent(e *Event) {
 	switch {
+	case e.Stage != "":
+		j.judgeStageEvent(e)
+		return
 	case e.Kind == Fault:
 		j.report.Faults[e.Name]++
 		return

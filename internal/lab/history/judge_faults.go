@@ -144,9 +144,9 @@ func (j *judge) judgeError(e *Event) {
 	case "ESTALE":
 		// A fenced client no longer keeps alive the files that have lost their names.
 		since, orphan := j.byName[e.Who].orphan(e)
-		excused = fenced && e.Kind == Peek || orphan && (j.UnknownFaults || f.fenced[e.Mount].touches(since, e.End))
+		excused = fenced && (e.Kind == Peek || e.Kind == Glance) || orphan && (j.UnknownFaults || f.fenced[e.Mount].touches(since, e.End))
 	case errnoNoSpace:
-		excused = full && !slices.Contains([]Kind{Unlink, Rmdir, Delete, Retire, Close, Fsync, Review, Peek, List, Readdir}, e.Kind)
+		excused = full && !slices.Contains([]Kind{Unlink, Rmdir, Delete, Retire, Close, Fsync, Review, Peek, Glance, List, Readdir}, e.Kind)
 	case ShortWrite:
 		excused = killed || fenced || full
 	}

@@ -8,6 +8,7 @@
 // calls, and the promises say which prefixes are allowed. A call that failed, or
 // that never returned, may or may not have taken effect, at any later time. Its
 // writer changes nothing more, so its history stays a single line.
+// Rollbacks and clones have directories and a model of their own, in stage.go.
 //
 // A record is a file of JSON lines, one [Event] each, after a line that gives
 // the version. A change is written twice, before the call and after it, so a
@@ -92,7 +93,8 @@ type Event struct {
 	End   Time   `json:"end,omitempty"`
 	Err   string `json:"err,omitempty"` // The errno's name, or ShortWrite.
 
-	Path   string `json:"path,omitempty"` // From the top of the load's tree, which is ".".
+	Stage  string `json:"stage,omitempty"` // Set in all that concerns a stage; see StagesDir.
+	Path   string `json:"path,omitempty"`  // From the top of the load's tree, which is ".".
 	To     string `json:"to,omitempty"`
 	Name   string `json:"name,omitempty"`
 	Handle int    `json:"handle,omitempty"`

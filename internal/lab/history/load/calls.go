@@ -89,6 +89,9 @@ func (c *client) scan(dir, as string, into map[string]history.Entry) error {
 		return fmt.Errorf("a name twice in %s", dir)
 	}
 	for _, name := range names {
+		if name == history.StagesDir {
+			continue
+		}
 		if err := c.scanEntry(path.Join(dir, name), path.Join(as, name), into); err != nil {
 			return err
 		}

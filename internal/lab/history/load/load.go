@@ -3,7 +3,8 @@
 //
 // On each mount, writers save, patch, rename and link their own files in shared
 // directories, and append to shared logs. Beside them snapshots are made, read
-// from the other mounts, and deleted, and live files are read. Several
+// from the other mounts, and deleted, and live files are read. Each mount also
+// rolls back and clones directories of its own, while the others watch. Several
 // processes, on several machines, may load one tree at once. The tree must be
 // empty when the first of them starts.
 //
@@ -39,6 +40,7 @@ type Config struct {
 	Mounts   []Mount
 	Seed     uint64
 	Recorder *history.Recorder
+	Restorer Restorer
 }
 
 // pace is the mean rest between two things that a busy writer does.
@@ -51,12 +53,16 @@ type load struct {
 	mounts    []*mount
 	snapshots agenda[snapshot] // To be deleted.
 	remains   agenda[string]   // Writers that failed, to be cleared away.
+	stages    agenda[string]   // To be inspected and removed.
 }
 
 func newLoad(config Config) *load {
 	l := &load{Config: config, name: uniqueID().String()}
 	for i, m := range config.Mounts {
-		l.mounts = append(l.mounts, &mount{Mount: m, load: l, index: i, fresh: make(chan snapshot, 1), taken: make(chan string)})
+		l.mounts = append(l.mounts, &mount{
+			Mount: m, load: l, index: i, fresh: make(chan snapshot, 1), taken: make(chan string),
+			glances: make(chan summons), captures: make(chan summons), loans: make(chan loan),
+		})
 	}
 	return l
 }
@@ -84,6 +90,7 @@ func Run(ctx context.Context, config Config) error {
 		jobs := []func(context.Context, *client, *mathrand.Rand){
 			busyWriter, busyWriter, idleWriter, promptWriter, roamingWriter,
 			takeSnapshot, reviewFresh, reviewAny, deleteSnapshot, peek, retire,
+			direct, glance, capture, scribble, strike,
 		}
 		for _, dir := range history.LogDirs() {
 			jobs = append(jobs, logWriter(dir))
@@ -108,7 +115,7 @@ func Run(ctx context.Context, config Config) error {
 // prepare makes the shared directories, which also tell a mount from the bare
 // directory beneath it.
 func prepare(top string) error {
-	for _, dir := range history.Dirs()[1:] {
+	for _, dir := range append(history.Dirs()[1:], history.StagesDir) {
 		if err := again(func() error { return unix.Mkdir(path.Join(top, dir), 0o755) }); err != nil && !errors.Is(err, unix.EEXIST) {
 			return err
 		}
@@ -132,6 +139,9 @@ type mount struct {
 	index int
 	fresh chan snapshot // Just made on another mount.
 	taken chan string   // The directory of one, for a writer that waits for it.
+
+	glances, captures chan summons
+	loans             chan loan
 
 	mu sync.Mutex
 	// The last is current. The others stay open, lest a number be used again.

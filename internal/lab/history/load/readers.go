@@ -193,7 +193,13 @@ func Audit(ctx context.Context, config Config) error {
 				}
 			}
 		}
-		m.detach()
+		stages, err := c.readDir(history.StagesDir)
+		for _, name := range stages {
+			c.inspect(history.Owner(name))
+		}
+		if m.detach(); err != nil {
+			return err
+		}
 	}
 	return nil
 }

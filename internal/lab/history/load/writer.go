@@ -209,26 +209,26 @@ func (w *writer) fsync(h *handle) {
 	})
 }
 
-// name makes a call that takes one path or two.
-func (w *writer) name(e *history.Event) {
-	w.call(e, func() error {
-		return again(func() error {
-			switch e.Kind {
-			case history.Rename:
-				return unix.Renameat(w.root, e.Path, w.root, e.To)
-			case history.Exchange:
-				return unix.Renameat2(w.root, e.Path, w.root, e.To, unix.RENAME_EXCHANGE)
-			case history.Link:
-				return unix.Linkat(w.root, e.Path, w.root, e.To, 0)
-			case history.Chmod:
-				return unix.Fchmodat(w.root, e.Path, e.Mode, 0)
-			case history.Mkdir:
-				return w.mkdir(e.Path)
-			case history.Rmdir:
-				return w.unlink(e.Path, unix.AT_REMOVEDIR)
-			default:
-				return w.unlink(e.Path, 0)
-			}
-		})
+func (w *writer) name(e *history.Event) { w.call(e, func() error { return w.changeName(e) }) }
+
+// changeName makes a call that takes one path or two.
+func (c *client) changeName(e *history.Event) error {
+	return again(func() error {
+		switch e.Kind {
+		case history.Rename:
+			return unix.Renameat(c.root, e.Path, c.root, e.To)
+		case history.Exchange:
+			return unix.Renameat2(c.root, e.Path, c.root, e.To, unix.RENAME_EXCHANGE)
+		case history.Link:
+			return unix.Linkat(c.root, e.Path, c.root, e.To, 0)
+		case history.Chmod:
+			return unix.Fchmodat(c.root, e.Path, e.Mode, 0)
+		case history.Mkdir:
+			return c.mkdir(e.Path)
+		case history.Rmdir:
+			return c.unlink(e.Path, unix.AT_REMOVEDIR)
+		default:
+			return c.unlink(e.Path, 0)
+		}
 	})
 }
