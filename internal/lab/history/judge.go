@@ -84,6 +84,7 @@ func Judge(events []*Event, options Options) (*Report, error) {
 		return nil, fmt.Errorf("the record cannot be judged: %w", err)
 	}
 	j.faults = newFaults(j.events, j.Skew)
+	j.noteVoided()
 	for _, e := range j.events {
 		j.judgeEvent(e)
 	}
@@ -93,6 +94,7 @@ func Judge(events []*Event, options Options) (*Report, error) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(j.stages)) {
 		j.judgeStageOrder(j.stages[name])
+		j.judgeRefusal(j.stages[name])
 	}
 	slices.SortStableFunc(j.report.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
 	return &j.report, nil

@@ -47,13 +47,14 @@ type faults struct {
 	afflicted map[string]spans // It is faulted.
 	killed    map[string]spans
 	fenced    map[string]spans // It may be fenced, and have yet to recover.
+	voided    map[string]spans // A rollback has taken its unconfirmed writes, and it may have yet to recover.
 	// By mount, on first use:
 	notCalm, notMinor map[string]spans
 }
 
 func newFaults(events []*Event, skew time.Duration) *faults {
 	f := &faults{
-		afflicted: map[string]spans{}, killed: map[string]spans{}, fenced: map[string]spans{},
+		afflicted: map[string]spans{}, killed: map[string]spans{}, fenced: map[string]spans{}, voided: map[string]spans{},
 		notCalm: map[string]spans{}, notMinor: map[string]spans{},
 	}
 	for _, e := range events {
@@ -110,15 +111,19 @@ func fences(mount string, afflicted spans, events []*Event) spans {
 		if fault.length() < mayFenceAfter {
 			continue
 		}
-		end := fault.to
-		for _, e := range events {
-			if e.Mount == mount && e.Start <= fault.to.add(settle) && e.End < never && e.Err != "" {
-				end = max(end, e.End)
-			}
-		}
-		out = append(out, span{fault.from.add(mayFenceAfter), end})
+		out = append(out, span{fault.from.add(mayFenceAfter), max(fault.to, lastError(mount, fault.to.add(settle), events))})
 	}
 	return out.settled()
+}
+
+// lastError returns when the last of a mount's calls failed that had begun by some time.
+func lastError(mount string, begun Time, events []*Event) (end Time) {
+	for _, e := range events {
+		if e.Mount == mount && e.Start <= begun && e.End < never && e.Err != "" {
+			end = max(end, e.End)
+		}
+	}
+	return end
 }
 
 // judgeError checks that something explains why a call failed.
@@ -129,7 +134,7 @@ func (j *judge) judgeError(e *Event) {
 		return
 	}
 	during := func(s spans) bool { return j.UnknownFaults || s.touches(e.Start, e.End) }
-	killed, fenced, full := during(f.killed[e.Mount]), during(f.fenced[e.Mount]), during(f.full)
+	killed, fenced, full := during(f.killed[e.Mount]), during(f.fenced[e.Mount]) || during(f.voided[e.Mount]), during(f.full)
 	excused, promise := false, Errors
 	switch e.Err {
 	case "ENOTCONN", "ECONNABORTED":
@@ -144,7 +149,7 @@ func (j *judge) judgeError(e *Event) {
 	case "ESTALE":
 		// A fenced client no longer keeps alive the files that have lost their names.
 		since, orphan := j.byName[e.Who].orphan(e)
-		excused = fenced && (e.Kind == Peek || e.Kind == Glance) || orphan && (j.UnknownFaults || f.fenced[e.Mount].touches(since, e.End))
+		excused = fenced && (e.Kind == Peek || e.Kind == Glance) || orphan && (j.UnknownFaults || slices.Concat(f.fenced[e.Mount], f.voided[e.Mount]).touches(since, e.End))
 	case errnoNoSpace:
 		excused = full && !slices.Contains([]Kind{Unlink, Rmdir, Delete, Retire, Close, Fsync, Review, Peek, Glance, List, Readdir}, e.Kind)
 	case ShortWrite:

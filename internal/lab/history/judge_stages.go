@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 	"strings"
+	"time"
 )
 
 // Restores is the promise that rollbacks and clones are exact and atomic.
@@ -17,8 +18,26 @@ const (
 	checkedStageTrees = "readings of stages and their snapshots"
 	checkedMeanwhile  = "snapshots and live readings during a rollback or a clone"
 	checkedRivals     = "rollbacks under a writer"
+	checkedVoided     = "rollbacks that took unconfirmed writes from a mount"
 	checkedLostRivals = "rollbacks under a writer whose mount was faulted"
 )
+
+// noteVoided finds when a mount may act as if fenced because of a rollback: only if
+// that took a rival's unconfirmed writes, and until its other descriptors have heard.
+func (j *judge) noteVoided() {
+	for _, e := range j.events {
+		if s := j.stages[e.Stage]; e.Kind == Scribble && e.Err == "EIO" && e.Length > e.Offset && s.rolledBackBy(e, j.Skew) {
+			j.report.Checked[checkedVoided]++
+			end := lastError(e.Mount, e.End.add(calmLimit), j.events).add(calmLimit)
+			j.faults.voided[e.Mount] = append(j.faults.voided[e.Mount], span{s.steps[e.Handle+1].Start.add(-j.Skew), end})
+		}
+	}
+}
+
+// rolledBackBy reports whether the rollback under a rival had begun when that stopped.
+func (s *stage) rolledBackBy(rival *Event, skew time.Duration) bool {
+	return rival.Handle+1 < len(s.steps) && s.steps[rival.Handle+1].Start <= rival.End.add(skew)
+}
 
 func (j *judge) judgeStageEvent(e *Event) {
 	s := j.stages[e.Stage]
@@ -139,8 +158,7 @@ func (j *judge) judgeGlance(s *stage, e *Event) {
 // That the live file has none of it follows from the states.
 func (j *judge) judgeScribble(s *stage, e *Event) {
 	next := e.Handle + 1
-	begun := next < len(s.steps) && s.steps[next].Start <= e.End.add(j.Skew)
-	if e.Err != "" && (!begun || !slices.Contains([]string{"ESTALE", "EBUSY", "EIO"}, e.Err)) {
+	if e.Err != "" && (!s.rolledBackBy(e, j.Skew) || !slices.Contains([]string{"ESTALE", "EBUSY", "EIO"}, e.Err)) {
 		j.judgeError(e)
 	}
 	if next >= len(s.steps) || !s.steps[next].succeeded() {
@@ -157,6 +175,20 @@ func (j *judge) judgeScribble(s *stage, e *Event) {
 		if cells < e.Offset || cells > e.Length || data != runs(nil).extend(e.Handle, cells).String() {
 			j.violated(Restores, e.End, "%v had %d of %d cells confirmed, but %v found [%s]", e, e.Offset, e.Length, undo, data)
 		}
+	}
+}
+
+// judgeRefusal checks that a rollback or a clone which reported failure has not
+// happened, unless its mount was killed or fenced and so cannot know.
+func (j *judge) judgeRefusal(s *stage) {
+	last := len(s.steps) - 1
+	e := s.steps[last]
+	if e.Kind != Rollback && e.Kind != Clone || e.Err == "" || j.UnknownFaults ||
+		slices.Concat(j.faults.killed[e.Mount], j.faults.fenced[e.Mount]).touches(e.Start, e.End) {
+		return
+	}
+	if i := slices.IndexFunc(s.seen, func(seen stageSighting) bool { return seen.least == last }); i >= 0 {
+		j.violated(Restores, e.End, "%v failed with %s, but %v shows it done", e, e.Err, s.seen[i].by)
 	}
 }
 

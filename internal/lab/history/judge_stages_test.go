@@ -139,6 +139,25 @@ var stageStories = []struct {
 		s.now += either(bad, 5*second, 3*second)
 		s.rollBack("shot")
 	}},
+	{Errors, "a rollback fails a writer elsewhere though it took no unconfirmed write", func(s *story, bad bool) {
+		rival := s.rival()
+		rival.Mount, rival.Err = "mount.0", either(bad, "ESTALE", "EIO")
+		s.rollBack("shot")
+		s.open("a", 1).Err = "EIO"
+	}},
+	{Errors, "a mount does not recover from a rollback", func(s *story, bad bool) {
+		rival := s.rival()
+		rival.Mount, rival.Err = "mount.0", "EIO"
+		s.rollBack("shot")
+		s.now += either(bad, 8*second, 6*second)
+		s.open("a", 1).Err = "EIO"
+	}},
+	{Restores, "a rollback reports failure and happens", func(s *story, bad bool) {
+		rival := s.rival()
+		rival.Mount, rival.Err = "mount.0", "EIO"
+		s.rollBack("shot").Err = "EIO"
+		s.survey("", either(bad, oldShot, newShot))
+	}},
 	{"P5", "a rollback waits for a paused rival", func(s *story, bad bool) {
 		s.rival()
 		s.fault(LongPause, 45, "mount.2")

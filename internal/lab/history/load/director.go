@@ -63,6 +63,7 @@ func direct(ctx context.Context, c *client, random *rand.Rand) {
 		d.name(&history.Event{Kind: history.Mkdir, Path: dir})
 	}
 	d.create(d.path(inkFile))
+	d.edit(12)
 	for d.steps < stageSteps && !d.failed && ctx.Err() == nil {
 		d.edit(random.IntN(6))
 		if len(d.snapshots) == 0 || random.IntN(2) == 0 {
