@@ -45,7 +45,7 @@ func (m *mount) watch(ctx context.Context, calls chan summons, look func(c *clie
 	case <-ctx.Done():
 	case s := <-calls:
 		c := m.attach(ctx) // The mount may have been killed during the wait.
-		for pause := time.Duration(0); c != nil && look(c, s.stage); pause = min(pause+time.Millisecond, pace) {
+		for pause := time.Duration(0); c != nil && look(c, s.stage); pause = min(pause+time.Millisecond/4, pace) {
 			select {
 			case <-s.over:
 				look(c, s.stage)
@@ -77,14 +77,13 @@ func glance(ctx context.Context, c *client, random *rand.Rand) {
 	})
 }
 
-// capture takes snapshots above, at and below what is being restored. It reads
-// them afterwards, so as to take more in time.
+// capture takes snapshots above, at and below what is being restored. The names
+// change in the last few milliseconds, so it takes many, and then reads the last.
 func capture(ctx context.Context, c *client, random *rand.Rand) {
-	const most = 3
+	const most, read = 24, 5
 	var stage string
 	var taken []snapshot
 	c.watch(ctx, c.captures, func(now *client, watched string) bool {
-		rest(ctx, about(random, time.Duration(1+len(taken))*pace/8))
 		c, stage = now, watched
 		s := snapshot{dir: stagePath(stage, pick(random, []string{".", ".", shotDir, "shot/a"})), name: fmt.Sprintf("%s-%d", c.load.name, c.load.changes.Add(1))}
 		if !c.change(&history.Event{Kind: history.Snapshot, Stage: stage, Path: s.dir, Name: s.name}, func() error { return c.mkdir(s.path()) }) {
@@ -93,11 +92,13 @@ func capture(ctx context.Context, c *client, random *rand.Rand) {
 		taken = append(taken, s)
 		return len(taken) < most
 	})
-	for _, s := range taken {
-		c.survey(stage, s)
+	for i, s := range taken {
+		if i >= len(taken)-read {
+			c.survey(stage, s)
+		}
 		c.change(&history.Event{Kind: history.Delete, Stage: stage, Path: s.dir, Name: s.name}, func() error { return c.unlink(s.path(), unix.AT_REMOVEDIR) })
 	}
-	rest(ctx, about(random, 8*pace))
+	rest(ctx, about(random, 20*pace))
 }
 
 // survey reads a snapshot of a stage, or the live directory if it has no name.
