@@ -59,8 +59,12 @@ type director struct {
 func direct(ctx context.Context, c *client, random *rand.Rand) {
 	d := &director{client: c, random: random, id: uniqueID()}
 	d.dirs = append(shotDirs(d.path(shotDir)), d.path("side"))
-	for _, dir := range append([]string{d.path()}, d.dirs...) {
-		d.name(&history.Event{Kind: history.Mkdir, Path: dir})
+	d.name(&history.Event{Kind: history.Mkdir, Path: d.path()})
+	for i, dir := range d.dirs {
+		// Directories are spread over the shards only near the top of the tree.
+		made := d.path(fmt.Sprint("new", i))
+		d.name(&history.Event{Kind: history.Mkdir, Path: made})
+		d.name(&history.Event{Kind: history.Rename, Path: made, To: dir})
 	}
 	d.create(d.path(inkFile))
 	d.edit(12)
