@@ -29,7 +29,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if t.Log(&text); err != nil {
 		t.Fatal(err)
 	}
-	if len(report.Faults) < 3 || report.Checked[history.CheckedSnapshots] < 20 {
+	if len(report.Faults) < 3 || report.Checked[history.CheckedSnapshots] < 20 || report.Checked[history.CheckedRollbacks] < 3 {
 		t.Error("too little happened for this to prove anything")
 	}
 }

@@ -73,7 +73,13 @@ func (c *client) readDir(name string) (names []string, err error) {
 }
 
 func (c *client) stat(name string) (stat unix.Stat_t, err error) {
-	if err := again(func() error { return unix.Fstatat(c.root, name, &stat, unix.AT_SYMLINK_NOFOLLOW) }); err != nil {
+	if strings.HasPrefix(name, history.StagesDir) && !strings.Contains(name, snapDir) {
+		// A stat by path may lag a second behind a rollback. One after an open may not.
+		err = c.withFile(name, unix.O_RDONLY, func(fd int) error { return again(func() error { return unix.Fstat(fd, &stat) }) })
+	} else {
+		err = again(func() error { return unix.Fstatat(c.root, name, &stat, unix.AT_SYMLINK_NOFOLLOW) })
+	}
+	if err != nil {
 		return stat, fmt.Errorf("stat %s: %w", name, err)
 	}
 	return stat, nil
