@@ -35,7 +35,7 @@ import (
 //
 //	| version (4) | pb.MetaIdentity | CRC-32 of all before it (4) |
 const (
-	formatVersion = 2
+	formatVersion = 3
 
 	dataDir      = "raft"
 	identityFile = "identity"
