@@ -297,3 +297,9 @@ the model 183 seeds to meet so plain a case, so `TestRestores` now runs it with 
 **Cause.** A directory had been renamed, a new one made in its place, and a file of the first linked into the
 second. The same path led to the same file, but it was a new link, as the diff said.
 **Fix.** That check is waived only below a directory that the diff, truthfully, calls renamed away.
+
+## A broken link to one meta fenced a machine's clients
+
+**Symptom.** 250 of 4,000 clients, on two machines, were fenced while they could reach two metas of three.
+**Cause.** Only the timeline's leader takes heartbeats, and it was the third.
+**Fix.** Another member of the crew passes their calls on. Test: `TestOneBrokenLinkToALeaderFencesNobody`.

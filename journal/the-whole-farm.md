@@ -45,8 +45,28 @@ start. Nothing yet lets Raft's messages overtake the clients'.
 Each began the 60 s afresh, so three copies took 98 s, and a flapping leader could have put them off for
 good. The map now says since when a store is down.
 
+**One broken link.** The first run of eleven minutes failed. After a partition had been healed, two client
+machines could not reach one meta for another minute or so (later we caught such a dead link with a bare
+TCP connect). That meta took the timeline back, and 250 healthy clients were fenced, though they reached
+the other two all along. Moving the leader would only move the problem. A caller that has had no answer
+for 1.5 s now asks another member to pass its calls on (`wire/relay.go`). With that link cut on purpose
+for 45 s, the longest save took 2.0 s and nobody was fenced.
+
+## What is still slow
+
+**An idle mount.** Library clients save as fast among 4,000 as among 40. But a mount among 4,000 saves once
+in six seconds or more, so the kernel has let its cached names expire, and its `open` takes 30 ms longer:
+about what a round trip or two for each element of the path would cost. The mounts are 5% of the clients,
+so they are the p99. Checking a whole cached path in one call would cure it. That is not built.
+
+**A launch.** All the assets of one directory are looked up at one shard's leader, and small ones from one
+writer lie in one group of stores. 4,000 clients fill that for a second. 10,000 overload it for 17 s.
+
 ## Wrong guesses
 
+- That the machines' clocks agreed within 20 ms. They differed by up to 79 ms, and the judge reported
+  27 breaches of P1 in a run without faults. With each record shifted by its machine's measured offset, and
+  only 5 ms allowed, there were none.
 - That 2,000 snapshots at once would need batching. Raft's own was enough.
 - That the stores' reconciling, groups times shards, would show. It is not in the metas' profile.
 - That the first scaling series had found a hang. Two of its runs overlapped, on the same ports.
