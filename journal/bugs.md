@@ -303,3 +303,11 @@ second. The same path led to the same file, but it was a new link, as the diff s
 **Symptom.** 250 of 4,000 clients, on two machines, were fenced while they could reach two metas of three.
 **Cause.** Only the timeline's leader takes heartbeats, and it was the third.
 **Fix.** Another member of the crew passes their calls on. Test: `TestOneBrokenLinkToALeaderFencesNobody`.
+
+## A name stayed cached for ever
+
+**Symptom.** One mount went on opening a replaced file for 65 s, and then missed a name that existed. It showed
+mostly after rollbacks, and we had twice blamed it on other bugs.
+**Cause.** Attributes that the client doubts expire at the zero time. The time until then is the least
+`Duration`, and taking the kernel's slack off that wrapped round to 292 years.
+**Fix.** The bound comes before the subtraction. Test: `TestAttributesInDoubtAreNotCached`.

@@ -71,7 +71,7 @@ func (t *table) tell(n *node, attr client.Attr, now time.Time, out *fuse.Attr) t
 		n.unsureUntil = now.Add(client.MaxAge)
 	}
 	n.attr = *out
-	return max(0, attr.Expires.Sub(now)-tickSlack)
+	return max(tickSlack, attr.Expires.Sub(now)) - tickSlack
 }
 
 func (t *table) answer(n *node, attr client.Attr, out *fuse.AttrOut) {

@@ -74,17 +74,28 @@ func pathArguments(call int) []int {
 // isMaking reports whether the thread is in mkdir, mknod, symlink or link, and
 // can be looking for this name only in order to make it.
 func (t thread) isMaking(name string) bool {
+	names := t.namesToMake()
+	return len(names) > 0 && slices.Index(names, name) == len(names)-1
+}
+
+// mayBeMaking also allows for a link whose source has the same name.
+func (t thread) mayBeMaking(name string) bool {
+	names := t.namesToMake()
+	return len(names) > 0 && names[len(names)-1] == name
+}
+
+// namesToMake returns the names on the paths of such a call. The last is the new one.
+func (t thread) namesToMake() (names []string) {
 	words := t.systemCall()
 	if len(words) < 7 {
-		return false
+		return nil
 	}
 	call, _ := strconv.Atoi(words[0])
-	var names []string
 	for _, argument := range pathArguments(call) {
 		address, _ := strconv.ParseInt(words[1+argument], 0, 64)
 		names = append(names, strings.FieldsFunc(t.readPath(address), func(r rune) bool { return r == '/' })...)
 	}
-	return len(names) > 0 && slices.Index(names, name) == len(names)-1
+	return names
 }
 
 // mayBeRenaming reports whether the thread is in a rename, or there is no telling.

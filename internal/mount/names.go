@@ -36,7 +36,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		f.table.enter(r.thread, r.node, name, attr, out)
 	} else if isGone(err) {
 		f.table.missing(r.node, name)
-		if f.table.isRetrying(r.thread) && !r.thread.isMaking(name) {
+		if f.table.isRetrying(r.thread) && !r.thread.mayBeMaking(name) {
 			f.table.thwart(r.thread)
 		}
 	}

@@ -1,0 +1,19 @@
+package mount
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+func TestAttributesInDoubtAreNotCached(t *testing.T) {
+	table := newTable(true, true)
+	var out fuse.EntryOut
+	table.enter(1, table.node(fuse.FUSE_ROOT_ID), "f", client.Attr{Node: client.Node{Ino: 2049}, Mode: syscall.S_IFREG}, &out)
+	if out.EntryTimeout() != 0 || out.AttrTimeout() != 0 {
+		t.Errorf("the kernel may keep the name for %v, and the attributes for %v", out.EntryTimeout(), out.AttrTimeout())
+	}
+}
