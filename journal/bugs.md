@@ -311,3 +311,18 @@ mostly after rollbacks, and we had twice blamed it on other bugs.
 **Cause.** Attributes that the client doubts expire at the zero time. The time until then is the least
 `Duration`, and taking the kernel's slack off that wrapped round to 292 years.
 **Fix.** The bound comes before the subtraction. Test: `TestAttributesInDoubtAreNotCached`.
+
+## Late repeats of an open held space for over a minute
+
+**Symptom.** In 2 of 10,000 seeds, deleted files had not been freed after a minute.
+**Cause.** A repeat of an open arrived up to 40 s late and pinned the file again. Its client had nothing open,
+so it never unpinned it, and each such repeat began the 33 s afresh.
+**Fix.** A shard ignores pins and reports that are older than the client's last report. Test: `TestLateRequestsPinNothing`.
+
+## A client was fenced for waiting on a store
+
+**Symptom.** In 1 of 10,000 seeds, a client that could reach every live server was fenced for ignoring a recall.
+**Cause.** By the log, one store was away and another had lost its disk. We take it that the base of the client's
+write was on the first alone. The group still had a quorum, so the recall's 30 s ran.
+**Fix.** While a group lacks a member, they don't run for a holder that keeps answering.
+Test: `TestAMissingStoreExcusesOnlyAHolderThatAttends`.

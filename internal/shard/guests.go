@@ -43,6 +43,7 @@ type guests struct {
 
 type guest struct {
 	pins    map[realm.Ino]uint64 // Each with its Header.pin.
+	floor   uint64               // Its highest UnpinBelow. Whatever is below that comes late.
 	unheard bool                 // It may have opened files under an earlier leader.
 	silent  int                  // Ticks since it last attended or pinned.
 
@@ -108,9 +109,10 @@ func (g *guests) pin(header *pb.Header, ino realm.Ino, at realm.Position) error 
 	if g.doomed[ino] {
 		return wire.Refused(syscall.ESTALE)
 	}
-	s := g.guest(realm.Session(header.Session))
-	s.silent = 0
-	g.addPin(s, ino, header.Pin)
+	if s := g.guest(realm.Session(header.Session)); header.Pin >= s.floor {
+		s.silent = 0
+		g.addPin(s, ino, header.Pin)
+	}
 	return nil
 }
 
@@ -235,6 +237,9 @@ func (g *guests) attend(ctx context.Context, request *pb.AttendRequest) *pb.Atte
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.guest(id)
+	if request.UnpinBelow < s.floor {
+		return &pb.AttendReply{}
+	}
 	g.report(s, request)
 	s.call++
 	s.wake()
@@ -267,12 +272,10 @@ func (g *guests) attend(ctx context.Context, request *pb.AttendRequest) *pb.Atte
 
 func (g *guests) report(s *guest, request *pb.AttendRequest) {
 	g.heard(s)
-	s.silent = 0
+	s.silent, s.floor = 0, request.UnpinBelow
 	if request.Flushed <= s.flush {
 		s.flushed = max(s.flushed, request.Flushed)
 	}
-	// Marking the open files with the report's own number keeps an older report,
-	// should one arrive late, from unpinning them.
 	for _, ino := range request.Open {
 		g.addPin(s, realm.Ino(ino), request.UnpinBelow)
 	}
@@ -318,7 +321,8 @@ func (g *guests) flush(ctx context.Context, ids []realm.Session) error {
 }
 
 // tend counts a tick, and returns the sessions that have ignored a recall for too long.
-func (g *guests) tend(m *Machine, outage func() bool) (overdue []realm.Session) {
+// An outage excuses all, and a missing store those that attend.
+func (g *guests) tend(m *Machine, outage, degraded func() bool) (overdue []realm.Session) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for id, s := range g.sessions {
@@ -332,11 +336,13 @@ func (g *guests) tend(m *Machine, outage func() bool) (overdue []realm.Session) 
 		}
 	}
 	excused := len(g.recalls) > 0 && outage()
+	hindered := len(g.recalls) > 0 && degraded()
 	for ino, recall := range g.recalls {
+		holder := g.sessions[recall.holder]
 		switch recall.ticks++; {
 		case m.leases[ino].session != recall.holder:
 			delete(g.recalls, ino)
-		case excused:
+		case excused, hindered && holder != nil && holder.silent <= ticksIn(wire.LongPoll+time.Second):
 			recall.ticks = 0
 		case recall.ticks > ticksIn(recallLimit):
 			overdue = append(overdue, recall.holder)

@@ -136,6 +136,11 @@ func (l *leader) tendGuests() {
 				return !slices.ContainsFunc(group.Members, func(id uint32) bool { return cluster.Store(id).GetFull() })
 			}
 			return outage || slices.ContainsFunc(cluster.Groups, broken) || !slices.ContainsFunc(cluster.Groups, roomy)
+		}, func() bool {
+			// If another member has lost its disk, the one that is away may alone have that base.
+			return slices.ContainsFunc(cluster.Groups, func(group *pb.Group) bool {
+				return cluster.Up(group) < placement.Replicas || len(group.Former) > 0
+			})
 		})
 	})
 	ctx, done := l.poll(l.ctx)

@@ -1,0 +1,39 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+func TestLateRequestsPinNothing(t *testing.T) {
+	w := newWorld(t)
+	g, ino := newGuests(w.shards[1]), realm.FileIno(1, 1)
+	header := &pb.Header{Session: w.session, Pin: 3}
+	g.attend(t.Context(), &pb.AttendRequest{Header: header, UnpinBelow: 5, Leaving: true})
+	g.attend(t.Context(), &pb.AttendRequest{Header: header, UnpinBelow: 4, Open: []uint64{uint64(ino)}, Leaving: true})
+	if err := g.pin(header, ino, realm.Live); err != nil || !g.condemn(ino, 0) {
+		t.Errorf("a file that its client has closed is pinned: %v", err)
+	}
+}
+
+func TestAMissingStoreExcusesOnlyAHolderThatAttends(t *testing.T) {
+	for _, c := range []struct{ degraded, attends, fenced bool }{{true, true, false}, {true, false, true}, {false, true, true}} {
+		w := newWorld(t)
+		w.writing("f")
+		m := w.shards[1]
+		g := newGuests(m)
+		g.recall(w.ino("f"), realm.Session(w.session))
+		fenced := false
+		for range 2 * ticksIn(recallLimit) {
+			if c.attends {
+				g.attend(t.Context(), &pb.AttendRequest{Header: &pb.Header{Session: w.session}, Leaving: true})
+			}
+			fenced = fenced || len(g.tend(m, func() bool { return false }, func() bool { return c.degraded })) > 0
+		}
+		if fenced != c.fenced {
+			t.Errorf("%+v: fenced is %v", c, fenced)
+		}
+	}
+}
