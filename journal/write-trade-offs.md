@@ -14,9 +14,28 @@ the main job for 5 s, and `--scenario large-frames --limit 700M`. Three of each,
 Level on loopback. A lone writer's fsync took 6.8 ms against 5.7, in one run on a busy machine. With
 forwarding, a paused store also stalls a third of its groups' writes until they time out, where two of
 three answers hide it now. So the client sends all three. That takes three times the client's
-bandwidth, which loopback does not show. To compare on separate machines, build stores and client from
-each of the two commits, and run `realmfs bench --metas HOST:PORT --fsync`, also with `--scenario
-large-frames`. The forwarder is simple: it passes a write on only once it has all of it.
+bandwidth, which loopback does not show, so we repeated it on ten virtual machines 2 ms apart: the client
+library on 8 cores, 12 saves a second for 14 s, and then four writers of 8 MiB frames for 3 s. Three rounds:
+
+| | p50 save, ms | p99 save, ms | large frames, MiB/s |
+|---|---|---|---|
+| three copies from the client (c11e614) | 24.5, 21.0, 18.5 | 32.6, 28.9, 29.5 | 263, 257, 258 |
+| forwarded (80e01aa) | 28.7, 26.8, 24.9 | 40.1, 42.3, 36.1 | 352, 384, 379 |
+
+Forwarding gives one client 45% more throughput, and costs a third more at the p99. The p99 is what we are
+for, so the choice stands. A client might one day forward only its streams. The forwarder was simple: it
+passed a write on only once it had all of it.
+
+**Giving two copies a head start** (ff10c0f) should have let them finish a third sooner, with the third copy as
+a hedge. On the same machines, against the same code without it:
+
+| | p50 save, ms | p99 save, ms | large frames, MiB/s |
+|---|---|---|---|
+| all three at once | 22.2, 21.6, 21.1 | 35.3, 33.5, 31.4 | 231, 237, 276 |
+| the third held back | 22.4, 19.4, 19.2 | 32.3, 27.8, 39.1 | 243, 274, 239 |
+
+Perhaps a tenth at the median, and nothing that we could show at the p99, for a longer time with two
+copies. It was removed. With 180 saves in a run, the p99 is the second slowest, so it may deserve a longer trial.
 
 ## 2. Create as a commit of its own
 

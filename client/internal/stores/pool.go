@@ -52,7 +52,6 @@ type Pool struct {
 	behindAll int                  // and in all.
 	turn      int                  // Bytes of new objects so far.
 	writeTime time.Duration        // Moving averages.
-	largeTime time.Duration
 	readTime  time.Duration
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,10 +32,6 @@ const (
 	maxBehindStore = 32 << 20
 	maxBehindAll   = 48 << 20
 	minBehindCost  = 64 << 10
-	// The third copy of a large write starts late, unless others are under way.
-	largeWrite   = 256 << 10
-	maxHeldBack  = 2 << 20
-	maxHeadStart = 50 * time.Millisecond
 	// slowBytes is how far behind a store may be before new objects avoid it.
 	slowBytes = 12 << 20
 )
@@ -241,22 +236,12 @@ func (s *sending) run(ctx context.Context, v *view, group *pb.Group, patience ti
 	p, started := s.pool, time.Now()
 	calls, cancel := context.WithCancel(p.ctx)
 	answers := make(chan answer, len(group.Members))
-	last, headStart := p.lastInLine(v, group, s.bytes)
-	waiting, hurry := context.WithCancel(calls)
 	for _, store := range group.Members {
 		ended := make(chan struct{})
 		s.staged.ended[store] = ended
 		p.calls.Go(func() {
 			defer close(ended)
-			if store == last {
-				_ = wire.Sleep(waiting, headStart)
-				hurry()
-			}
-			err := s.call(calls, store, v.Store(store).GetAddress())
-			if err != nil {
-				hurry()
-			}
-			answers <- answer{store: store, err: err}
+			answers <- answer{store: store, err: s.call(calls, store, v.Store(store).GetAddress())}
 		})
 	}
 	silent, err := s.quorum(ctx, slices.Clone(group.Members), answers, patience)
@@ -267,33 +252,10 @@ func (s *sending) run(ctx context.Context, v *view, group *pb.Group, patience ti
 	}
 	if err == nil {
 		p.observe(&p.writeTime, time.Since(started))
-		if s.bytes >= largeWrite {
-			p.observe(&p.largeTime, time.Since(started))
-		}
 		p.StagedObjects.Add(1)
 		p.StagedBytes.Add(uint64(s.bytes))
 	}
 	return err
-}
-
-// lastInLine returns the member, if any, over which the other two get a head start.
-// The copies share the client's link, so two finish sooner without the third, and
-// the commit with them. If one of the two is slow, the third takes its place.
-func (p *Pool) lastInLine(v *view, group *pb.Group, bytes int) (store uint32, headStart time.Duration) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now := time.Now()
-	if bytes < largeWrite || p.behindAll > maxHeldBack ||
-		slices.ContainsFunc(group.Members, func(id uint32) bool { return !p.working(v, id, now) }) {
-		return 0, 0
-	}
-	store = group.Members[rand.IntN(len(group.Members))]
-	for _, member := range group.Members {
-		if p.behind[member] > p.behind[store] {
-			store = member
-		}
-	}
-	return store, min(p.largeTime*3/2, maxHeadStart)
 }
 
 func (s *sending) call(ctx context.Context, store uint32, address string) error {
