@@ -31,3 +31,15 @@ device without a flush does, and it caught a store that did not sync in a run of
 - The judge first demanded that a file stay usable after its last name has gone, even through a
   fence. The cluster cannot keep a file for a client that it has given up. The judge now allows
   ESTALE for just that case: no name, and a fence since it was opened.
+
+**Rollbacks and clones** have directories of their own, with one director each, whose steps are all
+confirmed. A rollback in the writers' tree would have ended every writer's line at once. Wrong guesses:
+
+- Two planted bugs, which let readers and snapshots see half of a rollback, went unnoticed. The
+  directories were too deep to be spread over shards, so one command switched them all. They are now
+  made near the top and moved down.
+- We took a rollback to fail only the writers in its tree. It ends the session of a mount that has an
+  unconfirmed write there (R14), which is now documented. The judge allows errors on just that mount
+  for a few seconds, and only one rival in eight is busy, or that excuse would hide other errors.
+- The director first trusted `stat` by path right after its rollback, which may lag by a second. It
+  now opens the file first, after which no lag is allowed.
