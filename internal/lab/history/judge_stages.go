@@ -179,12 +179,19 @@ func (j *judge) judgeScribble(s *stage, e *Event) {
 }
 
 // judgeRefusal checks that a rollback or a clone which reported failure has not
-// happened, unless its mount was killed or fenced and so cannot know.
+// happened, unless its mount cannot know: it was killed or fenced, or another
+// rollback ended its session.
 func (j *judge) judgeRefusal(s *stage) {
 	last := len(s.steps) - 1
 	e := s.steps[last]
 	if e.Kind != Rollback && e.Kind != Clone || e.Err == "" || j.UnknownFaults ||
 		slices.Concat(j.faults.killed[e.Mount], j.faults.fenced[e.Mount]).touches(e.Start, e.End) {
+		return
+	}
+	// The span that a rollback causes begins with it.
+	if slices.ContainsFunc(j.faults.voided[e.Mount], func(v span) bool {
+		return v.from != e.Start.add(-j.Skew) && spans{v}.touches(e.Start, e.End)
+	}) {
 		return
 	}
 	if i := slices.IndexFunc(s.seen, func(seen stageSighting) bool { return seen.least == last }); i >= 0 {

@@ -158,6 +158,14 @@ var stageStories = []struct {
 		s.rollBack("shot").Err = "EIO"
 		s.survey("", either(bad, oldShot, newShot))
 	}},
+	{Restores, "a clone reports failure and happens, though its session has not ended", func(s *story, bad bool) {
+		rival := s.rival()
+		rival.Mount, rival.Err = "mount.0", either(bad, "ESTALE", "EIO")
+		s.rollBack("shot")
+		s.fault(FullPrefix, 3, "store.0")
+		s.step(Event{Kind: Clone, Path: "shot/f", Name: "old", To: "f"}).Err = either(bad, errnoNoSpace, "EIO")
+		s.survey("", oldShot+" f=4<1")
+	}},
 	{"P5", "a rollback waits for a paused rival", func(s *story, bad bool) {
 		s.rival()
 		s.fault(LongPause, 45, "mount.2")
