@@ -326,3 +326,9 @@ so it never unpinned it, and each such repeat began the 33 s afresh.
 write was on the first alone. The group still had a quorum, so the recall's 30 s ran.
 **Fix.** While a group lacks a member, they don't run for a holder that keeps answering.
 Test: `TestAMissingStoreExcusesOnlyAHolderThatAttends`.
+
+## Detours doubled the probes of a silent crew
+
+**Symptom.** `TestCallersEaseOffWhileAGroupHasNoLeader` failed every other run, with up to 75 calls for 60.
+**Cause.** A router tried to reach the leader through members that had not answered it either.
+**Fix.** It goes only through one that has.

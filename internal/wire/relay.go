@@ -77,7 +77,7 @@ func (r *Router) tryDirect(ctx context.Context, from *route) {
 	}
 	from.tried = time.Now()
 	go func() {
-		if r.leads(ctx, from.group, from.address, "") {
+		if r.askLeads(ctx, from.group, from.address, "") == nil {
 			r.replace(from, from.address, "")
 		}
 	}()

@@ -216,10 +216,12 @@ func (r *Router) search(ctx context.Context, from *route) {
 	for _, address := range roster.Addresses(roster.CrewOf(r.Cluster(), from.group)) {
 		if address != from.address {
 			probes.Go(func() {
-				if r.leads(ctx, from.group, address, "") {
+				// Only a member that has answered can pass calls on.
+				if err := r.askLeads(ctx, from.group, address, ""); err == nil {
 					r.replace(from, address, "")
 					cancel()
-				} else if address != from.via && r.needsDetour(from) && r.leads(ctx, from.group, from.address, address) {
+				} else if Is(err, pb.Failure_NOT_LEADER) && address != from.via && r.needsDetour(from) &&
+					r.askLeads(ctx, from.group, from.address, address) == nil {
 					r.replace(from, from.address, address)
 					cancel()
 				}
@@ -268,11 +270,12 @@ func probing(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, probeLimit<<max(0, rand.IntN(8)-5))
 }
 
-func (r *Router) leads(ctx context.Context, group realm.Shard, address, via string) bool {
+// askLeads returns nil if the node leads the group.
+func (r *Router) askLeads(ctx context.Context, group realm.Shard, address, via string) error {
 	ctx, cancel := probing(ctx)
 	defer cancel()
 	_, err := Leader.Call(ctx, r.through(via), address, &pb.Header{Shard: uint32(group)})
-	return err == nil
+	return err
 }
 
 func (r *Router) replace(from *route, address, via string) {

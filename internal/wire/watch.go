@@ -113,7 +113,7 @@ func (r *Router) watch() {
 }
 
 func (r *Router) probe(ctx context.Context, route *route) {
-	if r.leads(ctx, route.group, route.address, route.via) {
+	if r.askLeads(ctx, route.group, route.address, route.via) == nil {
 		r.confirm(route)
 	} else if ctx.Err() == nil {
 		r.search(ctx, route)
