@@ -332,3 +332,16 @@ Test: `TestAMissingStoreExcusesOnlyAHolderThatAttends`.
 **Symptom.** `TestCallersEaseOffWhileAGroupHasNoLeader` failed every other run, with up to 75 calls for 60.
 **Cause.** A router tried to reach the leader through members that had not answered it either.
 **Fix.** It goes only through one that has.
+
+## An open beside its own mount's rename went unchecked
+
+**Symptom.** Once in 55 minutes of the history checker, an open read the file from before another client's exchange.
+**Cause.** Another thread of that mount was renaming the same name, and names under such a change were not checked.
+**Fix.** The open is turned back, and walks again behind the rename. Test: `TestANameThatIsBeingChangedTurnsAnOpenBackOnce`.
+
+## ESTALE from an open after a long partition
+
+**Symptom.** Once in the same 55 minutes, an open that a partition had held up for 26 s gave ESTALE.
+**Cause.** Not proved. We think that it was a retry, which counts as one for only a second, so that it cached the
+name and was turned back again.
+**Fix.** A lookup that began in a retry renews it. There is no directed test.

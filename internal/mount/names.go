@@ -14,12 +14,15 @@ import (
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	held := f.table.dentry(r.node, name)
+	held, retrying := f.table.dentry(r.node, name), f.table.isRetrying(r.thread)
 	var attr client.Attr
 	err := r.checked(func() (err error) {
 		attr, err = f.client.Lookup(r.ctx, r.place(r.node, name), client.Latest)
 		return err
 	}, r.node)
+	if retrying {
+		f.table.resume(r.thread)
+	}
 
 	if _, wrong := errors.AsType[*wrongWay](err); wrong {
 		if r.thread.isMaking(name) {
@@ -36,7 +39,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		f.table.enter(r.thread, r.node, name, attr, out)
 	} else if isGone(err) {
 		f.table.missing(r.node, name)
-		if f.table.isRetrying(r.thread) && !r.thread.mayBeMaking(name) {
+		if retrying && !r.thread.mayBeMaking(name) {
 			f.table.thwart(r.thread)
 		}
 	}

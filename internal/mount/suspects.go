@@ -60,6 +60,20 @@ func (t *table) isPardoned(caller thread, e *edge, now time.Time) bool {
 	return t.retrying.has(caller, now) && (e.child.id.IsDir() || !t.thwarted.has(caller, now))
 }
 
+// changing returns a file's suspect names that this mount is renaming or removing.
+// No answer of the shard's could tell whether they were true before, so whoever may
+// have used one walks again, behind that change.
+func (t *table) changing(caller thread, n *node) (found []*edge) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, e := range n.edges {
+		if e.busy > 0 && t.isSuspect(e) && !t.isPardoned(caller, e, time.Now()) {
+			found = append(found, e)
+		}
+	}
+	return found
+}
+
 // hasOtherName reports whether the kernel may just have reached a node by another name.
 func (t *table) hasOtherName(dir *node, name string, id client.Node) bool {
 	t.mu.Lock()
@@ -99,6 +113,15 @@ func (t *table) isRetrying(caller thread) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.retrying.has(caller, time.Now())
+}
+
+// resume lets a retry go on whose time ran out while one of its lookups waited.
+func (t *table) resume(caller thread) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now := time.Now(); !t.retrying.has(caller, now) {
+		t.retrying.set(caller, now, retryTime)
+	}
 }
 
 // thwart notes that a thread's retry has met a missing name, and so may be over.
