@@ -175,4 +175,9 @@ func (c *Client) giveUpLeases(shard realm.Shard) {
 			c.review(n)
 		}
 	}
+	for f := range c.lingering { // Those outside the rolled-back tree are still unfinished.
+		if f.inode.node.shard() == shard && f.inode.lease.state != unleased {
+			f.reclaimLater(maxReclaim)
+		}
+	}
 }

@@ -36,8 +36,12 @@ func (f *File) reclaimLater(took time.Duration) {
 
 func (f *File) reclaim() {
 	c := f.client
-	if !f.closed && f.lost == nil && !c.closed && !c.session.ended && f.inode.lease.state == unleased {
+	switch l := f.inode.lease; {
+	case f.closed || f.lost != nil || c.closed || c.session.ended:
+	case l.state == unleased:
 		c.requestLease(c.session, f.inode)
+	case l.state == releasing:
+		f.reclaimLater(maxReclaim)
 	}
 }
 

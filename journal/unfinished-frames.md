@@ -23,3 +23,7 @@ second on three cores of a busy machine, none of 327 saves took a lease back.
 **The warning at `create` is bounded** by 100 ms, once it has seen 1,000 names. On a tree of 50,000
 files `create` took 0.12 s and said that it had checked only a part; `frames` took 2.0 s. A directory
 that was not read to its end is left out, since half a listing shows gaps that are none.
+
+**A rollback hid open frames.** It makes every client on its shards give up all leases, and nobody took them
+back; the end-to-end test met this once, beside a test of rollbacks. Handles that have confirmed something now
+do. One that has not looks finished until its next write.

@@ -125,9 +125,9 @@ $("#rollback").onclick = () => {
     tone: "danger",
     act: async () => {
       const undo = await post("rollback", args);
-      toast(`Rolled back to ${name}. To undo that, roll back to ${undo.name}.`);
-      await refreshShots(args);
+      await refreshShots(args); // So that the undo is in the list when it is spoken of.
       showSnapshot(shot, snapshot);
+      toast(`Rolled back to ${name}. To undo that, roll back to ${undo.name}.`);
     },
   });
   submit.disabled = true; // Until it has shown what it will do.
