@@ -345,3 +345,11 @@ Test: `TestAMissingStoreExcusesOnlyAHolderThatAttends`.
 **Cause.** Not proved. We think that it was a retry, which counts as one for only a second, so that it cached the
 name and was turned back again.
 **Fix.** A lookup that began in a retry renews it. There is no directed test.
+
+## Members that ticked together
+
+**Symptom.** About one run in forty of the Raft host's tests failed: a leader was replaced after up to 4.5 s, or
+an idle link carried too many batches.
+**Cause.** We think that two members had drawn nearly the same phase for their ticks, and so split their votes.
+**Fix.** Each seat starts in its own part of a tick. 175 runs of the two tests then passed, which is too few to be
+sure. Members that start at different times can still fall into step; that costs time, not safety.

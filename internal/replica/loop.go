@@ -95,7 +95,8 @@ func (h *Host) takeTurns() {
 func (h *Host) keepTime() {
 	h.baton <- struct{}{}
 	// Members that start together must not time out together.
-	ticker := time.NewTimer(rand.N(tickEvery))
+	share := tickEvery / time.Duration(max(h.seats, 1))
+	ticker := time.NewTimer(time.Duration(h.self)*share + rand.N(share/2))
 	defer ticker.Stop()
 	for {
 		h.takeTurns()
