@@ -26,4 +26,5 @@ that was not read to its end is left out, since half a listing shows gaps that a
 
 **A rollback hid open frames.** It makes every client on its shards give up all leases, and nobody took them
 back; the end-to-end test met this once, beside a test of rollbacks. Handles that have confirmed something now
-do. One that has not looks finished until its next write.
+do. One that has not looks finished until its next write. That is still a gap: the test met it
+too, and now runs when no rollback does. The cure is for the shard to name the leases that it voided.

@@ -64,12 +64,17 @@ func TestMounts(t *testing.T) {
 		})
 	}
 	var playing sync.WaitGroup
+	var alone []scenario
 	for _, s := range slices.Concat(scripts(t, cluster), slowScenarios) {
-		playing.Go(func() { play(s) })
+		if s.name == "frames" { // Another script's rollback would hide its open files.
+			alone = append(alone, s)
+		} else {
+			playing.Go(func() { play(s) })
+		}
 	}
 	playing.Wait()
 	// These count calls or descriptors, or race the kernel's timeouts.
-	for _, s := range slices.Concat(pathScenarios, fileScenarios, lockScenarios, snapshotScenarios) {
+	for _, s := range slices.Concat(alone, pathScenarios, fileScenarios, lockScenarios, snapshotScenarios) {
 		play(s)
 	}
 	t.Run("a walk that is held up is still checked", func(t *testing.T) { testHeldUpWalk(t, cluster) })
