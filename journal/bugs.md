@@ -353,3 +353,11 @@ an idle link carried too many batches.
 **Cause.** We think that two members had drawn nearly the same phase for their ticks, and so split their votes.
 **Fix.** Each seat starts in its own part of a tick. 175 runs of the two tests then passed, which is too few to be
 sure. Members that start at different times can still fall into step; that costs time, not safety.
+
+## A pardon outlived its call
+
+**Symptom.** Five times in 50 minutes of the history checker, an open read a file by a name that a rollback had
+just removed. Mostly the same thread had just opened the file by its other name.
+**Cause.** Found by reading, and not proved to be what the checker saw. The first open was excused from the stale
+name, which was then evicted. The next walk could pass that name just before, and an evicted name stayed excused.
+**Fix.** A file's name is excused only during the retry. Test: `TestAPardonForAFilesNameEndsWithTheCall`.

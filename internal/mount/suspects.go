@@ -45,10 +45,13 @@ func (t *table) isPardoned(caller thread, e *edge, now time.Time) bool {
 	if !slices.Contains(e.cleared, caller) {
 		return false
 	}
-	if !now.Before(e.expires) {
+	followed := now.Before(e.expires)
+	// A file's name gets no lasting pardon: the thread's next call may have passed
+	// it just before it was evicted.
+	if !followed && e.child.id.IsDir() {
 		return true
 	}
-	if e.stale {
+	if followed && e.stale {
 		// The retry did not pass it, so it began below, at a descriptor or the
 		// working directory. The thread's next call may begin above.
 		select {
