@@ -79,6 +79,11 @@ func TestMalformedMessagesCrashNothingAndLoseNothing(t *testing.T) {
 	check(t, err)
 	opened, err := wire.OpenSession.Ask(t.Context(), router, realm.Timeline, &pb.OpenSessionRequest{Client: "vandal", Nonce: 1})
 	check(t, err)
+	go func() { // On a slow machine the assault outlasts a silent session.
+		for wire.Sleep(t.Context(), wire.HeartbeatEvery) == nil {
+			wire.Heartbeat.Ask(t.Context(), router, realm.Timeline, &pb.HeartbeatRequest{Session: opened.Session})
+		}
+	}()
 	seed := random.Uint64()
 	t.Logf("seed %d", seed)
 	vandal := &vandal{Rand: random.New(random.NewPCG(seed, 0)), session: opened.Session}
