@@ -66,7 +66,7 @@ func TestMounts(t *testing.T) {
 	var playing sync.WaitGroup
 	var alone []scenario
 	for _, s := range slices.Concat(scripts(t, cluster), slowScenarios) {
-		if s.name == "frames" { // Another script's rollback would hide its open files.
+		if strings.HasPrefix(s.name, "rollback") { // It would hide the open files of "frames": a known defect.
 			alone = append(alone, s)
 		} else {
 			playing.Go(func() { play(s) })
