@@ -360,4 +360,5 @@ sure. Members that start at different times can still fall into step; that costs
 just removed. Mostly the same thread had just opened the file by its other name.
 **Cause.** Found by reading, and not proved to be what the checker saw. The first open was excused from the stale
 name, which was then evicted. The next walk could pass that name just before, and an evicted name stayed excused.
-**Fix.** A file's name is excused only during the retry. Test: `TestAPardonForAFilesNameEndsWithTheCall`.
+**Fix.** A file's name is excused only until the retry is seen to end. (We first ended the excuse after a second;
+in the next short run a `link` that took 1.1 s gave ESTALE.) Test: `TestAPardonForAFilesNameEndsWithTheCall`.
