@@ -354,11 +354,12 @@ an idle link carried too many batches.
 **Fix.** Each seat starts in its own part of a tick. 175 runs of the two tests then passed, which is too few to be
 sure. Members that start at different times can still fall into step; that costs time, not safety.
 
-## A pardon outlived its call
+## A pardon outlives its call (OPEN)
 
 **Symptom.** Five times in 50 minutes of the history checker, an open read a file by a name that a rollback had
 just removed. Mostly the same thread had just opened the file by its other name.
 **Cause.** Found by reading, and not proved to be what the checker saw. The first open was excused from the stale
 name, which was then evicted. The next walk could pass that name just before, and an evicted name stayed excused.
-**Fix.** A file's name is excused only until the retry is seen to end. (We first ended the excuse after a second;
-in the next short run a `link` that took 1.1 s gave ESTALE.) Test: `TestAPardonForAFilesNameEndsWithTheCall`.
+**Two fixes, both taken out again.** Ending the excuse after a second (93bc6e5) let a slow `link` give ESTALE.
+Ending it with the call (59ba9b5) let 2 of 27 runs of "a file that is replaced all the time" give ESTALE, against
+none of 28 before. The first of those commits has a unit test that shows the hole.

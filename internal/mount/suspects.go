@@ -45,13 +45,10 @@ func (t *table) isPardoned(caller thread, e *edge, now time.Time) bool {
 	if !slices.Contains(e.cleared, caller) {
 		return false
 	}
-	followed := now.Before(e.expires)
-	// A file's name gets no lasting pardon: the thread's next call may have passed
-	// it just before it was evicted.
-	if !followed && (e.child.id.IsDir() || t.underWay.has(caller, now)) {
+	if !now.Before(e.expires) {
 		return true
 	}
-	if followed && e.stale {
+	if e.stale {
 		// The retry did not pass it, so it began below, at a descriptor or the
 		// working directory. The thread's next call may begin above.
 		select {
@@ -106,7 +103,6 @@ func (t *table) turnBack(caller thread, stale []*edge) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.retrying.set(caller, time.Now(), retryTime)
-	t.underWay.set(caller, time.Now(), longestRetry)
 	delete(t.thwarted.until, caller)
 	for _, e := range stale {
 		e.clear(caller)
@@ -133,7 +129,6 @@ func (t *table) thwart(caller thread) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.thwarted.set(caller, time.Now(), retryTime)
-	delete(t.underWay.until, caller)
 }
 
 // arrive notes that a thread's call by path is over.
@@ -141,7 +136,6 @@ func (t *table) arrive(caller thread) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	delete(t.retrying.until, caller)
-	delete(t.underWay.until, caller)
 }
 
 // swallows reports whether ESTALE for a lookup would not restart the thread's

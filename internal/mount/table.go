@@ -18,8 +18,6 @@ const (
 	tickSlack = 25 * time.Millisecond
 	// retryTime is how long a thread that was turned back counts as retrying.
 	retryTime = time.Second
-	// longestRetry is how long a retry that is held up keeps its pardons.
-	longestRetry = time.Minute
 	// hotTime is how long the kernel may not cache a name that another client changed.
 	hotTime = 2 * time.Second
 )
@@ -110,7 +108,6 @@ type table struct {
 	byKey    map[nodeKey]*node
 	hot      deadlines[place]
 	retrying deadlines[thread]
-	underWay deadlines[thread] // Turned back, and not known to have finished.
 	thwarted deadlines[thread] // Retrying, and told since that a name is missing.
 }
 

@@ -33,18 +33,3 @@ func TestANameThatIsBeingChangedTurnsAnOpenBackOnce(t *testing.T) {
 		t.Error("the retry would be turned back too")
 	}
 }
-
-func TestAPardonForAFilesNameEndsWithTheCall(t *testing.T) {
-	table := newTable(true, true)
-	attr := client.Attr{Node: client.Node{Ino: 2049}, Mode: syscall.S_IFREG, Expires: time.Now().Add(time.Minute)}
-	file := table.enter(1, table.node(fuse.FUSE_ROOT_ID), "f", attr, &fuse.EntryOut{})
-	stale := table.condemn(table.suspects(2, file))
-	if table.turnBack(2, stale); len(table.suspects(2, file)) != 0 {
-		t.Fatal("the retry would be turned back too")
-	}
-	table.arrive(2)
-	// The thread's next walk passes the name, and only then is that evicted.
-	if table.evicted(stale[0]); len(table.suspects(2, file)) != 1 {
-		t.Error("the next open would not be checked")
-	}
-}
