@@ -362,4 +362,4 @@ just removed. Mostly the same thread had just opened the file by its other name.
 name, which was then evicted. The next walk could pass that name just before, and an evicted name stayed excused.
 **Two fixes, both taken out again.** Ending the excuse after a second (93bc6e5) let a slow `link` give ESTALE.
 Ending it with the call (59ba9b5) let 2 of 27 runs of "a file that is replaced all the time" give ESTALE, against
-none of 28 before. The first of those commits has a unit test that shows the hole.
+none of 88 without it. The first of those commits has a unit test that shows the hole.
