@@ -20,6 +20,7 @@ const module = "github.com/realmfs/realmfs/"
 // may import anything.
 var mayImport = map[string][]string{
 	"internal/realm":          nil,
+	"internal/credential":     nil,
 	"internal/wire":           nil,
 	"internal/placement":      nil,
 	"internal/wire/transport": nil,
@@ -59,7 +60,7 @@ var mayImport = map[string][]string{
 }
 
 // foundations may import only those before them. Everything else may import all.
-var foundations = []string{"internal/realm", "internal/wire", "internal/placement"}
+var foundations = []string{"internal/realm", "internal/credential", "internal/wire", "internal/placement"}
 
 func partOf(dir string) string {
 	for ; dir != "."; dir = path.Dir(dir) {

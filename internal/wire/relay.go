@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -27,10 +28,19 @@ func (r *Router) ServeRelay() {
 		if err != nil {
 			return Failed(err)
 		}
-		if uint16(inner.Method) == relayMethod || !slices.Contains(r.Cluster().Metas, inner.Address) {
+		once := uint16(inner.Method) != relayMethod
+		if once && inner.Caller != nil && Caller(ctx).Role == credential.Server {
+			return r.Node.Serve(WithCaller(ctx, DecodeHolder(inner.Caller)),
+				Request{Method: uint16(inner.Method), Cluster: call.Cluster, Message: inner.Message})
+		}
+		if !once || !slices.Contains(r.Cluster().Metas, inner.Address) {
 			return Failed(Unavailable("this node passes calls on only to the meta nodes that it knows, and only once"))
 		}
-		reply, err := r.Node.network.Call(ctx, inner.Address, Request{Method: uint16(inner.Method), Cluster: call.Cluster, Message: inner.Message})
+		inner.Caller = EncodeHolder(Caller(ctx)) // Or the call would gain this node's rights.
+		if call.Message, err = encode(inner); err != nil {
+			return Failed(err)
+		}
+		reply, err := r.Node.network.Call(ctx, inner.Address, Request{Method: relayMethod, Cluster: call.Cluster, Message: call.Message})
 		if err != nil {
 			return Failed(Unavailable("no answer from %s: %v", inner.Address, err))
 		}

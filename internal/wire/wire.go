@@ -42,7 +42,7 @@ type Reply struct {
 
 // Handler answers a request, whose Bulk has at most one piece. The Network may
 // reuse that piece once the handler has returned. The context ends when the
-// caller gives up or goes away.
+// caller gives up or goes away, and tells Caller who that is.
 type Handler func(context.Context, Request) Reply
 
 // Network carries calls. It may lose, delay, repeat or reorder them.

@@ -2100,6 +2100,7 @@ type Relayed struct {
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Method        uint32                 `protobuf:"varint,2,opt,name=method,proto3" json:"method,omitempty"`
 	Message       []byte                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Caller        *Holder                `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"` // Set on the second leg, and believed only from a server.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2151,6 +2152,13 @@ func (x *Relayed) GetMethod() uint32 {
 func (x *Relayed) GetMessage() []byte {
 	if x != nil {
 		return x.Message
+	}
+	return nil
+}
+
+func (x *Relayed) GetCaller() *Holder {
+	if x != nil {
+		return x.Caller
 	}
 	return nil
 }
@@ -3020,11 +3028,12 @@ const file_meta_proto_rawDesc = "" +
 	"\aRemains\x12$\n" +
 	"\x05inode\x18\x01 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12\x1f\n" +
 	"\vnext_object\x18\x02 \x01(\x04R\n" +
-	"nextObject\"U\n" +
+	"nextObject\"~\n" +
 	"\aRelayed\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\rR\x06method\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\fR\amessageB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\amessage\x18\x03 \x01(\fR\amessage\x12'\n" +
+	"\x06caller\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06callerB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_meta_proto_rawDescOnce sync.Once
@@ -3101,7 +3110,8 @@ var file_meta_proto_goTypes = []any{
 	(*Outcome)(nil),                        // 58: realmfs.Outcome
 	(*Claims)(nil),                         // 59: realmfs.Claims
 	(*Lock)(nil),                           // 60: realmfs.Lock
-	(*Entry)(nil),                          // 61: realmfs.Entry
+	(*Holder)(nil),                         // 61: realmfs.Holder
+	(*Entry)(nil),                          // 62: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
 	37, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
@@ -3165,16 +3175,17 @@ var file_meta_proto_depIdxs = []int32{
 	59, // 58: realmfs.ShardSession.claims:type_name -> realmfs.Claims
 	60, // 59: realmfs.Locks.locks:type_name -> realmfs.Lock
 	41, // 60: realmfs.Remains.inode:type_name -> realmfs.Inode
-	61, // 61: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	2,  // 62: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	39, // 63: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	33, // 64: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	36, // 65: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	61, // 61: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	62, // 62: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	2,  // 63: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	39, // 64: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	33, // 65: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	36, // 66: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

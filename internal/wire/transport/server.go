@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -71,7 +72,7 @@ type caller struct {
 }
 
 func (s *server) serve(socket net.Conn) {
-	ctx, cancel := context.WithCancel(s.ctx)
+	ctx, cancel := context.WithCancel(wire.WithCaller(s.ctx, credential.Anyone()))
 	context.AfterFunc(ctx, func() { socket.Close() })
 	c := &caller{conn: newConn(socket), ctx: ctx, calls: map[uint64]context.CancelFunc{}}
 	defer c.close()

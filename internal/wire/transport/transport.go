@@ -19,6 +19,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -100,7 +101,7 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		return wire.Failed(wire.Malformed("%v", err)), nil
 	}
 	if s := n.own.Load(); s != nil && address == n.Self && len(request.Bulk) == 0 {
-		return s.handler(ctx, request), nil
+		return s.handler(wire.WithCaller(ctx, credential.Anyone()), request), nil
 	}
 	answer := make(chan wire.Reply, 1)
 	l, call := n.begin(peer{address: address, lane: request.Lane}, answer)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -24,6 +25,7 @@ type Call struct {
 	From, To string // Nodes. To is the address if nobody has ever listened there.
 	Address  string
 	Request  wire.Request
+	Caller   credential.Holder
 }
 
 // Fate is what a Hook decides for a call. The zero value leaves it alone.
@@ -102,6 +104,10 @@ func (node *Node) begin(address string, request wire.Request) (call Call, fate F
 	n := node.net
 	call = Call{From: node.name, To: address, Address: address, Request: copyRequest(request)}
 	n.mu.Lock()
+	call.Caller = credential.Anyone()
+	if holder, ok := n.holders[node.name]; ok {
+		call.Caller = holder
+	}
 	if l := n.listeners[address]; l != nil {
 		call.To = l.node.name
 	}
@@ -174,7 +180,7 @@ func (n *Net) serve(ctx context.Context, call Call) (wire.Reply, *Node, error) {
 	}
 	defer l.handlers.Done()
 
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(wire.WithCaller(ctx, call.Caller))
 	defer cancel()
 	defer context.AfterFunc(l.serving, cancel)()
 	request := copyRequest(call.Request)

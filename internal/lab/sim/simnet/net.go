@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -43,6 +44,7 @@ type Net struct {
 	nodes      map[string]*Node
 	listeners  map[string]*listener // By address. Stopped ones stay, to name their node.
 	cut        map[link]bool
+	holders    map[string]credential.Holder
 }
 
 type link struct{ from, to string }
@@ -54,6 +56,7 @@ func New(seed uint64) *Net {
 		nodes:     map[string]*Node{},
 		listeners: map[string]*listener{},
 		cut:       map[link]bool{},
+		holders:   map[string]credential.Holder{},
 	}
 	n.open, n.close = context.WithCancel(context.Background())
 	return n
@@ -72,6 +75,14 @@ func (n *Net) SetConditions(c Conditions) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.conditions = c
+}
+
+// SetHolder gives a node a credential, for its calls from now on and in later
+// lives. A node without one is credential.Anyone.
+func (n *Net) SetHolder(name string, holder credential.Holder) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.holders[name] = holder
 }
 
 // Cut loses every message, request or reply, that goes from one node to another.

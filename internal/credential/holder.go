@@ -1,0 +1,62 @@
+// Package credential says who a node is. A cluster has one authority, which signs
+// a credential for each holder; the credential carries the holder's role and
+// limits, so that a server needs no table to enforce them.
+//
+// An authority and a credential are one file each, written once and synced. Which
+// credentials are revoked is the timeline's to keep.
+package credential
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+// Role is what a holder is for. The zero Role may do nothing.
+type Role uint8
+
+// The roles. Each may do what those before it may. Credentials carry the numbers.
+const (
+	Render Role = iota + 1
+	Supervisor
+	Administrator
+	Server
+)
+
+var roleNames = []string{Render: "render", Supervisor: "supervisor", Administrator: "administrator", Server: "server"}
+
+func (r Role) String() string {
+	if r < Render || r > Server {
+		return "nobody"
+	}
+	return roleNames[r]
+}
+
+// MarshalText gives the role's name.
+func (r Role) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
+
+// UnmarshalText reads a role's name.
+func (r *Role) UnmarshalText(name []byte) error {
+	i := slices.Index(roleNames, string(name))
+	if i < int(Render) {
+		return fmt.Errorf("%q is not a role: choose one of %s", name, strings.Join(roleNames[Render:], ", "))
+	}
+	*r = Role(i)
+	return nil
+}
+
+// Holder is who a credential was issued to, and its limits.
+type Holder struct {
+	Name   string
+	Serial uint64 // Tells credentials apart, as names need not. 0 without TLS.
+	Role   Role
+	// Subtrees are the directories to which the holder is confined; with none, it
+	// is not. They are resolved at issue, so renames neither widen nor break them.
+	Subtrees []realm.Ino
+	ReadOnly bool
+}
+
+// Anyone is the caller on a network without TLS, who may do everything.
+func Anyone() Holder { return Holder{Name: "anyone", Role: Server} }
