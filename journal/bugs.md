@@ -354,6 +354,29 @@ an idle link carried too many batches.
 **Fix.** Each seat starts in its own part of a tick. 175 runs of the two tests then passed, which is too few to be
 sure. Members that start at different times can still fall into step; that costs time, not safety.
 
+## EIO from a mount as it was killed (a bug in the test)
+
+**Symptom.** Once in a campaign, and once in the short run: EIO, where the judge allowed a killed mount only
+ENOTCONN and ECONNABORTED. The second time, one thread had it twice within 0.3 ms, from reading a snapshot and
+from deleting it.
+**Cause.** Linux ends a FUSE request with EIO if it cannot copy it to the server, or the reply back
+(`fuse_dev_do_read`, `fuse_dev_do_write`), and it faults in no page for a thread with SIGKILL pending. So until the
+last thread of a killed mount has gone, any request can end so. We killed two file systems under twelve readers:
+
+| | Kills | With EIO | EIOs | Of those, between the signal and the reaping |
+|---|--:|--:|--:|--:|
+| A toy on go-fuse, which never answers EIO | 1,434 | 46 | 58, twice two in a row on one thread | all |
+| The toy, paused first | 1,209 | 2 | 2 | all |
+| realmfs, which logs each EIO that it answers, and logged none | 1,436 | 34 | 40 | all |
+
+The short run's record was not kept, so that its EIOs fell in such a moment is inferred. The judge said that this
+mount had just been faulted, and its seed kills it at about that point of the load. A session that is lost fails
+writes and changes, not the reading of a snapshot.
+**Fix.** The rig records when it sent the signal and when the last thread had gone. EIO is allowed to a call on that
+mount which overlaps that time, and is counted apart. It confirms nothing, as any error. `TestJudge` shows that EIO
+a nanosecond before or after, or on another mount, is still reported. The load, the faults and the seed are the same.
+A violation is now printed with the faults around it.
+
 ## A pardon outlives its call (OPEN)
 
 **Symptom.** Five times in 50 minutes of the history checker, an open read a file by a name that a rollback had

@@ -155,6 +155,16 @@ func (r *rig) begin(name, detail string, nodes ...local.Node) (end func()) {
 	}
 }
 
+// Kill also records, for a mount, the moments in which the kernel may answer EIO for it.
+func (r *rig) Kill(node local.Node) error {
+	alive, start := r.running(node), r.recorder.Now()
+	err := r.Cluster.Kill(node)
+	if node.Kind == local.Mount && alive {
+		r.recorder.Add(&history.Event{Kind: history.Death, Mount: node.String(), Start: start, End: r.recorder.Now()})
+	}
+	return err
+}
+
 // claim takes the first of the nodes that no fault is using.
 func (r *rig) claim(nodes []local.Node) (local.Node, bool) {
 	r.mu.Lock()

@@ -26,7 +26,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 	var text strings.Builder
 	report.Print(&text)
-	if t.Log(&text); err != nil {
+	if t.Log(&text); len(report.Violations) > 0 {
+		t.Fatalf("The first is the %v", report.Violations[0]) // CI shows only the end.
+	}
+	if err != nil {
 		t.Fatal(err)
 	}
 	if len(report.Faults) < 3 || report.Checked[history.CheckedSnapshots] < 20 || report.Checked[history.CheckedRollbacks] < 3 {

@@ -32,6 +32,8 @@ type Violation struct {
 	Promise string `json:"promise"`
 	At      Time   `json:"at"`
 	Text    string `json:"text"`
+	// Faults tells of those that were in force or settling, the latest last.
+	Faults []string `json:"faults,omitempty"`
 }
 
 // Report is the verdict, and how much it rests on.
@@ -110,7 +112,7 @@ func (j *judge) index() error {
 		switch e.Kind {
 		case Snapshot:
 			j.snapshots[e.Name] = &snapshot{request: e, doomed: never, gone: never, final: never}
-		case Delete, Review, List, Peek, Readdir, Audit, Retire, Fault, Alarm:
+		case Delete, Review, List, Peek, Readdir, Audit, Retire, Fault, Death, Alarm:
 		default:
 			calls[e.Who] = append(calls[e.Who], e)
 			j.report.Checked[checkedCalls]++
@@ -149,6 +151,8 @@ func (j *judge) judgeEvent(e *Event) {
 	case e.Kind == Fault:
 		j.report.Faults[e.Name]++
 		return
+	case e.Kind == Death:
+		return
 	case e.Kind == Alarm:
 		j.violated(e.Name, e.Start, "%s", e.Data)
 		return
@@ -173,8 +177,28 @@ func (j *judge) judgeEvent(e *Event) {
 
 func (j *judge) violated(promise string, at Time, format string, args ...any) {
 	if j.found[promise]++; j.found[promise] <= maxPerPromise {
-		j.report.Violations = append(j.report.Violations, Violation{promise, at, fmt.Sprintf(format, args...)})
+		j.report.Violations = append(j.report.Violations, Violation{promise, at, fmt.Sprintf(format, args...), j.faultsAround(at)})
 	}
+}
+
+func (j *judge) faultsAround(at Time) (lines []string) {
+	const most = 6
+	for _, e := range j.events {
+		if e.Kind != Fault && e.Kind != Death || e.Start > at.add(j.Skew) || e.End.add(settle) < at {
+			continue
+		}
+		what := fmt.Sprint(e.Name, " ", e.Nodes)
+		if e.Kind == Death {
+			what = "death of " + e.Mount
+		}
+		lines = append(lines, fmt.Sprintf("%v to %v: %s", e.Start, e.End, what))
+	}
+	return lines[max(0, len(lines)-most):]
+}
+
+func (v Violation) String() string {
+	lines := append([]string{fmt.Sprintf("VIOLATION of %s at %v: %s", v.Promise, v.At, v.Text)}, v.Faults...)
+	return strings.ReplaceAll(strings.Join(lines, "\n"), "\n", "\n    ")
 }
 
 // Add makes r the sum of itself and another run's report.
@@ -214,7 +238,7 @@ func (r *Report) Print(to io.Writer) error {
 		fmt.Fprintf(&text, "Slowest snapshot while only other clients were faulted: %v\n", r.SlowestSnapshot.Round(time.Millisecond))
 	}
 	for _, v := range r.Violations {
-		fmt.Fprintf(&text, "VIOLATION of %s at %v: %s\n", v.Promise, v.At, strings.ReplaceAll(v.Text, "\n", "\n    "))
+		fmt.Fprintln(&text, v)
 	}
 	fmt.Fprintf(&text, "%d faults, %d snapshots checked, %d violations\n", faults, r.Checked[CheckedSnapshots], len(r.Violations))
 	_, err := io.WriteString(to, text.String())

@@ -19,6 +19,7 @@ const (
 	metaPrefix   = "meta."
 	storePrefix  = "store."
 	errnoNoSpace = "ENOSPC"
+	excusedDying = "EIO while its mount was dying"
 )
 
 const (
@@ -46,6 +47,7 @@ type faults struct {
 	// By node:
 	afflicted map[string]spans // It is faulted.
 	killed    map[string]spans
+	dying     map[string]spans // It has been sent SIGKILL, and some of its threads are left.
 	fenced    map[string]spans // It may be fenced, and have yet to recover.
 	voided    map[string]spans // A rollback has taken its unconfirmed writes, and it may have yet to recover.
 	// By mount, on first use:
@@ -55,13 +57,16 @@ type faults struct {
 func newFaults(events []*Event, skew time.Duration) *faults {
 	f := &faults{
 		afflicted: map[string]spans{}, killed: map[string]spans{}, fenced: map[string]spans{}, voided: map[string]spans{},
-		notCalm: map[string]spans{}, notMinor: map[string]spans{},
+		dying: map[string]spans{}, notCalm: map[string]spans{}, notMinor: map[string]spans{},
 	}
 	for _, e := range events {
+		during := span{e.Start.add(-skew), e.End.add(skew)}
+		if e.Kind == Death {
+			f.dying[e.Mount] = append(f.dying[e.Mount], during)
+		}
 		if e.Kind != Fault {
 			continue
 		}
-		during := span{e.Start.add(-skew), e.End.add(skew)}
 		for _, node := range e.Nodes {
 			f.afflicted[node] = append(f.afflicted[node], during)
 			if e.Name == KillMount || e.Name == KillAll || e.Name == PowerCutAll {
@@ -140,6 +145,11 @@ func (j *judge) judgeError(e *Event) {
 	case "ENOTCONN", "ECONNABORTED":
 		excused = killed
 	case "EIO":
+		if !fenced && during(f.dying[e.Mount]) {
+			// Linux answers so if it cannot copy a request to a dying thread, or a reply from it.
+			j.report.Excused[excusedDying]++
+			return
+		}
 		excused = fenced
 		if e.Kind == Review {
 			promise = "P4"

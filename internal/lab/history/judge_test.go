@@ -96,6 +96,15 @@ func (s *story) fault(name string, seconds Time, nodes ...string) {
 	s.events = append(s.events, &Event{Kind: Fault, Name: name, Nodes: nodes, Start: s.now + 1e6, End: s.now + seconds*second})
 }
 
+const dyingTime = second / 100
+
+// kill leaves a mount away for 3 s.
+func (s *story) kill(mount string, at Time) {
+	s.events = append(s.events,
+		&Event{Kind: Fault, Name: KillMount, Nodes: []string{mount}, Start: at - dyingTime, End: at + 3*second},
+		&Event{Kind: Death, Mount: mount, Start: at, End: at + dyingTime})
+}
+
 func (s *story) stall(e *Event, seconds Time) { e.End += seconds * second; s.now = e.End }
 
 // fenced leaves call 4 of writer a accepted, and mount.0 silent for 45 s.
@@ -237,6 +246,35 @@ var stories = []struct {
 		s.snapshot("s")
 		s.review("s").Err = either(bad, "EIO", "")
 	}},
+	{"P4", "EIO just before a mount is killed", func(s *story, bad bool) {
+		s.snapshot("s")
+		review := s.review("s")
+		review.Err = "EIO"
+		s.kill("mount.2", review.End+either[Time](bad, 1, 0))
+	}},
+	{"P5", "EIO just after a killed mount has gone", func(s *story, bad bool) {
+		open := s.open("a", 1)
+		open.Err = "EIO"
+		s.kill("mount.0", open.Start-dyingTime-either[Time](bad, 1, 0))
+	}},
+	{Errors, "EIO while another mount dies", func(s *story, bad bool) {
+		open := s.open("a", 1)
+		open.Err = "EIO"
+		s.kill(either(bad, "mount.1", "mount.0"), open.Start)
+	}},
+	{Errors, "a dying mount gives another error", func(s *story, bad bool) {
+		open := s.open("a", 1)
+		open.Err = either(bad, "ESTALE", "EIO")
+		s.kill("mount.0", open.Start)
+	}},
+	{"P4", "a dying mount loses more than its last call", func(s *story, bad bool) {
+		s.saved("a")
+		s.write("a", 1, 20)
+		closing := s.close("a", 1)
+		closing.Err = "EIO"
+		s.kill("mount.0", closing.Start)
+		s.add(Event{Kind: Audit, Path: ".", Entries: tree(either(bad, "a.f1=", "a.f1=2<10"))})
+	}},
 	{"P5", "a snapshot waits for a paused client", func(s *story, bad bool) {
 		s.fault("pause mount", 12, either(bad, "mount.0", "mount.2"))
 		s.stall(s.snapshot("s"), 10)
@@ -357,6 +395,22 @@ func TestJudge(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestViolationTellsOfTheFaultsAroundIt(t *testing.T) {
+	s := &story{calls: map[string]int{}}
+	s.fault("long ago", 1, "store.0")
+	s.now += 20 * second
+	s.fault("meanwhile", 5, "store.1")
+	s.open("a", 1).Err = "EIO"
+	s.fault("afterwards", 1, "store.2")
+	report, err := Judge(s.events, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if v := report.Violations[0]; len(v.Faults) != 1 || !strings.HasSuffix(v.String(), "meanwhile [store.1]") {
+		t.Error(v)
 	}
 }
 

@@ -77,6 +77,7 @@ const (
 	Audit    Kind = "audit"    // Read the live tree, once all writers have stopped: Entries.
 	Retire   Kind = "retire"   // Remove whatever writer Name left behind.
 	Fault    Kind = "fault"    // Fault Name afflicts Nodes.
+	Death    Kind = "death"    // Mount is sent SIGKILL after Start, and by End its last thread has gone.
 	Alarm    Kind = "alarm"    // Whoever ran the cluster saw promise Name broken: Data says how.
 )
 
