@@ -52,7 +52,7 @@ func (s *scene) Call(ctx context.Context, address string, request wire.Request) 
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.nodes[address].Serve(ctx, request), nil
+	return s.nodes[address].Serve(wire.WithCaller(ctx, credential.Anyone()), request), nil
 }
 
 func (s *scene) after(d time.Duration, change func()) {

@@ -43,16 +43,16 @@ import (
 // Served by every meta node.
 var (
 	// Status tells each group's role, leader and progress, and what it awaits.
-	Status = wire.Method[pb.Empty, pb.MetaStatus]{ID: 10}
+	Status = wire.Method[pb.Empty, pb.MetaStatus]{ID: 10, Who: wire.Everyone}
 	// ForceRecovery is the operator's way out of a wait. It may lose data.
-	ForceRecovery = wire.Method[pb.ForceRecoveryRequest, pb.ForceRecoveryReply]{ID: 11}
+	ForceRecovery = wire.Method[pb.ForceRecoveryRequest, pb.ForceRecoveryReply]{ID: 11, Who: wire.Administrators}
 	// Scrub reads all the node's files now. It is refused if they have rot that is
 	// yet to be repaired.
-	Scrub = wire.Method[pb.Empty, pb.Empty]{ID: 15}
+	Scrub = wire.Method[pb.Empty, pb.Empty]{ID: 15, Who: wire.Inspectors}
 
-	sendBatch = wire.Memo[pb.RaftBatch]{ID: 12}
-	sendPoll  = wire.Method[pb.PollRequest, pb.PollReply]{ID: 13}
-	sendChunk = wire.Method[pb.StateChunk, pb.Empty]{ID: 14, Lane: wire.Bulk}
+	sendBatch = wire.Memo[pb.RaftBatch]{ID: 12, Who: wire.Servers}
+	sendPoll  = wire.Method[pb.PollRequest, pb.PollReply]{ID: 13, Who: wire.Servers}
+	sendChunk = wire.Method[pb.StateChunk, pb.Empty]{ID: 14, Who: wire.Servers, Lane: wire.Bulk}
 )
 
 // Machine is what a group replicates.

@@ -99,14 +99,15 @@ func (m *Machine) Events(state pebble.Reader, after uint64) (events []*pb.Event)
 // update is one command being applied.
 type update struct {
 	*Machine
-	state *pebble.Batch
-	time  int64
+	state  *pebble.Batch
+	time   int64
+	caller *pb.Holder
 }
 
 // Apply implements replica.Machine. It returns a reply or an error.
 func (m *Machine) Apply(state *pebble.Batch, _ uint64, encoded []byte) any {
 	command := kv.Decode[pb.TimelineCommand](encoded)
-	u := update{m, state, command.Time}
+	u := update{m, state, command.Time, command.Caller}
 	defer kv.Put(state, totalsKey, m.totals)
 	switch what := command.What.(type) {
 	case *pb.TimelineCommand_Open:
@@ -159,7 +160,7 @@ func (u update) open(request *pb.OpenSessionRequest) *pb.OpenSessionReply {
 		u.emit(&pb.Event{What: &pb.Event_Opened{Opened: &pb.Empty{}}})
 		u.nonces[request.Nonce] = id
 		u.putSession(&pb.TimelineSession{
-			Session: &pb.Session{Id: uint64(id), Client: request.Client, Opened: u.time},
+			Session: &pb.Session{Id: uint64(id), Client: request.Client, Opened: u.time, Holder: u.caller},
 			Nonce:   request.Nonce,
 		})
 	}

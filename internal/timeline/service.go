@@ -101,6 +101,9 @@ func handle[Q, R any](s *Service, method wire.Method[Q, R], answer func(*leader,
 
 func propose[R any](ctx context.Context, l *leader, command *pb.TimelineCommand) (*R, error) {
 	command.Time = time.Now().UnixNano()
+	if caller := wire.Caller(ctx); caller.Role != 0 {
+		command.Caller = wire.EncodeHolder(caller)
+	}
 	result, err := l.group.Propose(ctx, kv.Encode(nil, command))
 	if err != nil {
 		return nil, err

@@ -9,25 +9,25 @@ import (
 
 // The calls that shards make to the timeline's leader.
 var (
-	Follow = Method[pb.FollowRequest, pb.Events]{ID: 60}
+	Follow = Method[pb.FollowRequest, pb.Events]{ID: 60, Who: Servers}
 	// Decide answers with a position by which the attempt had been decided, by
 	// this call or an earlier one.
-	Decide = Method[pb.Decision, pb.Milestone]{ID: 61}
-	Reach  = Method[pb.Milestone, pb.Empty]{ID: 62}
+	Decide = Method[pb.Decision, pb.Milestone]{ID: 61, Who: Servers}
+	Reach  = Method[pb.Milestone, pb.Empty]{ID: 62, Who: Servers}
 )
 
 // The calls about the roster, to the timeline's leader.
 var (
 	// Roster answers with one that has every change made before the call.
-	Roster     = Method[pb.Empty, pb.Cluster]{ID: 66}
-	ReportMeta = Method[pb.MetaReport, pb.MetaReportReply]{ID: 67}
-	Arrange    = Method[pb.ArrangeRequest, pb.Cluster]{ID: 68}
+	Roster     = Method[pb.Empty, pb.Cluster]{ID: 66, Who: Everyone}
+	ReportMeta = Method[pb.MetaReport, pb.MetaReportReply]{ID: 67, Who: Servers}
+	Arrange    = Method[pb.ArrangeRequest, pb.Cluster]{ID: 68, Who: Administrators}
 )
 
 // The calls that the timeline and other shards make to a shard's leader.
 var (
-	Prepare = Method[pb.PrepareRequest, pb.PrepareReply]{ID: 70}
-	Flush   = Method[pb.FlushRequest, pb.Empty]{ID: 71}
+	Prepare = Method[pb.PrepareRequest, pb.PrepareReply]{ID: 70, Who: Servers}
+	Flush   = Method[pb.FlushRequest, pb.Empty]{ID: 71, Who: Servers}
 )
 
 // CompareAttempts orders two attempts of one session. Nil comes first.

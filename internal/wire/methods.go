@@ -34,49 +34,49 @@ const (
 // Served by every meta node. Ids 10 to 19 belong to package replica, and 60 to
 // 79 to the calls that the timeline and the shards make to each other.
 var (
-	Hello = Method[pb.Empty, pb.Cluster]{ID: 1}
+	Hello = Method[pb.Empty, pb.Cluster]{ID: 1, Who: Everyone}
 	// Leader asks whom a node takes for the leader of the header's group. It
 	// fails with NOT_LEADER unless that is the node itself.
-	Leader = Method[pb.Header, pb.Empty]{ID: 2}
+	Leader = Method[pb.Header, pb.Empty]{ID: 2, Who: Everyone}
 	// Method 3 passes another call on: see Router.ServeRelay.
 )
 
 // Served by the timeline's leader.
 var (
-	OpenSession    = Method[pb.OpenSessionRequest, pb.OpenSessionReply]{ID: 20}
-	EndSession     = Method[pb.EndSessionRequest, pb.EndSessionReply]{ID: 21}
-	Heartbeat      = Method[pb.HeartbeatRequest, pb.HeartbeatReply]{ID: 22}
-	Sessions       = Method[pb.Empty, pb.SessionsReply]{ID: 23}
-	Reset          = Method[pb.ResetRequest, pb.Empty]{ID: 24}
-	CreateSnapshot = Method[pb.CreateSnapshotRequest, pb.SnapshotReply]{ID: 25}
-	DeleteSnapshot = Method[pb.DeleteSnapshotRequest, pb.SnapshotReply]{ID: 26}
-	Join           = Method[pb.JoinRequest, pb.JoinReply]{ID: 27}
-	Report         = Method[pb.ReportRequest, pb.ReportReply]{ID: 28}
-	TimelineStatus = Method[pb.Empty, pb.TimelineStatus]{ID: 29}
+	OpenSession    = Method[pb.OpenSessionRequest, pb.OpenSessionReply]{ID: 20, Who: Everyone}
+	EndSession     = Method[pb.EndSessionRequest, pb.EndSessionReply]{ID: 21, Who: Everyone}
+	Heartbeat      = Method[pb.HeartbeatRequest, pb.HeartbeatReply]{ID: 22, Who: Everyone}
+	Sessions       = Method[pb.Empty, pb.SessionsReply]{ID: 23, Who: Observers}
+	Reset          = Method[pb.ResetRequest, pb.Empty]{ID: 24, Who: Administrators}
+	CreateSnapshot = Method[pb.CreateSnapshotRequest, pb.SnapshotReply]{ID: 25, Who: Writers}
+	DeleteSnapshot = Method[pb.DeleteSnapshotRequest, pb.SnapshotReply]{ID: 26, Who: Supervisors}
+	Join           = Method[pb.JoinRequest, pb.JoinReply]{ID: 27, Who: Servers}
+	Report         = Method[pb.ReportRequest, pb.ReportReply]{ID: 28, Who: Servers}
+	TimelineStatus = Method[pb.Empty, pb.TimelineStatus]{ID: 29, Who: Everyone}
 )
 
 // Served by a shard's leader.
 var (
-	Lookup      = Method[pb.LookupRequest, pb.LookupReply]{ID: 40}
-	Stat        = Method[pb.StatRequest, pb.StatReply]{ID: 41}
-	List        = Method[pb.ListRequest, pb.ListReply]{ID: 42}
-	Snapshots   = Method[pb.SnapshotsRequest, pb.SnapshotsReply]{ID: 43}
-	Acquire     = Method[pb.AcquireRequest, pb.AcquireReply]{ID: 44}
-	Attend      = Method[pb.AttendRequest, pb.AttendReply]{ID: 45, Patient: true}
-	Commit      = Method[pb.CommitRequest, pb.CommitReply]{ID: 46}
-	Judge       = Method[pb.JudgeRequest, pb.JudgeReply]{ID: 47}
-	Named       = Method[pb.NamedRequest, pb.NamedReply]{ID: 48}
-	ShardStatus = Method[pb.ShardStatusRequest, pb.ShardStatus]{ID: 49}
-	Audit       = Method[pb.AuditRequest, pb.AuditReply]{ID: 50}
+	Lookup      = Method[pb.LookupRequest, pb.LookupReply]{ID: 40, Who: Everyone}
+	Stat        = Method[pb.StatRequest, pb.StatReply]{ID: 41, Who: Everyone}
+	List        = Method[pb.ListRequest, pb.ListReply]{ID: 42, Who: Everyone}
+	Snapshots   = Method[pb.SnapshotsRequest, pb.SnapshotsReply]{ID: 43, Who: Everyone}
+	Acquire     = Method[pb.AcquireRequest, pb.AcquireReply]{ID: 44, Who: Writers}
+	Attend      = Method[pb.AttendRequest, pb.AttendReply]{ID: 45, Who: Everyone, Patient: true}
+	Commit      = Method[pb.CommitRequest, pb.CommitReply]{ID: 46, Who: Everyone}
+	Judge       = Method[pb.JudgeRequest, pb.JudgeReply]{ID: 47, Who: Inspectors}
+	Named       = Method[pb.NamedRequest, pb.NamedReply]{ID: 48, Who: Inspectors}
+	ShardStatus = Method[pb.ShardStatusRequest, pb.ShardStatus]{ID: 49, Who: Everyone}
+	Audit       = Method[pb.AuditRequest, pb.AuditReply]{ID: 50, Who: Inspectors}
 )
 
 // Served by stores.
 var (
-	Write       = Method[pb.WriteRequest, pb.WriteReply]{ID: 80, Lane: Bulk}
-	Read        = Method[pb.ReadRequest, pb.ReadReply]{ID: 81, Lane: Bulk, Pooled: true}
-	Notify      = Method[pb.Notices, pb.Empty]{ID: 82}
-	StoreStatus = Method[pb.Empty, pb.StoreStatus]{ID: 83}
-	Inventory   = Method[pb.InventoryRequest, pb.InventoryReply]{ID: 84}
+	Write       = Method[pb.WriteRequest, pb.WriteReply]{ID: 80, Who: Writers, Lane: Bulk}
+	Read        = Method[pb.ReadRequest, pb.ReadReply]{ID: 81, Who: Everyone, Lane: Bulk, Pooled: true}
+	Notify      = Method[pb.Notices, pb.Empty]{ID: 82, Who: Servers}
+	StoreStatus = Method[pb.Empty, pb.StoreStatus]{ID: 83, Who: Everyone}
+	Inventory   = Method[pb.InventoryRequest, pb.InventoryReply]{ID: 84, Who: Inspectors}
 )
 
 // Home returns the shard to which a step is offered, or 0 for an empty step.

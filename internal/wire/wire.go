@@ -97,6 +97,7 @@ func (n *Node) Serve(ctx context.Context, request Request) Reply {
 // Method is one kind of call, with request Q and reply R, both protobuf messages.
 type Method[Q, R any] struct {
 	ID   uint16
+	Who  Audience
 	Lane Lane
 	// Patient marks a long poll that every client keeps open, so that its wait
 	// raises no suspicion.
@@ -141,6 +142,13 @@ func (m Method[Q, R]) Handle(n *Node, handle func(context.Context, *Q) (*R, erro
 // it is given, nor change those that it returns.
 func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byte) (*R, []byte, error)) {
 	n.handlers[m.ID] = func(ctx context.Context, call Request) Reply {
+		caller := Caller(ctx)
+		if err := m.Who.Admit(caller); err != nil {
+			return Failed(err)
+		}
+		if len(call.Message) > maxClientMessage && !Trusted(caller) {
+			return Failed(Malformed("a request of %d bytes is over the limit of %d", len(call.Message), maxClientMessage))
+		}
 		request, err := decode[Q](call.Message)
 		if err != nil {
 			return Failed(err)
@@ -163,7 +171,10 @@ func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byt
 
 // Memo is a kind of message that gets no reply, so its sender never learns of a
 // loss or a refusal. It costs less than half of a call.
-type Memo[Q any] struct{ ID uint16 }
+type Memo[Q any] struct {
+	ID  uint16
+	Who Audience
+}
 
 // Send never waits.
 func (m Memo[Q]) Send(n *Node, address string, memo *Q) {
@@ -175,7 +186,7 @@ func (m Memo[Q]) Send(n *Node, address string, memo *Q) {
 // Handle makes the node take such memos. While the handler waits, so may the
 // sender's later memos.
 func (m Memo[Q]) Handle(n *Node, handle func(context.Context, *Q) error) {
-	Method[Q, pb.Empty]{ID: m.ID}.Handle(n, func(ctx context.Context, memo *Q) (*pb.Empty, error) {
+	Method[Q, pb.Empty]{ID: m.ID, Who: m.Who}.Handle(n, func(ctx context.Context, memo *Q) (*pb.Empty, error) {
 		return nil, handle(ctx, memo)
 	})
 }
@@ -191,9 +202,10 @@ func encode(message any) ([]byte, error) {
 	return data, nil
 }
 
+// decode drops unknown fields, which would otherwise be stored, past every limit.
 func decode[M any](data []byte) (*M, error) {
 	message := new(M)
-	if err := proto.Unmarshal(data, any(message).(proto.Message)); err != nil {
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, any(message).(proto.Message)); err != nil {
 		return nil, Malformed("decoding a %T: %v", message, err)
 	}
 	return message, nil

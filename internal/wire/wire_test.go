@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -23,7 +24,7 @@ func TestACallFromAnotherClusterIsRefused(t *testing.T) {
 	node.SetCluster(1)
 	Hello.Handle(node, func(context.Context, *pb.Empty) (*pb.Cluster, error) { return &pb.Cluster{}, nil })
 	for cluster, refused := range []bool{false, false, true} {
-		reply := node.Serve(t.Context(), Request{Method: Hello.ID, Cluster: uint64(cluster)})
+		reply := node.Serve(WithCaller(t.Context(), credential.Anyone()), Request{Method: Hello.ID, Cluster: uint64(cluster)})
 		if reply.Failed != refused || refused && !Is(decodeFailure(reply.Message), pb.Failure_WRONG_CLUSTER) {
 			t.Errorf("a caller of cluster %d got %+v", cluster, reply)
 		}
@@ -46,7 +47,7 @@ func FuzzRequest(f *testing.F) {
 		return &pb.CommitReply{}, nil
 	})
 	f.Fuzz(func(t *testing.T, message []byte) {
-		reply := node.Serve(t.Context(), Request{Method: Commit.ID, Message: message})
+		reply := node.Serve(WithCaller(t.Context(), credential.Anyone()), Request{Method: Commit.ID, Message: message})
 		if reply.Failed && !Is(decodeFailure(reply.Message), pb.Failure_MALFORMED) {
 			t.Errorf("got %v", decodeFailure(reply.Message))
 		}

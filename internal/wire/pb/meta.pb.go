@@ -1004,8 +1004,9 @@ func (x *FlushRequest) GetDir() uint64 {
 }
 
 type TimelineCommand struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Time  int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Time   int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Caller *Holder                `protobuf:"bytes,70,opt,name=caller,proto3" json:"caller,omitempty"` // Unset for the timeline's own commands.
 	// Types that are valid to be assigned to What:
 	//
 	//	*TimelineCommand_Open
@@ -1061,6 +1062,13 @@ func (x *TimelineCommand) GetTime() int64 {
 		return x.Time
 	}
 	return 0
+}
+
+func (x *TimelineCommand) GetCaller() *Holder {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 func (x *TimelineCommand) GetWhat() isTimelineCommand_What {
@@ -2928,9 +2936,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
 	"\fFlushRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xec\x05\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\x95\x06\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
-	"\x04time\x18\x01 \x01(\x03R\x04time\x121\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
+	"\x06caller\x18F \x01(\v2\x0f.realmfs.HolderR\x06caller\x121\n" +
 	"\x04open\x18\x02 \x01(\v2\x1b.realmfs.OpenSessionRequestH\x00R\x04open\x12.\n" +
 	"\x03end\x18\x03 \x01(\v2\x1a.realmfs.EndSessionRequestH\x00R\x03end\x128\n" +
 	"\x06create\x18\x04 \x01(\v2\x1e.realmfs.CreateSnapshotRequestH\x00R\x06create\x128\n" +
@@ -3093,24 +3102,24 @@ var file_meta_proto_goTypes = []any{
 	(*Inode)(nil),                          // 41: realmfs.Inode
 	(*Changes)(nil),                        // 42: realmfs.Changes
 	(*Header)(nil),                         // 43: realmfs.Header
-	(*OpenSessionRequest)(nil),             // 44: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 45: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 46: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 47: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 48: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 49: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 50: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 51: realmfs.KeepRequest
-	(*Chore)(nil),                          // 52: realmfs.Chore
-	(*Cluster)(nil),                        // 53: realmfs.Cluster
-	(*Session)(nil),                        // 54: realmfs.Session
-	(*Schedule)(nil),                       // 55: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 56: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 57: realmfs.EditsRequest
-	(*Outcome)(nil),                        // 58: realmfs.Outcome
-	(*Claims)(nil),                         // 59: realmfs.Claims
-	(*Lock)(nil),                           // 60: realmfs.Lock
-	(*Holder)(nil),                         // 61: realmfs.Holder
+	(*Holder)(nil),                         // 44: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 45: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 46: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 47: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 48: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 49: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 50: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 51: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 52: realmfs.KeepRequest
+	(*Chore)(nil),                          // 53: realmfs.Chore
+	(*Cluster)(nil),                        // 54: realmfs.Cluster
+	(*Session)(nil),                        // 55: realmfs.Session
+	(*Schedule)(nil),                       // 56: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 57: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 58: realmfs.EditsRequest
+	(*Outcome)(nil),                        // 59: realmfs.Outcome
+	(*Claims)(nil),                         // 60: realmfs.Claims
+	(*Lock)(nil),                           // 61: realmfs.Lock
 	(*Entry)(nil),                          // 62: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
@@ -3143,49 +3152,50 @@ var file_meta_proto_depIdxs = []int32{
 	30, // 26: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
 	39, // 27: realmfs.Seed.map:type_name -> realmfs.MapChange
 	43, // 28: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	44, // 29: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	45, // 30: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	46, // 31: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	47, // 32: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	3,  // 33: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	48, // 34: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	31, // 35: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	49, // 36: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	50, // 37: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	51, // 38: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	52, // 39: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	53, // 40: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	54, // 41: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	2,  // 42: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	37, // 43: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	11, // 44: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	55, // 45: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	9,  // 46: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	56, // 47: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	5,  // 48: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	32, // 49: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	34, // 50: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	38, // 51: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
-	35, // 52: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	57, // 53: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	29, // 54: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	58, // 55: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	11, // 56: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	2,  // 57: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	59, // 58: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	60, // 59: realmfs.Locks.locks:type_name -> realmfs.Lock
-	41, // 60: realmfs.Remains.inode:type_name -> realmfs.Inode
-	61, // 61: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	62, // 62: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	2,  // 63: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	39, // 64: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	33, // 65: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	36, // 66: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	44, // 29: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	45, // 30: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	46, // 31: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	47, // 32: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	48, // 33: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	3,  // 34: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	49, // 35: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	31, // 36: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	50, // 37: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	51, // 38: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	52, // 39: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	53, // 40: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	54, // 41: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	55, // 42: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	2,  // 43: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	37, // 44: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	11, // 45: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	56, // 46: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	9,  // 47: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	57, // 48: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	5,  // 49: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	32, // 50: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	34, // 51: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	38, // 52: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
+	35, // 53: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	58, // 54: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	29, // 55: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	59, // 56: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	11, // 57: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	2,  // 58: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	60, // 59: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	61, // 60: realmfs.Locks.locks:type_name -> realmfs.Lock
+	41, // 61: realmfs.Remains.inode:type_name -> realmfs.Inode
+	44, // 62: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	62, // 63: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	2,  // 64: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	39, // 65: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	33, // 66: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	36, // 67: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

@@ -1045,6 +1045,7 @@ type Session struct {
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Client        string                 `protobuf:"bytes,2,opt,name=client,proto3" json:"client,omitempty"` // Host, process and mount point, for people.
 	Opened        int64                  `protobuf:"varint,3,opt,name=opened,proto3" json:"opened,omitempty"`
+	Holder        *Holder                `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"` // The credential that opened it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1098,6 +1099,13 @@ func (x *Session) GetOpened() int64 {
 		return x.Opened
 	}
 	return 0
+}
+
+func (x *Session) GetHolder() *Holder {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
 }
 
 type Store struct {
@@ -1655,11 +1663,12 @@ const file_types_proto_rawDesc = "" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x12\n" +
 	"\x04role\x18\x03 \x01(\rR\x04role\x12\x1a\n" +
 	"\bsubtrees\x18\x04 \x03(\x04R\bsubtrees\x12\x1b\n" +
-	"\tread_only\x18\x05 \x01(\bR\breadOnly\"I\n" +
+	"\tread_only\x18\x05 \x01(\bR\breadOnly\"r\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x16\n" +
-	"\x06opened\x18\x03 \x01(\x03R\x06opened\"\xde\x01\n" +
+	"\x06opened\x18\x03 \x01(\x03R\x06opened\x12'\n" +
+	"\x06holder\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06holder\"\xde\x01\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -1742,15 +1751,16 @@ var file_types_proto_depIdxs = []int32{
 	3,  // 3: realmfs.Inode.context:type_name -> realmfs.Context
 	9,  // 4: realmfs.Place.trail:type_name -> realmfs.Edge
 	12, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
-	15, // 6: realmfs.MapChange.stores:type_name -> realmfs.Store
-	16, // 7: realmfs.MapChange.groups:type_name -> realmfs.Group
-	19, // 8: realmfs.Cluster.crews:type_name -> realmfs.Crew
-	20, // 9: realmfs.Crew.seats:type_name -> realmfs.Seat
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 6: realmfs.Session.holder:type_name -> realmfs.Holder
+	15, // 7: realmfs.MapChange.stores:type_name -> realmfs.Store
+	16, // 8: realmfs.MapChange.groups:type_name -> realmfs.Group
+	19, // 9: realmfs.Cluster.crews:type_name -> realmfs.Crew
+	20, // 10: realmfs.Crew.seats:type_name -> realmfs.Seat
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }

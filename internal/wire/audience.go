@@ -1,0 +1,65 @@
+package wire
+
+import (
+	"fmt"
+	"syscall"
+
+	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Audience says who may call a method. The zero value admits nobody. It is only
+// the first gate: what the call names (sessions, subtrees, versions) is for the
+// handler to check.
+type Audience struct {
+	least   credential.Role
+	changes bool // Not for a credential that is limited to reading.
+	whole   bool // Not for one that is limited to subtrees.
+}
+
+// The audiences.
+var (
+	Everyone = Audience{least: credential.Render}
+	// Writers change files.
+	Writers = Audience{least: credential.Render, changes: true}
+	// Observers see who uses the cluster.
+	Observers = Audience{least: credential.Supervisor}
+	// Supervisors decide what is kept.
+	Supervisors = Audience{least: credential.Supervisor, changes: true}
+	// Inspectors see all that the cluster holds.
+	Inspectors = Audience{least: credential.Administrator, whole: true}
+	// Administrators change the cluster.
+	Administrators = Audience{least: credential.Administrator, changes: true, whole: true}
+	Servers        = Audience{least: credential.Server, changes: true, whole: true}
+)
+
+// maxClientMessage leaves room for a server to wrap a client's request, and to
+// batch it with others, without going over MaxMessage. A command that could not
+// be sent to the other replicas would stop its group for good.
+const maxClientMessage = 2 * MaxCommitBytes
+
+// Admit returns nil, or a refusal that says what the holder lacks.
+func (a Audience) Admit(holder credential.Holder) error {
+	switch {
+	case a.least == 0:
+		return Denied(syscall.EPERM, "nobody may make this call")
+	case holder.Role < a.least || holder.Role > credential.Server:
+		return Denied(syscall.EPERM, "this takes the role %s, and the credential %q has the role %s", a.least, holder.Name, holder.Role)
+	case a.changes && holder.ReadOnly:
+		return Denied(syscall.EROFS, "the credential %q is limited to reading", holder.Name)
+	case a.whole && len(holder.Subtrees) > 0:
+		return Denied(syscall.EPERM, "the credential %q is limited to subtrees, and this concerns the whole cluster", holder.Name)
+	}
+	return nil
+}
+
+// Trusted reports whether a caller's word is taken without proof. A server has the
+// cluster's key, and so could make any proof itself.
+func Trusted(holder credential.Holder) bool {
+	return holder.Role == credential.Server && !holder.ReadOnly && len(holder.Subtrees) == 0
+}
+
+// Denied is a refusal with its reason.
+func Denied(errno syscall.Errno, format string, args ...any) error {
+	return &Error{Code: pb.Failure_REFUSED, Errno: errno, Message: fmt.Sprintf(format, args...)}
+}

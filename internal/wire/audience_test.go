@@ -1,0 +1,89 @@
+package wire
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+func TestAudiences(t *testing.T) {
+	shot := []realm.Ino{realm.DirIno(1, 7)}
+	for _, c := range []struct {
+		who    Audience
+		holder credential.Holder
+		want   syscall.Errno
+	}{
+		{Audience{}, credential.Anyone(), syscall.EPERM},
+		{Everyone, credential.Holder{}, syscall.EPERM},
+		{Everyone, credential.Holder{Role: credential.Server + 1}, syscall.EPERM},
+		{Everyone, credential.Holder{Role: credential.Render, ReadOnly: true, Subtrees: shot}, 0},
+		{Writers, credential.Holder{Role: credential.Render, Subtrees: shot}, 0},
+		{Writers, credential.Holder{Role: credential.Administrator, ReadOnly: true}, syscall.EROFS},
+		{Supervisors, credential.Holder{Role: credential.Render}, syscall.EPERM},
+		{Inspectors, credential.Holder{Role: credential.Administrator, ReadOnly: true}, 0},
+		{Inspectors, credential.Holder{Role: credential.Administrator, Subtrees: shot}, syscall.EPERM},
+		{Servers, credential.Holder{Role: credential.Administrator}, syscall.EPERM},
+		{Servers, credential.Anyone(), 0},
+	} {
+		var got syscall.Errno
+		if err := c.who.Admit(c.holder); err != nil {
+			got = err.(*Error).Errno //nolint:errorlint // It is never wrapped.
+		}
+		if got != c.want {
+			t.Errorf("%+v answers %+v with errno %d, not %d", c.who, c.holder, got, c.want)
+		}
+	}
+}
+
+// declaresMethod reports whether a literal is a Method or a Memo.
+func declaresMethod(literal *ast.CompositeLit) bool {
+	var generic ast.Expr
+	switch typed := literal.Type.(type) {
+	case *ast.IndexExpr:
+		generic = typed.X
+	case *ast.IndexListExpr:
+		generic = typed.X
+	}
+	if selector, ok := generic.(*ast.SelectorExpr); ok {
+		generic = selector.Sel
+	}
+	name, ok := generic.(*ast.Ident)
+	return ok && (name.Name == "Method" || name.Name == "Memo")
+}
+
+func TestEveryMethodSaysWhoMayCallIt(t *testing.T) {
+	files, methods := token.NewFileSet(), 0
+	isWho := func(field ast.Expr) bool {
+		pair, ok := field.(*ast.KeyValueExpr)
+		return ok && pair.Key.(*ast.Ident).Name == "Who"
+	}
+	err := fs.WalkDir(os.DirFS("../.."), ".", func(name string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") {
+			return err
+		}
+		file, err := parser.ParseFile(files, "../../"+name, nil, parser.SkipObjectResolution)
+		if err != nil {
+			return err
+		}
+		for node := range ast.Preorder(file) {
+			if literal, ok := node.(*ast.CompositeLit); ok && declaresMethod(literal) {
+				if methods++; !slices.ContainsFunc(literal.Elts, isWho) {
+					t.Errorf("%s: this method has no Who, so nobody can call it", files.Position(literal.Pos()))
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil || methods < 50 {
+		t.Fatalf("found %d methods: %v", methods, err)
+	}
+}
