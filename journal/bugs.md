@@ -350,9 +350,12 @@ name and was turned back again.
 
 **Symptom.** About one run in forty of the Raft host's tests failed: a leader was replaced after up to 4.5 s, or
 an idle link carried too many batches.
-**Cause.** We think that two members had drawn nearly the same phase for their ticks, and so split their votes.
-**Fix.** Each seat starts in its own part of a tick. 175 runs of the two tests then passed, which is too few to be
-sure. Members that start at different times can still fall into step; that costs time, not safety.
+**Cause.** Two members had drawn nearly the same phase for their ticks. When they also drew the same timeout, each
+granted the other's pre-vote, and they split the vote. A heartbeat that arrives just as a tick falls is also taken
+for a missed one. Proved by forcing all phases to within 1 ms: 22 of 40 runs failed, in both ways.
+**Fix.** Each seat starts in its own part of a tick (689 runs passed). Members that start at different times can still
+fall into step, so of two that stand in one tick with equal logs, the earlier seat now goes first. With forced phases,
+no election in 100 runs was then slow; the few extra batches remain. Test: `TestMembersThatStandAtOnceDoNotSplitTheVote`.
 
 ## EIO from a mount as it was killed (a bug in the test)
 

@@ -41,6 +41,7 @@ type consensus struct {
 	held      []heldMessage // In the order of their writes.
 	voteWrite uint64        // The write that holds the present term and vote.
 	elections uint64        // How many it has seen since it last saw a leader.
+	stood     uint64        // The tick in which it last asked for pre-votes.
 
 	proposals []*request // Not given to Raft yet.
 	barriers  []*request
@@ -119,6 +120,13 @@ func (g *Group) behind() bool { return g.recovering && g.log.last().before(g.flo
 func (g *Group) campaign() {
 	_ = g.raft.Campaign()
 	g.touch()
+}
+
+// outranks settles a tie. Two members that stand at one moment with equal logs
+// would each encourage the other, and then split the vote. The earlier seat goes
+// first, but only within the tick, since it may be unable to win.
+func (g *Group) outranks(rival member, last entryID) bool {
+	return g.role == raft.StatePreCandidate && g.stood == g.host.ticks && !g.behind() && g.host.self < rival && last == g.log.last()
 }
 
 // resume makes up at once for what a handshake with a peer has dropped.
@@ -333,6 +341,9 @@ func (g *Group) route(m *raftpb.Message) {
 		g.startTransfer(memberOf(m.GetTo()))
 	case m.GetType() == raftpb.MsgPreVote && g.behind():
 	default:
+		if m.GetType() == raftpb.MsgPreVote {
+			g.stood = g.host.ticks
+		}
 		g.host.linkTo(memberOf(m.GetTo())).enqueue(g, m)
 	}
 }

@@ -65,6 +65,25 @@ func TestLeaderIsReplacedAndGetsItsGroupBack(t *testing.T) {
 	})
 }
 
+func TestMembersThatStandAtOnceDoNotSplitTheVote(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.up()
+		c.commit(0, "x")
+		time.Sleep(time.Second)
+		c.net.Pause("A")
+		time.Sleep(10 * time.Millisecond) // For its last heartbeat to arrive.
+		ticks := func() (n uint64) { c.inLoop(b, func(g *Group) { n = g.host.ticks }); return n }
+		for before := ticks(); ticks() == before; { // As with a timeout, B stands as a tick begins.
+			time.Sleep(time.Millisecond)
+		}
+		c.inLoop(b, (*Group).campaign)
+		c.inLoop(cc, (*Group).campaign)
+		if took := c.await("a leader", func() bool { return c.leads(b) || c.leads(cc) }); took > tickEvery {
+			c.t.Errorf("the election took %v", took)
+		}
+	})
+}
+
 func TestDeposedLeaderAnswersNothing(t *testing.T) {
 	bubble(t, 3, 1, func(c *cluster) {
 		c.up()
