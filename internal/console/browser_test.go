@@ -3,6 +3,7 @@ package console_test
 import (
 	"bufio"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,9 @@ import (
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 )
+
+// patience bounds whatever should take a moment, on a machine that may be busy.
+const patience = time.Minute
 
 // browser is one page of a headless Chromium, driven through its DevTools pipe.
 type browser struct {
@@ -76,7 +80,7 @@ func (b *browser) call(method string, params args) result {
 	text, _ := json.Marshal(request)
 	_, err := b.in.Write(append(text, 0))
 	check(b.t, err)
-	for b.out.SetReadDeadline(time.Now().Add(time.Minute)); ; {
+	for b.out.SetReadDeadline(time.Now().Add(patience)); ; {
 		text, err := b.replies.ReadBytes(0)
 		check(b.t, err)
 		var reply struct {
@@ -99,17 +103,56 @@ func (b *browser) on(selector, expression string) any {
 	b.t.Helper()
 	quoted, _ := json.Marshal(selector)
 	script := "(e => " + expression + ")(document.querySelector(" + string(quoted) + "))"
-	return b.call("Runtime.evaluate", args{"expression": script, "returnByValue": true}).Result.Value
+	return b.call("Runtime.evaluate", args{"expression": script, "returnByValue": true, "awaitPromise": true}).Result.Value
 }
 
-// click uses the mouse, so it misses what is hidden or covered.
+// aim brings e into view, and gives its rectangle.
+const aim = "(e.scrollIntoView({block: 'nearest'}), e.getBoundingClientRect().toJSON())"
+
+// guard swallows the next click unless it is on e, and notes whether it was.
+const guard = `(window.hit = false, window.onguard?.abort(), window.onguard = new AbortController(),
+	addEventListener('click', event => (hit = e.contains(event.target)) || (event.preventDefault(), event.stopPropagation()),
+		{capture: true, once: true, signal: onguard.signal}))`
+
+// click uses the mouse, so it misses what is hidden or covered. The page may move
+// the element between aiming and clicking, so it aims again after a miss.
 func (b *browser) click(selector string) {
 	b.t.Helper()
-	at := b.on(selector, "(e.scrollIntoView({block: 'nearest'}), e.getBoundingClientRect().toJSON())").(map[string]any)
+	labtest.Eventually(b.t, patience, func() error {
+		at, found := b.on(selector, "e && ("+guard+", "+aim+")").(map[string]any)
+		if !found {
+			return fmt.Errorf("there is no %s", selector)
+		}
+		b.mouse("mousePressed", at)
+		b.mouse("mouseReleased", at)
+		if b.on("body", "hit") != true {
+			return fmt.Errorf("%s cannot be clicked", selector)
+		}
+		return nil
+	})
+}
+
+// survivesPress reports whether an element that is being pressed outlasts a script.
+func (b *browser) survivesPress(selector, script string) bool {
+	b.t.Helper()
+	away := map[string]any{"x": 0.0, "y": 0.0, "width": 0.0, "height": 0.0}
+	defer b.mouse("mouseReleased", away)
+	labtest.Eventually(b.t, patience, func() error {
+		b.mouse("mouseReleased", away)
+		b.mouse("mousePressed", b.on(selector, aim).(map[string]any))
+		if b.on(selector, "e.matches(':active')") != true {
+			return fmt.Errorf("%s cannot be pressed", selector)
+		}
+		return nil
+	})
+	return b.on(selector, script+".then(() => e.isConnected)") == true
+}
+
+// mouse acts on the middle of a rectangle.
+func (b *browser) mouse(kind string, at map[string]any) {
+	b.t.Helper()
 	middle := func(start, length string) float64 { return at[start].(float64) + at[length].(float64)/2 }
-	for _, kind := range []string{"mousePressed", "mouseReleased"} {
-		b.call("Input.dispatchMouseEvent", args{"type": kind, "x": middle("x", "width"), "y": middle("y", "height"), "button": "left", "clickCount": 1})
-	}
+	b.call("Input.dispatchMouseEvent", args{"type": kind, "x": middle("x", "width"), "y": middle("y", "height"), "button": "left", "clickCount": 1})
 }
 
 func (b *browser) write(selector, text string) {
@@ -121,7 +164,7 @@ func (b *browser) write(selector, text string) {
 // await waits until an element is visible and says something.
 func (b *browser) await(selector, want string) {
 	b.t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(patience); ; time.Sleep(20 * time.Millisecond) {
 		got, _ := b.on(selector, "e?.checkVisibility() && e.innerText").(string)
 		if strings.Contains(got, want) {
 			return

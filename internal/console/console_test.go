@@ -178,8 +178,12 @@ func testScale(t *testing.T, b *browser, fs *client.FS) {
 	b.write("#filter", "WREN/sq10")
 	b.await("#census", "1 shot, 1,020 snapshots")
 	b.write("#filter", "sq")
+	const row = "#rows .row:nth-child(2) button"
+	if !b.survivesPress(row, "import('./shots.js').then(shots => shots.refreshShots())") {
+		t.Error("a refresh took a button from under the mouse, which loses the click")
+	}
 	began := time.Now()
-	b.click("#rows .row:nth-child(2) button")
+	b.click(row)
 	b.await("#frames", "no frames")
 	t.Logf("choosing a shot of 1,020 snapshots took %v", time.Since(began))
 	b.photograph("many-snapshots")
@@ -188,7 +192,7 @@ func testScale(t *testing.T, b *browser, fs *client.FS) {
 	b.await("#figures", "599 of 600")
 	b.await("#problems", "store.417")
 	b.await("#saves-brief", "p99")
-	b.click("#stores .silent")
+	b.click("#stores .silent[title='store.417']")
 	b.await("#store", "store.417")
 	b.photograph("many-stores")
 	if address := b.on("body", "location.href").(string); strings.Contains(address, token) {

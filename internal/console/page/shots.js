@@ -18,7 +18,8 @@ const ranks = { scheduled: 0, manual: 1, held: 2 };
 export async function refreshShots(wanted) {
   const mine = ++asked;
   const fresh = await get("shots");
-  if (mine !== asked && !wanted) return;
+  // A button that is drawn anew between press and release gets no click.
+  if (!wanted && (mine !== asked || $("#rows :active, #snapshots :active"))) return;
   shots = fresh;
   choose(wanted?.dir ?? shot?.dir, wanted?.sequence ?? snapshot?.sequence);
 }
