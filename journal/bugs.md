@@ -379,6 +379,18 @@ writes and changes, not the reading of a snapshot.
 mount which overlaps that time, and is counted apart. It confirms nothing, as any error. `TestJudge` shows that EIO
 a nanosecond before or after, or on another mount, is still reported. The load, the faults and the seed are the same.
 A violation is now printed with the faults around it.
+## A farm's clients were not ready in time
+
+**Symptom.** On a crowded machine, the test of `realmfs farm` failed with "not-ready".
+**Cause.** The command gave its clients four seconds to mount and build their trees, however slow the machine.
+**Fix.** It fixes the start once they are all ready. A client that still begins late is reported as before.
+
+## The console lost a click now and then
+
+**Symptom.** None was seen; it was found in the search for why the browser test had once failed.
+**Cause.** The rows are drawn anew every 3 s. A button that is replaced between press and release gets no click.
+**Fix.** A refresh leaves the lists alone while a button in them is down; the test holds one down. The test's own
+mouse also aims again if the page has moved its target meanwhile.
 
 ## A pardon outlives its call (OPEN)
 

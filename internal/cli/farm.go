@@ -91,7 +91,7 @@ were fenced. The subcommands are the parts, for a farm on many machines (docs/sc
 				return err
 			}
 			machine := farm.Machine{Dir: filepath.Join(cluster.Dir, "load"+plan.Start.Format("-20060102-150405")), Metas: cluster.MetaAddresses()}
-			plan.Start = time.Now().Add(4*time.Second + time.Duration(plan.Clients)*10*time.Millisecond)
+			plan.Start = time.Time{} // When the clients are ready.
 			cmd.PrintErrf("%d stores are up. The records will be in %s\n", len(cluster.Layout.Stores), machine.Dir)
 			if machine.Binary, err = os.Executable(); err == nil {
 				err = machine.Load(cmd.Context(), plan, 0, plan.Clients)

@@ -112,9 +112,15 @@ func Play(ctx context.Context, config ClientConfig) (err error) {
 		*w = &witness{files: use, Recorder: recorder, top: path.Join(plan.Root, dir), mount: name}
 	}
 	p.whole.top = plan.Root
-	times, err := os.Create(path.Join(config.Dir, timesDir, name))
+	if err := p.prepare(); err != nil {
+		return fmt.Errorf("getting ready: %w", err)
+	}
+	times, err := os.Create(path.Join(config.Dir, timesDir, name)) // This also says that it is ready.
 	if err != nil {
 		return err
+	}
+	if p.Plan, err = awaitStart(ctx, config.Dir); err != nil {
+		return errors.Join(err, times.Close())
 	}
 	p.times = bufio.NewWriter(times)
 	return errors.Join(p.play(), p.times.Flush(), times.Close())
@@ -128,9 +134,6 @@ func createRecord(top, dir, name string) (*history.Recorder, error) {
 }
 
 func (p *player) play() error {
-	if err := p.prepare(); err != nil {
-		return fmt.Errorf("getting ready: %w", err)
-	}
 	if time.Now().After(p.Start) {
 		p.count(opLate, p.Start)
 	}

@@ -1,8 +1,8 @@
 package farm
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -27,6 +27,11 @@ const (
 	stopLimit = 10 * time.Second
 	// mustFence is a pause after which the judge wants the client fenced.
 	mustFence = 36 * time.Second
+	// Clients whose plan has no start get readyLimit to prepare. They then look for
+	// it every lookEvery, and have notice to see it.
+	readyLimit = 5 * time.Minute
+	lookEvery  = 250 * time.Millisecond
+	notice     = 3 * time.Second
 )
 
 // Machine is where a share of a farm runs. Its processes end with this one.
@@ -80,6 +85,7 @@ func (m Machine) Stores(ctx context.Context, host string, port, count int) error
 }
 
 // Load runs count clients of a plan, from the first on, and pauses them as it says.
+// If the plan has no start, the copy in Dir gets one once they are all ready.
 func (m Machine) Load(ctx context.Context, plan *Plan, first, count int) error {
 	if err := plan.Validate(); err != nil {
 		return err
@@ -91,7 +97,6 @@ func (m Machine) Load(ctx context.Context, plan *Plan, first, count int) error {
 		return err
 	}
 	defer log.Close()
-	text, _ := json.Marshal(plan) // Validate has refused the numbers that JSON lacks.
 	if err := os.Mkdir(filepath.Join(m.Dir, timesDir), 0o755); err != nil {
 		return fmt.Errorf("each run needs a directory of its own: %w", err)
 	}
@@ -99,26 +104,42 @@ func (m Machine) Load(ctx context.Context, plan *Plan, first, count int) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(m.Dir, planFile), text, 0o644); err != nil {
+	if err := plan.write(m.Dir); err != nil {
 		return errors.Join(err, faults.Close())
 	}
-	failures := make([]error, count)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	failures, ended := make([]error, count), make(chan struct{}, count)
 	var clients sync.WaitGroup
 	for k := range count {
 		clients.Go(func() {
+			defer func() { ended <- struct{}{} }()
 			if err := m.runClient(ctx, plan, first+k, log, faults); err != nil {
 				failures[k] = fmt.Errorf("%s: %w (see %s)", clientName(first+k), err, log.Name())
 			}
 		})
 		_ = wire.Sleep(ctx, 5*time.Millisecond) // Starting takes the machine longer than that.
 	}
-	clients.Wait()
-	for _, failure := range failures {
-		if failure != nil {
-			return errors.Join(failure, faults.Close())
+	if plan.Start.IsZero() {
+		if err = m.startWhenReady(ctx, *plan, count, ended); err != nil {
+			cancel()
 		}
 	}
-	return faults.Close()
+	clients.Wait()
+	return errors.Join(cmp.Or(err, cmp.Or(failures...)), faults.Close())
+}
+
+// startWhenReady waits until each client has made its file of times, or one has ended.
+func (m Machine) startWhenReady(ctx context.Context, plan Plan, count int, ended chan struct{}) error {
+	ctx, cancel := context.WithTimeout(ctx, readyLimit)
+	defer cancel()
+	for len(ended) == 0 && len(filesIn([]string{m.Dir}, timesDir)) < count {
+		if err := wire.Sleep(ctx, lookEvery); err != nil {
+			return fmt.Errorf("waiting for the clients to get ready: %w", err)
+		}
+	}
+	plan.Start = time.Now().Add(notice + time.Duration(count)*time.Millisecond)
+	return plan.write(m.Dir)
 }
 
 func (m Machine) runClient(ctx context.Context, plan *Plan, index int, log *os.File, faults *history.Recorder) error {
@@ -152,7 +173,11 @@ func (m Machine) runClient(ctx context.Context, plan *Plan, index int, log *os.F
 	if victim == nil {
 		victim = player.Process
 	}
-	helpers.Go(func() { pauseAsPlanned(ctx, plan, index, victim, faults) })
+	helpers.Go(func() {
+		if plan, err := awaitStart(ctx, m.Dir); err == nil { // The client reports a failure.
+			pauseAsPlanned(ctx, plan, index, victim, faults)
+		}
+	})
 	return player.Wait()
 }
 

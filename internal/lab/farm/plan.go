@@ -14,6 +14,7 @@
 package farm
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,6 +27,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/history"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 const (
@@ -148,6 +150,28 @@ func ReadPlan(dir string) (*Plan, error) {
 		return nil, fmt.Errorf("the plan in %s: %w", dir, err)
 	}
 	return plan, plan.Validate()
+}
+
+// write replaces the plan in a directory at one stroke.
+func (p *Plan) write(dir string) error {
+	text, _ := json.Marshal(p) // Validate has refused the numbers that JSON lacks.
+	name := path.Join(dir, planFile)
+	if err := os.WriteFile(name+".new", text, 0o644); err != nil {
+		return err
+	}
+	return os.Rename(name+".new", name)
+}
+
+// awaitStart returns the plan in a directory once it has a start.
+func awaitStart(ctx context.Context, dir string) (*Plan, error) {
+	for {
+		if plan, err := ReadPlan(dir); err != nil || !plan.Start.IsZero() {
+			return plan, err
+		}
+		if err := wire.Sleep(ctx, lookEvery); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // begin returns when a phase begins, or with their number, when the last ends.
