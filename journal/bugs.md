@@ -379,6 +379,9 @@ writes and changes, not the reading of a snapshot.
 mount which overlaps that time, and is counted apart. It confirms nothing, as any error. `TestJudge` shows that EIO
 a nanosecond before or after, or on another mount, is still reported. The load, the faults and the seed are the same.
 A violation is now printed with the faults around it.
+A second reader accepted this. The allowance is new, but it ends within one 5 ms poll of the last thread, holds for
+one errno on one mount, and excuses no wrong answer or loss. The reader read the code and did not repeat the kills.
+
 ## A farm's clients were not ready in time
 
 **Symptom.** On a crowded machine, the test of `realmfs farm` failed with "not-ready".
