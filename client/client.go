@@ -34,7 +34,8 @@ import (
 )
 
 const (
-	defaultCacheBytes = 128 << 20
+	// DefaultCacheBytes stands in for a CacheBytes of 0.
+	DefaultCacheBytes = 128 << 20
 	defaultDirtyBytes = 64 << 20
 )
 
@@ -93,7 +94,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if config.CacheBytes < 0 || config.DirtyBytes < 0 {
 		return nil, fmt.Errorf("a client's memory limits cannot be negative: %w", syscall.EINVAL)
 	}
-	config.CacheBytes = cmp.Or(config.CacheBytes, defaultCacheBytes)
+	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.DirtyBytes = cmp.Or(config.DirtyBytes, defaultDirtyBytes)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	c := &Client{
@@ -232,7 +233,8 @@ type Counters struct {
 	SessionsLost     uint64 `json:"sessions_lost"`
 	DirtyBytes       int64  `json:"dirty_bytes"`
 	CachedBytes      int64  `json:"cached_bytes"`
-	Stuck            bool   `json:"stuck"` // Changes are refused until a loss is reported.
+	KernelInodes     int    `json:"kernel_inodes"` // Only a mount knows this.
+	Stuck            bool   `json:"stuck"`         // Changes are refused until a loss is reported.
 }
 
 // Counters returns the present counts.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +49,7 @@ else needs fusermount3, and gets a mount that is theirs alone.`,
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringSliceVar(&connect.Metas, "metas", nil, "the `ADDRESSES` of one or more meta nodes")
-	flags.Var((*byteCount)(&connect.CacheBytes), "cache", "memory for cached file data, besides the kernel's (default 128M)")
+	flags.Var((*byteCount)(&connect.CacheBytes), "cache", "memory for cached file data and inodes, besides the kernel's (default 128M)")
 	flags.Var((*byteCount)(&connect.DirtyBytes), "dirty", "memory for writes that are not yet committed (default 64M)")
 	flags.StringSliceVarP(&config.Options, "options", "o", nil, "mount `OPTIONS`, such as suid and dev, which are off by default")
 	flags.BoolVar(&config.StrictPaths, "strict-paths", false, "cache no names, so that stat and cd never lag; much slower")
@@ -66,6 +67,9 @@ func serveMount(ctx context.Context, connect client.Config, config mount.Config,
 	}
 	host, _ := os.Hostname()
 	connect.Name = fmt.Sprintf("%s pid %d %s", host, os.Getpid(), config.Dir)
+	cache := cmp.Or(connect.CacheBytes, client.DefaultCacheBytes)
+	config.TableBytes = cache / 8
+	connect.CacheBytes = cache - config.TableBytes
 	connecting, stop := context.WithTimeout(ctx, patience)
 	defer stop()
 	var err error

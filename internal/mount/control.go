@@ -49,4 +49,8 @@ func (r *request) Snapshots() ([]client.Snapshot, error) {
 	return r.client.Snapshots(r.ctx, client.Ref{Node: r.node.id})
 }
 
-func (r *request) Counters() client.Counters { return r.client.Counters() }
+func (r *request) Counters() client.Counters {
+	counters := r.client.Counters()
+	counters.KernelInodes, _ = r.table.count()
+	return counters
+}

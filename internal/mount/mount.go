@@ -38,8 +38,10 @@ type Config struct {
 	// StrictPaths keeps the kernel from caching names, so that even stat, chdir
 	// and O_PATH see the latest. Each step of each path then asks a shard.
 	StrictPaths bool
-	Trace       bool // Log every request of the kernel.
-	Log         *slog.Logger
+	// TableBytes is the memory for inodes that the kernel knows and does not use.
+	TableBytes int64
+	Trace      bool // Log every request of the kernel.
+	Log        *slog.Logger
 }
 
 // fileSystem answers the kernel. What it leaves out gets ENOSYS, and the kernel
@@ -80,6 +82,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("cannot mount %s (that takes /dev/fuse, and root or fusermount3): %w", dir, err)
 	}
 	owned.Go(f.evictDentries)
+	owned.Go(func() { f.prune(config.TableBytes) })
 	unmounted := make(chan struct{})
 	// Serve ends only when the kernel lets go, which a user of a detached mount
 	// can put off until this process exits. So nothing waits for it then.

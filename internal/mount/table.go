@@ -48,6 +48,8 @@ type node struct {
 	// second of two answers that cross.
 	unsureUntil time.Time
 	pages       pages
+	used        time.Time // When it was last looked up, or picked (prune.go).
+	picked      bool
 }
 
 func (n *node) keyOf(child client.Node) nodeKey {
@@ -224,6 +226,7 @@ func (t *table) reference(key nodeKey) *node {
 		t.byKey[key], t.byNumber[n.number] = n, n
 	}
 	n.lookups++
+	n.used, n.picked = time.Now(), false
 	return n
 }
 

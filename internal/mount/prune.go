@@ -1,0 +1,144 @@
+package mount
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+// The kernel forgets an inode that it does not use only when the machine is short
+// of memory, even if the file or its snapshot is long gone, and until then the
+// table must keep the node. So the mount asks it to let go of those that have been
+// idle longest. The table changes only by the FORGETs that follow, as it would
+// under memory pressure.
+
+const (
+	// nodeBytes is roughly what a node costs, with an edge and their places in the maps.
+	nodeBytes = 512
+	minNodes  = 1024
+	// pruneSample is how many nodes are compared at a time, with the table locked.
+	// A quarter of them go.
+	pruneSample = 2048
+	pruneEvery  = time.Second
+	// prunePause lets the FORGETs arrive.
+	prunePause = 5 * time.Millisecond
+	// pagesWorth makes a file that was opened count as used so much later, since its
+	// pages go with it. A walk of a big tree then costs no asset its place. So does
+	// a node that would not go, so that others get their turn.
+	pagesWorth = 10 * time.Minute
+)
+
+// notifier is the kernel, as the pruner sees it.
+type notifier interface {
+	PruneNotify(nodes []uint64) fuse.Status
+	EntryNotify(parent uint64, name string) fuse.Status
+}
+
+type pruner struct {
+	table  *table
+	kernel notifier
+	exists func(context.Context, client.Node) bool // True if in doubt.
+	limit  int
+}
+
+func (f *fileSystem) prune(tableBytes int64) {
+	exists := func(ctx context.Context, id client.Node) bool {
+		_, err := f.client.Stat(ctx, client.Ref{Node: id}, client.Latest)
+		return !isGone(err)
+	}
+	pruner{f.table, f.server, exists, max(int(tableBytes/nodeBytes), minNodes)}.run(f.ctx)
+}
+
+// run earns two tries with each new node, so that it comes to rest even if the
+// kernel lets go of nothing.
+func (p pruner) run(ctx context.Context) {
+	var tries, counted int
+	for pause := pruneEvery; wire.Sleep(ctx, pause) == nil; {
+		held, made := p.table.count()
+		tries, counted = min(tries+2*(made-counted), 2*held), made
+		if pause = pruneEvery; held <= p.limit || tries <= 0 {
+			continue
+		}
+		if idle, stubborn := p.table.pickIdle(); len(idle) > 0 {
+			p.shed(ctx, idle, stubborn)
+			tries, pause = tries-len(idle), prunePause
+		}
+	}
+}
+
+// shed takes away names only where that is harmless. Pruning always is, but Linux
+// has it only from 6.18, and it spares a directory in which a name was missed.
+// Invalidating a name would also detach a working directory or a mount point, so
+// that is kept for what no longer exists.
+func (p pruner) shed(ctx context.Context, idle, stubborn []*node) {
+	numbers := make([]uint64, len(idle))
+	for i, n := range idle {
+		numbers[i] = n.number
+	}
+	if p.kernel.PruneNotify(numbers) != fuse.OK {
+		stubborn = idle
+	}
+	for _, n := range stubborn {
+		if !p.exists(ctx, n.id) {
+			for _, at := range p.table.placesOf(n) {
+				p.kernel.EntryNotify(at.dir.number, at.name)
+			}
+		}
+	}
+}
+
+// count returns how many nodes there are, and how many there have ever been.
+func (t *table) count() (held, made int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.byNumber), int(t.last)
+}
+
+// pickIdle returns the least recently used of a random sample, and those among
+// them that were picked before. They go to the back of the line.
+func (t *table) pickIdle() (idle, stubborn []*node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now, looked := time.Now(), 0
+	for _, n := range t.byNumber {
+		if n.opens == 0 && len(n.dentries) == 0 && len(n.edges) > 0 {
+			idle = append(idle, n)
+		}
+		if looked++; looked == pruneSample {
+			break
+		}
+	}
+	slices.SortFunc(idle, func(a, b *node) int { return a.worth().Compare(b.worth()) })
+	idle = slices.DeleteFunc(idle[:(len(idle)+3)/4], func(n *node) bool { return now.Sub(n.used) < client.MaxAge })
+	for _, n := range idle {
+		if n.picked {
+			stubborn = append(stubborn, n)
+		}
+		n.used, n.picked = now, true
+	}
+	return idle, stubborn
+}
+
+func (n *node) worth() time.Time {
+	if n.pages.used || n.picked {
+		return n.used.Add(pagesWorth)
+	}
+	return n.used
+}
+
+// placesOf returns the names by which the kernel holds a node.
+func (t *table) placesOf(n *node) (places []place) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, e := range n.edges {
+		if e.isHeld() {
+			places = append(places, place{e.parent, e.name})
+		}
+	}
+	return places
+}

@@ -1,0 +1,102 @@
+package mount
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// toyKernel forgets what it is asked to. An old one cannot prune.
+type toyKernel struct {
+	table *table
+	old   bool
+}
+
+func (k toyKernel) PruneNotify(numbers []uint64) fuse.Status {
+	if k.old {
+		return fuse.ENOSYS
+	}
+	for _, number := range numbers {
+		k.table.forget(number, 1)
+	}
+	return fuse.OK
+}
+
+func (k toyKernel) EntryNotify(parent uint64, name string) fuse.Status {
+	k.table.forget(k.table.dentry(k.table.node(parent), name).child.number, 1)
+	return fuse.OK
+}
+
+// lookUp has the kernel look up the files of a snapshot, or with 0 the live ones.
+func (k toyKernel) lookUp(snapshot uint64, count int) (nodes []*node) {
+	for i := range count {
+		attr := client.Attr{Node: client.Node{Snapshot: snapshot, Ino: uint64(i+1)<<11 | 1}, Mode: syscall.S_IFREG}
+		nodes = append(nodes, k.table.enter(0, k.table.node(fuse.FUSE_ROOT_ID), fmt.Sprint(snapshot, "-", i), attr, &fuse.EntryOut{}))
+	}
+	return nodes
+}
+
+func (k toyKernel) wantKept(t *testing.T, nodes []*node) {
+	t.Helper()
+	for _, n := range nodes {
+		if len(k.table.placesOf(n)) == 0 {
+			t.Fatalf("the kernel was made to forget %+v", n.id)
+		}
+	}
+}
+
+// startPruner takes all snapshots for deleted, and counts the questions to the shards.
+func startPruner(t *testing.T, old bool) (toyKernel, *atomic.Int64) {
+	kernel, asked := toyKernel{newTable(true, true), old}, new(atomic.Int64)
+	exists := func(_ context.Context, id client.Node) bool {
+		asked.Add(1)
+		return id.Snapshot == 0
+	}
+	go pruner{kernel.table, kernel, exists, minNodes}.run(t.Context())
+	return kernel, asked
+}
+
+func TestTheTableStaysBoundedAndKeepsWhatIsInUse(t *testing.T) {
+	for _, old := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			kernel, _ := startPruner(t, old)
+			assets, opened := kernel.lookUp(0, 100), kernel.lookUp(1, 100)
+			for i := range assets {
+				kernel.table.purged(assets[i], client.Attr{})
+				kernel.table.countOpens(opened[i], 1)
+			}
+			time.Sleep(2500 * time.Millisecond)
+			for snapshot := range uint64(30) {
+				kernel.lookUp(2+snapshot, 1000)
+				time.Sleep(time.Second)
+			}
+			time.Sleep(5 * time.Second)
+			if held, made := kernel.table.count(); held > minNodes {
+				t.Errorf("an old kernel: %t; %d of %d nodes are left", old, held, made)
+			}
+			kernel.wantKept(t, assets)
+			kernel.wantKept(t, opened)
+		})
+	}
+}
+
+func TestAnOldKernelKeepsLiveNamesAndThePrunerRests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		kernel, asked := startPruner(t, true)
+		live := kernel.lookUp(0, 3*minNodes)
+		time.Sleep(time.Minute)
+		before := asked.Load()
+		time.Sleep(time.Minute)
+		if kernel.wantKept(t, live); before == 0 || asked.Load() != before {
+			t.Errorf("the shards were asked %d times in the first minute, and %d in both", before, asked.Load())
+		}
+	})
+}
