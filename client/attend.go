@@ -29,6 +29,7 @@ func (c *Client) interest(shard realm.Shard) *interest {
 
 // track is called whenever an inode may have come into use or gone out of it.
 func (c *Client) track(n *inode) {
+	c.takeMarkBack(n)
 	if !n.inUse() {
 		n.objects = objectmap.Map{Size: n.record.GetSize()}
 	}
@@ -82,7 +83,7 @@ func (c *Client) poll(s *session, shard realm.Shard) {
 		}
 		if err == nil && !s.ended {
 			c.heed(s, reply)
-			c.yieldLeases(shard, reply.Voided)
+			c.yieldLeases(shard, reply)
 			if reply.Flush != 0 && c.flushFor(s) == nil {
 				flushed = reply.Flush
 			}
@@ -99,9 +100,12 @@ func (c *Client) report(s *session, shard realm.Shard, flushed uint64) *pb.Atten
 	request := &pb.AttendRequest{
 		Header: c.header(shard, s.id, 0), Flushed: flushed, UnpinBelow: c.stamp().tick,
 		Leaving: !interest.active && len(interest.inodes)+len(interest.pins) == 0,
+		Marked:  s.commits, Voided: interest.voided,
 	}
-	for ino := range interest.inodes {
-		request.Open = append(request.Open, ino)
+	for ino, n := range interest.inodes {
+		if request.Open = append(request.Open, ino); n.unfinished || n.lease.state != unleased {
+			request.Unfinished = append(request.Unfinished, ino)
+		}
 	}
 	for pin := range interest.pins {
 		request.UnpinBelow = min(request.UnpinBelow, pin)

@@ -67,20 +67,19 @@ type Client struct {
 
 	// mu guards the fields below, and every session, inode, change and File. The
 	// unexported methods that take no context expect it held.
-	mu        sync.Mutex
-	closed    bool
-	session   *session  // Never nil. It may have ended.
-	beatAt    time.Time // When the last heartbeat that is over, answered or not, began.
-	space     Space
-	lingering map[*File]*time.Timer // Open handles that have given up a lease, and when they take it back.
-	saves     []byte                // For the next heartbeat.
-	counters  Counters
-	changed   signal // The session, the backlog or the holds have changed.
-	ticks     uint64 // See stamp.
-	backlog   backlog
-	waiters   waiters
-	holds     map[*File]*hold
-	silent    map[*File]bool // Handles that lost a write and have yet to say so.
+	mu       sync.Mutex
+	closed   bool
+	session  *session  // Never nil. It may have ended.
+	beatAt   time.Time // When the last heartbeat that is over, answered or not, began.
+	space    Space
+	saves    []byte // For the next heartbeat.
+	counters Counters
+	changed  signal // The session, the backlog or the holds have changed.
+	ticks    uint64 // See stamp.
+	backlog  backlog
+	waiters  waiters
+	holds    map[*File]*hold
+	silent   map[*File]bool // Handles that lost a write and have yet to say so.
 
 	inodes    map[Node]*inode
 	names     map[name]named
@@ -101,7 +100,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		config: config, cache: cache.New(config.CacheBytes),
 		poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
 		backlog: backlog{window: initialWindow},
-		holds:   map[*File]*hold{}, silent: map[*File]bool{}, lingering: map[*File]*time.Timer{},
+		holds:   map[*File]*hold{}, silent: map[*File]bool{},
 		inodes: map[Node]*inode{}, names: map[name]named{}, snapshots: map[uint64]time.Time{},
 		interests: map[realm.Shard]*interest{},
 	}

@@ -107,6 +107,10 @@ func (s *session) offer(batch []*entry) []*pb.Step {
 		}
 		for _, n := range e.releases {
 			changes.Releases = append(changes.Releases, n.node.Ino)
+			if n.mark = 0; n.unfinished {
+				changes.Unfinished = append(changes.Unfinished, n.node.Ino)
+				changes.Mark, n.mark = s.commits, s.commits
+			}
 		}
 		if len(e.releases) > 0 {
 			changes.Claims = &pb.Claims{Next: s.nextClaim, Pending: slices.Clone(s.claims)}

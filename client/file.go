@@ -161,7 +161,7 @@ func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*Fi
 		}
 		f = c.newFile(n, options)
 		f.waited = time.Since(began)
-		if f.created = true; e.orphaned {
+		if f.created, n.unfinished = true, request.Lease; e.orphaned {
 			f.drop()
 		}
 	})
@@ -189,7 +189,7 @@ func (f *File) check() error {
 // Sync commits everything that the client has written so far, in every file.
 //
 // A handle's first Sync is most often followed by its close, so that commit gives
-// up the lease too. One that writes on, or just stays open, takes the lease again.
+// up the lease too. One that writes on takes the lease again.
 func (f *File) Sync(ctx context.Context) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
@@ -210,10 +210,7 @@ func (f *File) confirm(ctx context.Context, done bool) error {
 	c.review(n)
 	began := time.Now()
 	err := c.barrier(ctx)
-	took := time.Since(began)
-	if f.waited += took; done {
-		f.reclaimLater(took)
-	}
+	f.waited += time.Since(began)
 	if f.lost != nil {
 		c.reported(f)
 		return f.lost
@@ -247,6 +244,9 @@ func (f *File) Close(ctx context.Context) error {
 	if f.closed {
 		return syscall.EBADF
 	}
+	if f.writable && f.inode.writers == 1 && f.flushed < f.writes {
+		f.inode.unfinished = false // This close is known to be the last, so it needs no mark.
+	}
 	err := f.flush(ctx)
 	if unlocking := f.dropLocks(ctx); err == nil {
 		err = unlocking
@@ -265,6 +265,7 @@ func (f *File) drop() {
 	if n.handles--; f.writable {
 		n.writers--
 	}
+	n.unfinished = n.unfinished && n.writers > 0
 	c.endHold(f)
 	c.reported(f)
 	c.review(n)

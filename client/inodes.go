@@ -39,6 +39,8 @@ type inode struct {
 	doubted uint64
 
 	handles, writers int
+	unfinished       bool   // It has been made or changed since it last had no writers.
+	mark             uint64 // The number of the mark that it has at its shard, or 0.
 	lease            lease
 	context          *pb.Context // The newest heard of.
 	changes          []*change   // Uncommitted, oldest first. Only while the lease is ours.
@@ -164,7 +166,7 @@ func (c *Client) attr(n *inode) Attr {
 	attr := Attr{
 		Node: n.node, Mode: r.Mode, UID: r.Uid, GID: r.Gid, Links: r.Links, Rdev: r.Rdev,
 		Size: r.Size, Allocated: r.Allocated, Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
-		Generation: r.Generation, Writing: r.Writer != 0, Expires: c.expiry(n.node, n.asOf),
+		Generation: r.Generation, Writing: r.Writer != 0 || len(r.OpenIn) > 0, Expires: c.expiry(n.node, n.asOf),
 	}
 	for _, ch := range n.changes {
 		attr.Size, attr.Mtime, attr.Ctime, attr.Dirty = ch.Size, ch.mtime, max(attr.Ctime, ch.mtime), true

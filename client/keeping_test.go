@@ -52,12 +52,11 @@ func TestASnapshotKnowsWhatWasOpenForWriting(t *testing.T) {
 		w.write(f, 0, []byte("half"))
 		w.ok(f.Sync(w.ctx))
 		w.equal("at once after its fsync, to its own client", writing(w.a), true)
+		w.equal("and to another", writing(w.b), true)
 		w.write(f, 4, []byte("more"))
 		w.ok(f.Flush(w.ctx)) // As when a child process exits.
-		time.Sleep(time.Second)
-		w.equal("a moment after the close of a duplicate", writing(w.b), true)
+		w.equal("at once after the close of a duplicate", writing(w.b), true)
 		w.ok(f.Close(w.ctx))
-		w.ok(w.a.Sync(w.ctx))
 		w.equal("when closed", writing(w.b), false)
 
 		w.equal("commits of a plain save", w.cost(func() {

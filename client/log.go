@@ -120,7 +120,7 @@ func (c *Client) change(s *session, f *File) *change {
 		ch.authors = append(ch.authors, f)
 	}
 	f.writes++
-	n.lease.used = true
+	n.lease.used, n.unfinished = true, true
 	return ch
 }
 

@@ -93,7 +93,7 @@ type Attr struct {
 	// inode and generation mean the same bytes.
 	Generation uint64
 	Dirty      bool
-	// Writing means that some client holds the write lease or, in a snapshot, held it.
+	// Writing means that some client has made or changed the file, and has yet to close it.
 	Writing bool
 	// Expires is until when the caller may cache it.
 	Expires time.Time

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -152,32 +153,28 @@ func (c *Client) restore(ctx context.Context, dir Ref, job *pb.Restore, options 
 	}
 	if job.Undo != nil {
 		for shard := range c.interests {
-			c.giveUpLeases(shard)
+			c.giveUpLeases(shard, nil) // The shard's word may come after the caller's next write.
 		}
 	}
 	return reply, err
 }
 
-// yieldLeases acts on a shard's word of when a rollback last voided a lease there.
-func (c *Client) yieldLeases(shard realm.Shard, voided uint64) {
-	if interest := c.interest(shard); voided > interest.voided {
-		interest.voided = voided
-		c.giveUpLeases(shard)
+// yieldLeases acts on a shard's word that a rollback has voided leases there.
+func (c *Client) yieldLeases(shard realm.Shard, reply *pb.AttendReply) {
+	if interest := c.interest(shard); reply.Voided > interest.voided {
+		interest.voided = reply.Voided
+		c.giveUpLeases(shard, reply.Spared)
 	}
 }
 
 // giveUpLeases makes the next write to each file ask the shard first. So a handle
 // whose lease is void gets an error before anything is accepted, and nothing is lost.
-func (c *Client) giveUpLeases(shard realm.Shard) {
-	for _, n := range c.interest(shard).inodes {
-		if n.lease.state == held || n.lease.state == acquiring {
+// The files that are spared come in order.
+func (c *Client) giveUpLeases(shard realm.Shard, spared []uint64) {
+	for ino, n := range c.interest(shard).inodes {
+		if _, kept := slices.BinarySearch(spared, ino); !kept && (n.lease.state == held || n.lease.state == acquiring) {
 			n.lease.yield = true
 			c.review(n)
-		}
-	}
-	for f := range c.lingering { // Those outside the rolled-back tree are still unfinished.
-		if f.inode.node.shard() == shard && f.inode.lease.state != unleased {
-			f.reclaimLater(maxReclaim)
 		}
 	}
 }

@@ -4,77 +4,63 @@ import (
 	"context"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/latency"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // A snapshot knows that a file is unfinished by its lease. But a handle gives that up
 // as soon as it seems to be done, to spare a plain save a commit, and the kernel does
-// not say which close is the last. So one that then stays open takes it back.
-const (
-	// It waits for reclaimFactor times as long as its commit took, so that on a busy
-	// machine a plain save still has time to close.
-	reclaimFactor = 4
-	minReclaim    = 10 * time.Millisecond
-	maxReclaim    = 250 * time.Millisecond
-)
+// not say which close is the last. So the release leaves a mark on a file that is still
+// open, and the client takes that back at the last close, without waiting.
 
-func (f *File) reclaimLater(took time.Duration) {
-	if f.closed {
+// finishPatience is how long a snapshot request waits for the shards to hear of closes.
+const finishPatience = 250 * time.Millisecond
+
+// takeMarkBack leaves a file that has a lease alone, since its release will say all.
+func (c *Client) takeMarkBack(n *inode) {
+	if n.mark == 0 || n.unfinished || n.lease.state != unleased {
 		return
 	}
-	c, delay := f.client, min(max(reclaimFactor*took, minReclaim), maxReclaim)
-	if timer := c.lingering[f]; timer != nil {
-		timer.Reset(delay)
+	s, shard, mark := c.session, n.node.shard(), &pb.Mark{Ino: n.node.Ino, Number: n.mark}
+	if n.mark = 0; s.ended {
 		return
 	}
-	c.lingering[f] = time.AfterFunc(delay, func() {
+	waiting, sending := s.finished[shard]
+	if s.finished[shard] = append(waiting, mark); !sending {
+		c.spawn(func() { c.sendFinished(s, shard) })
+	}
+}
+
+// sendFinished takes Client.mu.
+func (c *Client) sendFinished(s *session, shard realm.Shard) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(s.finished[shard]) > 0 && !s.ended {
+		request := &pb.FinishedRequest{Header: c.header(shard, s.id, 0), Marks: s.finished[shard]}
+		s.finished[shard] = nil
+		c.mu.Unlock()
+		_, _ = wire.Finished.Ask(s.ctx, c.router, shard, request) // The next poll says the same.
 		c.mu.Lock()
-		defer c.mu.Unlock()
-		f.reclaim()
-	})
-}
-
-func (f *File) reclaim() {
-	c := f.client
-	switch l := f.inode.lease; {
-	case f.closed || f.lost != nil || c.closed || c.session.ended:
-	case l.state == unleased:
-		c.requestLease(c.session, f.inode)
-	case l.state == releasing:
-		f.reclaimLater(maxReclaim)
 	}
+	delete(s.finished, shard)
+	s.told.raise()
 }
 
-// reclaimAll lets a snapshot that this client is about to take see its open files. It
-// does not wait for long, since a lease may be with a client that is paused.
-func (c *Client) reclaimAll(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, maxReclaim)
+// awaitFinished lets a snapshot that this client is about to take see its closes.
+func (c *Client) awaitFinished(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, finishPatience)
 	defer cancel()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var asked []*inode
-	for f, timer := range c.lingering {
-		if timer.Stop() {
-			f.reclaim()
-		}
-		asked = append(asked, f.inode)
-	}
-	for _, n := range asked {
-		for n.lease.state == acquiring {
-			if c.await(ctx, n.changed.next()) != nil {
-				return
-			}
-		}
+	for s := c.session; len(s.finished) > 0 && c.await(ctx, s.told.next()) == nil; {
 	}
 }
 
 // endSave notes, for the next heartbeat, how long a handle that wrote has waited.
 func (f *File) endSave() {
 	c := f.client
-	if timer := c.lingering[f]; timer != nil {
-		timer.Stop()
-		delete(c.lingering, f)
-	}
 	if f.flushed > 0 && len(c.saves) < latency.MaxPerReport {
 		c.saves = append(c.saves, latency.Encode(f.waited))
 	}

@@ -42,6 +42,10 @@ type session struct {
 	nextClaim uint64
 	claims    []uint64 // Of the requests for leases that are in flight.
 
+	// finished has a key for each shard that is being told of closes, with those that wait.
+	finished map[realm.Shard][]*pb.Mark
+	told     signal
+
 	attending  map[realm.Shard]bool
 	lastTicket uint64
 	tickets    map[uint64]bool // In flight.
@@ -63,7 +67,7 @@ func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 	}
 	s := &session{
 		id: realm.Session(reply.Session), abandoned: map[realm.Shard]uint64{},
-		attending: map[realm.Shard]bool{}, tickets: map[uint64]bool{},
+		attending: map[realm.Shard]bool{}, tickets: map[uint64]bool{}, finished: map[realm.Shard][]*pb.Mark{},
 	}
 	s.versions.Session = s.id
 	s.ctx, s.cancel = context.WithCancel(c.ctx)
@@ -233,7 +237,7 @@ func (c *Client) abandon(s *session) {
 				}
 			}
 		}
-		n.changes, n.locks, n.lease = nil, nil, lease{waiters: n.lease.waiters}
+		n.changes, n.locks, n.mark, n.lease = nil, nil, 0, lease{waiters: n.lease.waiters}
 		c.doubt(n)
 		c.track(n)
 		n.changed.raise()

@@ -50,7 +50,7 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Ref, name string, optio
 	if errno := realm.CheckSnapshotName([]byte(name)); errno != 0 {
 		return Snapshot{}, errno
 	}
-	c.reclaimAll(ctx)
+	c.awaitFinished(ctx)
 	snapshot := &pb.Snapshot{Dir: dir.Node.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID}
 	reply, err := c.changeSnapshots(ctx, dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		// A repeat must not start the wait for writers afresh.

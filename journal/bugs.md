@@ -404,3 +404,12 @@ name, which was then evicted. The next walk could pass that name just before, an
 **Two fixes, both taken out again.** Ending the excuse after a second (93bc6e5) let a slow `link` give ESTALE.
 Ending it with the call (59ba9b5) let 2 of 27 runs of "a file that is replaced all the time" give ESTALE, against
 none of 88 without it. The first of those commits has a unit test that shows the hole.
+
+## `snapshot frames` missed files that were open
+
+**Symptom.** The frames script failed when another script rolled back a tree on the same shard. A
+snapshot from another mount also missed an open frame for up to 250 ms after its first fsync.
+**Cause.** Only the lease said that a file was open, and clients gave it up in both cases.
+**Fix.** The commit that ends a lease leaves a mark ([unfinished-frames.md](unfinished-frames.md)). The
+rollback scripts run beside the frames script again, as they did at first.
+Tests: `TestARollbackElsewhereLeavesOpenFilesUnfinished`, `TestASnapshotKnowsWhatWasOpenForWriting`.

@@ -12,19 +12,27 @@ say which close is the last: a shell's `echo >&3` closes a duplicate, and so doe
 | Keep the lease until the last close | A third commit for each save. |
 | A flag that some later commit clears | A frame that is finished would look open for a while, on every save. |
 | Ask the clients at the snapshot | A snapshot waits for no client (P5). |
-| **Take the lease back if the handle stays open** | Chosen. It leaves a short blind spot. |
+| Take the lease back if the handle stays open | Built first. It left a blind spot of 10 to 250 ms. |
+| **A mark that the releasing commit sets, and a message clears** | Chosen. |
 
-**Wrong guess.** We first waited 250 ms, thinking that nobody takes a snapshot so soon after. The first
-trial by hand did: starting the `realmfs` command from a shell that has the frame open is itself such a
-close. Now the wait is four times as long as the handle's commit took, from 10 to 250 ms, and a client
-that takes a snapshot first takes back its own leases. In the main job without held files, at 40 saves a
-second on three cores of a busy machine, none of 327 saves took a lease back.
+**Wrong guess.** We first took the lease back after 250 ms, thinking that nobody takes a snapshot so soon
+after. The first trial by hand did: starting the `realmfs` command from a shell that has the frame open
+is itself such a close. Shortening the wait only made the wrong answer rarer.
+
+**The mark.** The commit that gives up the lease says whether the file is still open, so there is no
+instant between the two. What had spoken against a flag was clearing it: promptly takes a third commit,
+and lazily makes finished frames look open. But nobody reads the flag except a snapshot. So the last
+close sends the shard's leader a message, which it only keeps in memory, and the leader puts what it has
+heard into the very command that brings the next snapshot, or into one at its next tick. A save still
+takes two commits and waits for nothing new. It costs one more small call and one more write of the
+inode. The message races only with a snapshot request, which has the timeline's commit to go through
+first. Each poll lists the files that are unfinished, so a new leader makes up for what the old one lost.
 
 **The warning at `create` is bounded** by 100 ms, once it has seen 1,000 names. On a tree of 50,000
 files `create` took 0.12 s and said that it had checked only a part; `frames` took 2.0 s. A directory
 that was not read to its end is left out, since half a listing shows gaps that are none.
 
-**A rollback hid open frames.** It makes every client on its shards give up all leases, and nobody took them
-back; the end-to-end test met this once, beside a test of rollbacks. Handles that have confirmed something now
-do. One that has not looks finished until its next write. That is still a gap: the test met it
-too, and now runs when no rollback does. The cure is for the shard to name the leases that it voided.
+**A rollback hid open frames.** It made every client on its shards give up all leases; the end-to-end test
+met this beside a test of rollbacks, and for a while we ran the two apart, which cured nothing. Now the
+shard lists the leases that are left, and any that a client gives up leaves a mark. Listing those that
+were voided would do too, but a lease that is missed must be given up, not kept.

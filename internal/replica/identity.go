@@ -35,7 +35,7 @@ import (
 //
 //	| version (4) | pb.MetaIdentity | CRC-32 of all before it (4) |
 const (
-	formatVersion = 3
+	formatVersion = 4
 
 	dataDir      = "raft"
 	identityFile = "identity"

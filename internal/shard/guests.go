@@ -219,7 +219,20 @@ func (g *guests) tellPushed(ctx context.Context) {
 	}
 }
 
-// announce tells everyone if a rollback has voided leases. It does not know whose.
+// leased returns the files whose leases a session has, and has been told of.
+func (g *guests) leased(m *Machine, id realm.Session) (files []uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for ino := range g.guest(id).pins {
+		if m.leases[ino].session == id {
+			files = append(files, uint64(ino))
+		}
+	}
+	slices.Sort(files)
+	return files
+}
+
+// announce tells everyone if a rollback has voided leases.
 func (g *guests) announce(voided uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

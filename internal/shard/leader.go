@@ -40,6 +40,7 @@ type leader struct {
 	writers  turns[realm.Ino]
 	guests   *guests
 	courier  courier
+	closed   closedFiles
 
 	preparedTicks map[*pb.Prepared]int // Only abortStalled uses this.
 	firstOrphan   kv.Key               // None comes before it. Only reap uses this.
@@ -65,6 +66,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	// These are apart because each may wait for other nodes.
 	l.tasks.Go(func() { l.everyTick(l.noteIndex, l.sendNotices) })
 	l.tasks.Go(func() { l.everyTick(l.abortStalled, l.tendGuests) })
+	l.tasks.Go(func() { l.everyTick(l.removeMarks) })
 	l.everyTick(l.reap)
 	l.tasks.Wait()
 }
@@ -105,7 +107,13 @@ func (l *leader) follow() {
 		})
 		news, err := wire.Follow.Ask(l.ctx, l.router, realm.Timeline, request)
 		if err == nil && (len(news.Events) > 0 || news.Seed != nil) {
-			err = l.run(l.ctx, &pb.ShardCommand{What: &pb.ShardCommand_Advance{Advance: news}})
+			command := &pb.ShardCommand{What: &pb.ShardCommand_Advance{Advance: news}}
+			if hasSnapshot(news.Events) {
+				command.Finished = l.closed.list()
+			}
+			if err = l.run(l.ctx, command); err == nil {
+				l.closed.forget(command.Finished)
+			}
 		}
 		if err != nil {
 			_ = wire.Sleep(l.ctx, tick)

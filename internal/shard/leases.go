@@ -77,15 +77,25 @@ func (l *leader) attend(ctx context.Context, request *pb.AttendRequest) (reply *
 	}
 	poll, done := l.poll(ctx)
 	defer done()
+	if err := l.checkMarks(poll, request); err != nil {
+		return nil, err
+	}
 	reply = l.guests.attend(poll, request)
+	if reply.Voided > request.Voided {
+		l.group.View(func(pebble.Reader) { reply.Spared = l.guests.leased(l.machine, session) })
+	}
 	reply.Position = l.position.Load()
 	return reply, nil
+}
+
+func hasSnapshot(events []*pb.Event) bool {
+	return slices.ContainsFunc(events, func(event *pb.Event) bool { return event.GetCreated() != nil })
 }
 
 // pushContexts tells the writers in a realm of its new snapshot. Nothing waits
 // for them to hear: the context only lets the stores clone early.
 func (l *leader) pushContexts(state pebble.Reader, events []*pb.Event) {
-	if !slices.ContainsFunc(events, func(event *pb.Event) bool { return event.GetCreated() != nil }) {
+	if !hasSnapshot(events) {
 		return
 	}
 	r := l.machine.records.Read(state)

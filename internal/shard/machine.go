@@ -15,6 +15,7 @@
 //	s session                  pb.ShardSession, while the session lives
 //	p session                  pb.Prepared: an undecided part, and its locks
 //	l ino                      empty: the file is leased
+//	w session ino              the number of the mark: the file is open for writing there
 //	k ino                      pb.Locks
 //	K session ino              empty: the session has locks on the file
 //	x index ino                pb.Remains: an orphan since that Raft index
@@ -46,7 +47,7 @@ const trimBudget = 32
 
 // keys holds the prefixes that the package comment lists.
 type keys struct {
-	records, totals, sessions, prepared, leases, locks, lockers, orphans, queues, cluster, restores kv.Key
+	records, totals, sessions, prepared, leases, marks, locks, lockers, orphans, queues, cluster, restores kv.Key
 }
 
 // Machine is a shard's replicated state.
@@ -59,6 +60,7 @@ type Machine struct {
 	sessions map[realm.Session]*pb.ShardSession
 	prepared map[realm.Session]*pb.Prepared
 	leases   map[realm.Ino]lease
+	marks    map[realm.Session]map[realm.Ino]uint64
 	queues   map[queueID]queue
 	cluster  *placement.Map
 	restores map[uint64]*pb.Restore
@@ -77,7 +79,7 @@ func NewMachine(id realm.Shard) *Machine {
 	return &Machine{id: id, keys: keys{
 		records: p.Byte('r'), totals: p.Byte('c'), sessions: p.Byte('s'), prepared: p.Byte('p'), leases: p.Byte('l'),
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
-		restores: p.Byte('j'),
+		restores: p.Byte('j'), marks: p.Byte('w'),
 	}}
 }
 
@@ -99,6 +101,7 @@ func (m *Machine) load(state pebble.Reader) {
 		inode := m.records.Read(state).Inode(realm.Ino(key.LastUint()), realm.Live)
 		m.leases[realm.Ino(inode.Ino)] = lease{realm.Session(inode.Writer), inode.Parents}
 	}
+	m.loadMarks(state)
 	m.loadQueues(state)
 	m.loadRestores(state)
 	m.cluster = saved.Map(state, m.keys.cluster)
@@ -125,7 +128,11 @@ func (m *Machine) Apply(state *pebble.Batch, index uint64, encoded []byte) any {
 	m.totals.Index = index
 	u := &update{Machine: m, Writer: m.records.Write(state, realm.Position(m.totals.Position)), state: state}
 	defer u.finish()
-	switch what := kv.Decode[pb.ShardCommand](encoded).What.(type) {
+	command := kv.Decode[pb.ShardCommand](encoded)
+	for _, mark := range command.Finished {
+		u.unmark(realm.Session(mark.Session), realm.Ino(mark.Ino), mark.Number)
+	}
+	switch what := command.What.(type) {
 	case *pb.ShardCommand_Advance:
 		if page := what.Advance.Seed; page != nil {
 			u.seed(page)
@@ -207,7 +214,10 @@ func (u *update) endSession(id realm.Session) {
 	kv.Delete(u.state, u.keys.sessions.Uint(uint64(id)))
 	u.unprepare(id)
 	for _, ino := range slices.Sorted(maps.Keys(u.leases)) {
-		u.release(id, ino)
+		u.release(id, ino, nil)
+	}
+	for _, ino := range slices.Sorted(maps.Keys(u.marks[id])) {
+		u.unmark(id, ino, u.marks[id][ino])
 	}
 	u.dropLocks(id)
 }
@@ -231,12 +241,12 @@ func (u *update) acquire(session realm.Session, ino realm.Ino, claim uint64) any
 	return &pb.Empty{}
 }
 
-func (u *update) release(session realm.Session, ino realm.Ino) *pb.Inode {
+func (u *update) release(session realm.Session, ino realm.Ino, changes *pb.Changes) *pb.Inode {
 	if u.leases[ino].session != session {
 		return nil
 	}
 	inode := u.Edit(ino)
-	inode.Writer = 0
+	u.endLease(inode, changes)
 	u.putInode(inode)
 	return inode
 }

@@ -121,10 +121,10 @@ func (u *update) carryOut(session realm.Session, part *pb.Part, made *pb.Inode) 
 	}
 	if changes := part.Changes; changes != nil {
 		for _, file := range changes.Files {
-			note(u.changeFile(file, slices.Contains(changes.Releases, file.Ino), part.Time))
+			note(u.changeFile(file, changes, part.Time))
 		}
 		for _, ino := range changes.Releases {
-			note(u.release(session, realm.Ino(ino)))
+			note(u.release(session, realm.Ino(ino), changes))
 		}
 		if changes.Claims != nil {
 			u.sessions[session].Claims = changes.Claims
@@ -177,7 +177,7 @@ func (u *update) editLink(edit *pb.Part_LinkEdit, time int64) *pb.Inode {
 	return inode
 }
 
-func (u *update) changeFile(change *pb.FileChange, release bool, time int64) *pb.Inode {
+func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) *pb.Inode {
 	file := u.Edit(realm.Ino(change.Ino))
 	// Objects are put before the rest is cut, so that one that is replaced leaves
 	// no shortened record behind, and its clone is counted as what it is.
@@ -201,8 +201,8 @@ func (u *update) changeFile(change *pb.FileChange, release bool, time int64) *pb
 	}
 	file.Size, file.Mtime, file.Ctime = change.Size, change.Mtime, time
 	file.Generation++
-	if release {
-		file.Writer = 0
+	if slices.Contains(all.Releases, file.Ino) {
+		u.endLease(file, all)
 	}
 	u.putInode(file)
 	return file

@@ -53,13 +53,22 @@ func (u *update) restoring(news *pb.Restoring) {
 	}
 }
 
+// voidLeases also stops the handles that have only a mark from writing on.
 func (u *update) voidLeases(job *pb.Restore) {
-	for _, ino := range slices.Sorted(maps.Keys(u.leases)) {
-		if within(u.Reader, job, ino, u.leases[ino].parents) {
-			inode := u.Edit(ino)
-			inode.Writer, inode.Voided = 0, max(inode.Voided, uint64(u.Now))
+	files := slices.Collect(maps.Keys(u.leases))
+	for _, marked := range u.marks {
+		files = slices.AppendSeq(files, maps.Keys(marked))
+	}
+	slices.Sort(files)
+	for _, ino := range slices.Compact(files) {
+		if inode := u.Inode(ino, realm.Live); inode != nil && within(u.Reader, job, ino, inode.Parents) {
+			if inode = u.Edit(ino); inode.Writer != 0 {
+				// The undo snapshot is about to hold the file, as far as it had got.
+				u.endLease(inode, &pb.Changes{Unfinished: []uint64{inode.Ino}})
+				u.totals.Voided = uint64(u.Now)
+			}
+			inode.Voided = max(inode.Voided, uint64(u.Now))
 			u.putInode(inode)
-			u.totals.Voided = uint64(u.Now)
 		}
 	}
 }
@@ -189,7 +198,7 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (cop
 			return 0
 		}
 		inode.Ino, inode.Ctime, inode.Parents, inode.Name, inode.Context = edit.To, job.Time, nil, nil, nil
-		inode.Writer, inode.Voided, inode.Revision, inode.Allocated = 0, 0, 0, 0
+		inode.Writer, inode.Voided, inode.Revision, inode.Allocated, inode.OpenIn = 0, 0, 0, 0, nil
 		u.totals.Inodes++
 	}
 	for object := range u.Objects(from, first, objectCount(inode.Size), at) {

@@ -68,6 +68,7 @@ var (
 	Named       = Method[pb.NamedRequest, pb.NamedReply]{ID: 48, Who: Inspectors}
 	ShardStatus = Method[pb.ShardStatusRequest, pb.ShardStatus]{ID: 49, Who: Everyone}
 	Audit       = Method[pb.AuditRequest, pb.AuditReply]{ID: 50, Who: Inspectors}
+	Finished    = Method[pb.FinishedRequest, pb.Empty]{ID: 51, Who: Writers}
 )
 
 // Served by stores.

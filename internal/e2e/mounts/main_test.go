@@ -64,17 +64,12 @@ func TestMounts(t *testing.T) {
 		})
 	}
 	var playing sync.WaitGroup
-	var alone []scenario
 	for _, s := range slices.Concat(scripts(t, cluster), slowScenarios) {
-		if strings.HasPrefix(s.name, "rollback") { // It would hide the open files of "frames": a known defect.
-			alone = append(alone, s)
-		} else {
-			playing.Go(func() { play(s) })
-		}
+		playing.Go(func() { play(s) })
 	}
 	playing.Wait()
 	// These count calls or descriptors, or race the kernel's timeouts.
-	for _, s := range slices.Concat(alone, pathScenarios, fileScenarios, lockScenarios, snapshotScenarios) {
+	for _, s := range slices.Concat(pathScenarios, fileScenarios, lockScenarios, snapshotScenarios) {
 		play(s)
 	}
 	t.Run("a walk that is held up is still checked", func(t *testing.T) { testHeldUpWalk(t, cluster) })

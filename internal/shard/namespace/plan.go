@@ -72,7 +72,7 @@ func (p *Plan) changes(all *pb.Changes) {
 	on := func(shard realm.Shard) *pb.Changes {
 		part := p.part(shard)
 		if part.Changes == nil {
-			part.Changes = &pb.Changes{Settled: all.Settled, Claims: all.Claims}
+			part.Changes = &pb.Changes{Settled: all.Settled, Claims: all.Claims, Unfinished: all.Unfinished, Mark: all.Mark}
 		}
 		return part.Changes
 	}

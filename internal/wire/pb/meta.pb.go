@@ -1587,6 +1587,7 @@ type ShardCommand struct {
 	//	*ShardCommand_Delivered_
 	//	*ShardCommand_Edits
 	What          isShardCommand_What `protobuf_oneof:"what"`
+	Finished      []*Mark             `protobuf:"bytes,70,rep,name=finished,proto3" json:"finished,omitempty"` // These go first.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1696,6 +1697,13 @@ func (x *ShardCommand) GetEdits() *EditsRequest {
 		if x, ok := x.What.(*ShardCommand_Edits); ok {
 			return x.Edits
 		}
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetFinished() []*Mark {
+	if x != nil {
+		return x.Finished
 	}
 	return nil
 }
@@ -2982,7 +2990,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
-	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xc4\x06\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xef\x06\n" +
 	"\fShardCommand\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
 	"\x06commit\x18\x02 \x01(\v2\x16.realmfs.CommitRequestH\x00R\x06commit\x12-\n" +
@@ -2991,7 +2999,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x04reap\x18\x05 \x01(\v2\x1a.realmfs.ShardCommand.ReapH\x00R\x04reap\x12$\n" +
 	"\x04trim\x18\x06 \x01(\v2\x0e.realmfs.EmptyH\x00R\x04trim\x12?\n" +
 	"\tdelivered\x18\a \x01(\v2\x1f.realmfs.ShardCommand.DeliveredH\x00R\tdelivered\x12-\n" +
-	"\x05edits\x18( \x01(\v2\x15.realmfs.EditsRequestH\x00R\x05edits\x1ag\n" +
+	"\x05edits\x18( \x01(\v2\x15.realmfs.EditsRequestH\x00R\x05edits\x12)\n" +
+	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x1ag\n" +
 	"\aAcquire\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
@@ -3117,10 +3126,11 @@ var file_meta_proto_goTypes = []any{
 	(*Schedule)(nil),                       // 56: realmfs.Schedule
 	(*CommitRequest)(nil),                  // 57: realmfs.CommitRequest
 	(*EditsRequest)(nil),                   // 58: realmfs.EditsRequest
-	(*Outcome)(nil),                        // 59: realmfs.Outcome
-	(*Claims)(nil),                         // 60: realmfs.Claims
-	(*Lock)(nil),                           // 61: realmfs.Lock
-	(*Entry)(nil),                          // 62: realmfs.Entry
+	(*Mark)(nil),                           // 59: realmfs.Mark
+	(*Outcome)(nil),                        // 60: realmfs.Outcome
+	(*Claims)(nil),                         // 61: realmfs.Claims
+	(*Lock)(nil),                           // 62: realmfs.Lock
+	(*Entry)(nil),                          // 63: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
 	37, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
@@ -3178,24 +3188,25 @@ var file_meta_proto_depIdxs = []int32{
 	38, // 52: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
 	35, // 53: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
 	58, // 54: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	29, // 55: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	59, // 56: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	11, // 57: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	2,  // 58: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	60, // 59: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	61, // 60: realmfs.Locks.locks:type_name -> realmfs.Lock
-	41, // 61: realmfs.Remains.inode:type_name -> realmfs.Inode
-	44, // 62: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	62, // 63: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	2,  // 64: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	39, // 65: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	33, // 66: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	36, // 67: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	59, // 55: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	29, // 56: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	60, // 57: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	11, // 58: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	2,  // 59: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	61, // 60: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	62, // 61: realmfs.Locks.locks:type_name -> realmfs.Lock
+	41, // 62: realmfs.Remains.inode:type_name -> realmfs.Inode
+	44, // 63: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	63, // 64: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	2,  // 65: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	39, // 66: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	33, // 67: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	36, // 68: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

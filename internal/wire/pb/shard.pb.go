@@ -69,7 +69,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{27, 0}
+	return file_shard_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type JudgeReply_Verdict int32
@@ -118,7 +118,7 @@ func (x JudgeReply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JudgeReply_Verdict.Descriptor instead.
 func (JudgeReply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{30, 0}
+	return file_shard_proto_rawDescGZIP(), []int{32, 0}
 }
 
 // Header opens every request to a shard. The shard catches up with `position`,
@@ -979,10 +979,14 @@ type AttendRequest struct {
 	// Every live inode of this shard that the session has open. Other pins end
 	// if their Header.pin is below `unpin_below`, which the client keeps at or
 	// below that of each request whose reply it has not yet dealt with.
-	Open          []uint64 `protobuf:"varint,2,rep,packed,name=open,proto3" json:"open,omitempty"`
-	UnpinBelow    uint64   `protobuf:"varint,3,opt,name=unpin_below,json=unpinBelow,proto3" json:"unpin_below,omitempty"`
-	Flushed       uint64   `protobuf:"varint,4,opt,name=flushed,proto3" json:"flushed,omitempty"` // The last AttendReply.flush that has been carried out.
-	Leaving       bool     `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"` // Answer at once: nothing is left to attend to.
+	Open       []uint64 `protobuf:"varint,2,rep,packed,name=open,proto3" json:"open,omitempty"`
+	UnpinBelow uint64   `protobuf:"varint,3,opt,name=unpin_below,json=unpinBelow,proto3" json:"unpin_below,omitempty"`
+	Flushed    uint64   `protobuf:"varint,4,opt,name=flushed,proto3" json:"flushed,omitempty"` // The last AttendReply.flush that has been carried out.
+	Leaving    bool     `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"` // Answer at once: nothing is left to attend to.
+	// Of its marks numbered up to `marked`, the session stands by those on these files.
+	Unfinished    []uint64 `protobuf:"varint,70,rep,packed,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Marked        uint64   `protobuf:"varint,71,opt,name=marked,proto3" json:"marked,omitempty"`
+	Voided        uint64   `protobuf:"varint,72,opt,name=voided,proto3" json:"voided,omitempty"` // The last AttendReply.voided.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1052,6 +1056,141 @@ func (x *AttendRequest) GetLeaving() bool {
 	return false
 }
 
+func (x *AttendRequest) GetUnfinished() []uint64 {
+	if x != nil {
+		return x.Unfinished
+	}
+	return nil
+}
+
+func (x *AttendRequest) GetMarked() uint64 {
+	if x != nil {
+		return x.Marked
+	}
+	return 0
+}
+
+func (x *AttendRequest) GetVoided() uint64 {
+	if x != nil {
+		return x.Voided
+	}
+	return 0
+}
+
+// Mark says that a session has a file open for writing. See Changes.unfinished.
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
+	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"` // It stands for the earlier ones too.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_shard_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Mark) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Mark) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *Mark) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// Finished takes back marks. It writes nothing, and Attend makes up for one that is lost.
+type FinishedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Marks         []*Mark                `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"` // Without their session.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishedRequest) Reset() {
+	*x = FinishedRequest{}
+	mi := &file_shard_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishedRequest) ProtoMessage() {}
+
+func (x *FinishedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishedRequest.ProtoReflect.Descriptor instead.
+func (*FinishedRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *FinishedRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *FinishedRequest) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 type AttendReply struct {
 	state    protoimpl.MessageState    `protogen:"open.v1"`
 	Position uint64                    `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1059,16 +1198,18 @@ type AttendReply struct {
 	Contexts []*AttendReply_NewContext `protobuf:"bytes,3,rep,name=contexts,proto3" json:"contexts,omitempty"`
 	// If not 0: commit the whole log, then at once attend with this as `flushed`.
 	Flush uint64 `protobuf:"varint,4,opt,name=flush,proto3" json:"flush,omitempty"`
-	// Leases from before this position may have been voided by a rollback. Giving
-	// them up keeps the client from accepting writes that it would lose.
-	Voided        uint64 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`
+	// When a rollback last voided a lease here. If that is news, the leases that the
+	// session still has are listed. Giving up the others keeps the client from
+	// accepting writes that it would lose.
+	Voided        uint64   `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`
+	Spared        []uint64 `protobuf:"varint,70,rep,packed,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttendReply) Reset() {
 	*x = AttendReply{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1221,7 @@ func (x *AttendReply) String() string {
 func (*AttendReply) ProtoMessage() {}
 
 func (x *AttendReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1234,7 @@ func (x *AttendReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendReply.ProtoReflect.Descriptor instead.
 func (*AttendReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AttendReply) GetPosition() uint64 {
@@ -1131,6 +1272,13 @@ func (x *AttendReply) GetVoided() uint64 {
 	return 0
 }
 
+func (x *AttendReply) GetSpared() []uint64 {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
+}
+
 // A commit offers the next steps of a session's log to the shard of the first
 // (see wire.Home). That shard carries out as many as it can alone, at least
 // one, and drives the first across shards if it has to. The client offers the
@@ -1151,7 +1299,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1311,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1324,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitRequest) GetHeader() *Header {
@@ -1217,7 +1365,7 @@ type CommitReply struct {
 
 func (x *CommitReply) Reset() {
 	*x = CommitReply{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1377,7 @@ func (x *CommitReply) String() string {
 func (*CommitReply) ProtoMessage() {}
 
 func (x *CommitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1390,7 @@ func (x *CommitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply.ProtoReflect.Descriptor instead.
 func (*CommitReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommitReply) GetPosition() uint64 {
@@ -1280,7 +1428,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1440,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1453,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Step) GetTime() int64 {
@@ -1463,7 +1611,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1623,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1636,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Outcome) GetErrno() uint32 {
@@ -1528,16 +1676,20 @@ type Changes struct {
 	// The session will commit no version numbered below this in a later step. It
 	// tells the shards of `files`, of `releases` and in `settle_on`, which then
 	// let go of the versions that it staged for them and abandoned.
-	Settled       uint64   `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
-	SettleOn      []uint32 `protobuf:"varint,4,rep,packed,name=settle_on,json=settleOn,proto3" json:"settle_on,omitempty"`
-	Claims        *Claims  `protobuf:"bytes,5,opt,name=claims,proto3" json:"claims,omitempty"` // With releases.
+	Settled  uint64   `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
+	SettleOn []uint32 `protobuf:"varint,4,rep,packed,name=settle_on,json=settleOn,proto3" json:"settle_on,omitempty"`
+	Claims   *Claims  `protobuf:"bytes,5,opt,name=claims,proto3" json:"claims,omitempty"` // With releases.
+	// The files among `releases` that stay open for writing. Each gets a mark with
+	// this number, which rises through the session, and the others lose theirs.
+	Unfinished    []uint64 `protobuf:"varint,70,rep,packed,name=unfinished,proto3" json:"unfinished,omitempty"`
+	Mark          uint64   `protobuf:"varint,71,opt,name=mark,proto3" json:"mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1701,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1714,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Changes) GetFiles() []*FileChange {
@@ -1600,6 +1752,20 @@ func (x *Changes) GetClaims() *Claims {
 	return nil
 }
 
+func (x *Changes) GetUnfinished() []uint64 {
+	if x != nil {
+		return x.Unfinished
+	}
+	return nil
+}
+
+func (x *Changes) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
 type FileChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
@@ -1614,7 +1780,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1792,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1805,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FileChange) GetIno() uint64 {
@@ -1694,7 +1860,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1872,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1885,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Staged) GetObject() *Object {
@@ -1753,7 +1919,7 @@ type Make struct {
 
 func (x *Make) Reset() {
 	*x = Make{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1931,7 @@ func (x *Make) String() string {
 func (*Make) ProtoMessage() {}
 
 func (x *Make) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1944,7 @@ func (x *Make) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Make.ProtoReflect.Descriptor instead.
 func (*Make) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Make) GetPlace() *Place {
@@ -1840,7 +2006,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +2018,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +2031,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Link) GetIno() uint64 {
@@ -1892,7 +2058,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2070,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2083,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Remove) GetPlace() *Place {
@@ -1946,7 +2112,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2124,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2137,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Rename) GetFrom() *Place {
@@ -2017,7 +2183,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2195,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2208,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetAttr) GetIno() uint64 {
@@ -2100,7 +2266,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2278,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2291,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26}
+	return file_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetXattr) GetIno() uint64 {
@@ -2179,7 +2345,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2357,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2370,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{27}
+	return file_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -2268,7 +2434,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2446,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2459,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{28}
+	return file_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetLock) GetIno() uint64 {
@@ -2328,7 +2494,7 @@ type JudgeRequest struct {
 
 func (x *JudgeRequest) Reset() {
 	*x = JudgeRequest{}
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2506,7 @@ func (x *JudgeRequest) String() string {
 func (*JudgeRequest) ProtoMessage() {}
 
 func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2519,7 @@ func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeRequest.ProtoReflect.Descriptor instead.
 func (*JudgeRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{29}
+	return file_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *JudgeRequest) GetHeader() *Header {
@@ -2380,7 +2546,7 @@ type JudgeReply struct {
 
 func (x *JudgeReply) Reset() {
 	*x = JudgeReply{}
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2558,7 @@ func (x *JudgeReply) String() string {
 func (*JudgeReply) ProtoMessage() {}
 
 func (x *JudgeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2571,7 @@ func (x *JudgeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeReply.ProtoReflect.Descriptor instead.
 func (*JudgeReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{30}
+	return file_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *JudgeReply) GetPosition() uint64 {
@@ -2437,7 +2603,7 @@ type NamedRequest struct {
 
 func (x *NamedRequest) Reset() {
 	*x = NamedRequest{}
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +2615,7 @@ func (x *NamedRequest) String() string {
 func (*NamedRequest) ProtoMessage() {}
 
 func (x *NamedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +2628,7 @@ func (x *NamedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedRequest.ProtoReflect.Descriptor instead.
 func (*NamedRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{31}
+	return file_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NamedRequest) GetHeader() *Header {
@@ -2497,7 +2663,7 @@ type NamedReply struct {
 
 func (x *NamedReply) Reset() {
 	*x = NamedReply{}
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2675,7 @@ func (x *NamedReply) String() string {
 func (*NamedReply) ProtoMessage() {}
 
 func (x *NamedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2688,7 @@ func (x *NamedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedReply.ProtoReflect.Descriptor instead.
 func (*NamedReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{32}
+	return file_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NamedReply) GetPosition() uint64 {
@@ -2555,7 +2721,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2733,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2746,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{33}
+	return file_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardStatusRequest) GetHeader() *Header {
@@ -2610,7 +2776,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2788,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2801,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{34}
+	return file_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardStatus) GetPosition() uint64 {
@@ -2712,7 +2878,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2890,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2903,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{35}
+	return file_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AuditRequest) GetHeader() *Header {
@@ -2758,7 +2924,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2936,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2949,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{36}
+	return file_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AuditReply) GetPosition() uint64 {
@@ -2817,7 +2983,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2995,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +3008,7 @@ func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendReply_NewContext.ProtoReflect.Descriptor instead.
 func (*AttendReply_NewContext) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13, 0}
+	return file_shard_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *AttendReply_NewContext) GetIno() uint64 {
@@ -2869,7 +3035,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +3047,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +3060,7 @@ func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged_Holder.ProtoReflect.Descriptor instead.
 func (*Staged_Holder) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20, 0}
+	return file_shard_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *Staged_Holder) GetStore() uint32 {
@@ -2977,20 +3143,33 @@ const file_shard_proto_rawDesc = "" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12)\n" +
 	"\aobjects\x18\x03 \x03(\v2\x0f.realmfs.ObjectR\aobjects\x12*\n" +
 	"\acontext\x18\x04 \x01(\v2\x10.realmfs.ContextR\acontext\x12\x16\n" +
-	"\x06wanted\x18\x05 \x01(\bR\x06wanted\"\xa1\x01\n" +
+	"\x06wanted\x18\x05 \x01(\bR\x06wanted\"\xf1\x01\n" +
 	"\rAttendRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x12\n" +
 	"\x04open\x18\x02 \x03(\x04R\x04open\x12\x1f\n" +
 	"\vunpin_below\x18\x03 \x01(\x04R\n" +
 	"unpinBelow\x12\x18\n" +
 	"\aflushed\x18\x04 \x01(\x04R\aflushed\x12\x18\n" +
-	"\aleaving\x18\x05 \x01(\bR\aleaving\"\xfa\x01\n" +
+	"\aleaving\x18\x05 \x01(\bR\aleaving\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18F \x03(\x04R\n" +
+	"unfinished\x12\x16\n" +
+	"\x06marked\x18G \x01(\x04R\x06marked\x12\x16\n" +
+	"\x06voided\x18H \x01(\x04R\x06voided\"J\n" +
+	"\x04Mark\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
+	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"_\n" +
+	"\x0fFinishedRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12#\n" +
+	"\x05marks\x18\x02 \x03(\v2\r.realmfs.MarkR\x05marks\"\x92\x02\n" +
 	"\vAttendReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\arecalls\x18\x02 \x03(\x04R\arecalls\x12;\n" +
 	"\bcontexts\x18\x03 \x03(\v2\x1f.realmfs.AttendReply.NewContextR\bcontexts\x12\x14\n" +
 	"\x05flush\x18\x04 \x01(\x04R\x05flush\x12\x16\n" +
-	"\x06voided\x18( \x01(\x04R\x06voided\x1aJ\n" +
+	"\x06voided\x18( \x01(\x04R\x06voided\x12\x16\n" +
+	"\x06spared\x18F \x03(\x04R\x06spared\x1aJ\n" +
 	"\n" +
 	"NewContext\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12*\n" +
@@ -3018,13 +3197,17 @@ const file_shard_proto_rawDesc = "" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12&\n" +
 	"\x06inodes\x18\x02 \x03(\v2\x0e.realmfs.InodeR\x06inodes\x12*\n" +
 	"\acontext\x18\x03 \x01(\v2\x10.realmfs.ContextR\acontext\x12)\n" +
-	"\bconflict\x18\x04 \x01(\v2\r.realmfs.LockR\bconflict\"\xb0\x01\n" +
+	"\bconflict\x18\x04 \x01(\v2\r.realmfs.LockR\bconflict\"\xe4\x01\n" +
 	"\aChanges\x12)\n" +
 	"\x05files\x18\x01 \x03(\v2\x13.realmfs.FileChangeR\x05files\x12\x1a\n" +
 	"\breleases\x18\x02 \x03(\x04R\breleases\x12\x18\n" +
 	"\asettled\x18\x03 \x01(\x04R\asettled\x12\x1b\n" +
 	"\tsettle_on\x18\x04 \x03(\rR\bsettleOn\x12'\n" +
-	"\x06claims\x18\x05 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\"\xa6\x01\n" +
+	"\x06claims\x18\x05 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18F \x03(\x04R\n" +
+	"unfinished\x12\x12\n" +
+	"\x04mark\x18G \x01(\x04R\x04mark\"\xa6\x01\n" +
 	"\n" +
 	"FileChange\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
@@ -3154,7 +3337,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                 // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),        // 1: realmfs.JudgeReply.Verdict
@@ -3171,107 +3354,111 @@ var file_shard_proto_goTypes = []any{
 	(*Claims)(nil),                 // 12: realmfs.Claims
 	(*AcquireReply)(nil),           // 13: realmfs.AcquireReply
 	(*AttendRequest)(nil),          // 14: realmfs.AttendRequest
-	(*AttendReply)(nil),            // 15: realmfs.AttendReply
-	(*CommitRequest)(nil),          // 16: realmfs.CommitRequest
-	(*CommitReply)(nil),            // 17: realmfs.CommitReply
-	(*Step)(nil),                   // 18: realmfs.Step
-	(*Outcome)(nil),                // 19: realmfs.Outcome
-	(*Changes)(nil),                // 20: realmfs.Changes
-	(*FileChange)(nil),             // 21: realmfs.FileChange
-	(*Staged)(nil),                 // 22: realmfs.Staged
-	(*Make)(nil),                   // 23: realmfs.Make
-	(*Link)(nil),                   // 24: realmfs.Link
-	(*Remove)(nil),                 // 25: realmfs.Remove
-	(*Rename)(nil),                 // 26: realmfs.Rename
-	(*SetAttr)(nil),                // 27: realmfs.SetAttr
-	(*SetXattr)(nil),               // 28: realmfs.SetXattr
-	(*Lock)(nil),                   // 29: realmfs.Lock
-	(*SetLock)(nil),                // 30: realmfs.SetLock
-	(*JudgeRequest)(nil),           // 31: realmfs.JudgeRequest
-	(*JudgeReply)(nil),             // 32: realmfs.JudgeReply
-	(*NamedRequest)(nil),           // 33: realmfs.NamedRequest
-	(*NamedReply)(nil),             // 34: realmfs.NamedReply
-	(*ShardStatusRequest)(nil),     // 35: realmfs.ShardStatusRequest
-	(*ShardStatus)(nil),            // 36: realmfs.ShardStatus
-	(*AuditRequest)(nil),           // 37: realmfs.AuditRequest
-	(*AuditReply)(nil),             // 38: realmfs.AuditReply
-	(*AttendReply_NewContext)(nil), // 39: realmfs.AttendReply.NewContext
-	(*Staged_Holder)(nil),          // 40: realmfs.Staged.Holder
-	(*Place)(nil),                  // 41: realmfs.Place
-	(*Entry)(nil),                  // 42: realmfs.Entry
-	(*Inode)(nil),                  // 43: realmfs.Inode
-	(*Object)(nil),                 // 44: realmfs.Object
-	(*Edge)(nil),                   // 45: realmfs.Edge
-	(*Snapshot)(nil),               // 46: realmfs.Snapshot
-	(*Context)(nil),                // 47: realmfs.Context
-	(*Xattr)(nil),                  // 48: realmfs.Xattr
-	(*Version)(nil),                // 49: realmfs.Version
+	(*Mark)(nil),                   // 15: realmfs.Mark
+	(*FinishedRequest)(nil),        // 16: realmfs.FinishedRequest
+	(*AttendReply)(nil),            // 17: realmfs.AttendReply
+	(*CommitRequest)(nil),          // 18: realmfs.CommitRequest
+	(*CommitReply)(nil),            // 19: realmfs.CommitReply
+	(*Step)(nil),                   // 20: realmfs.Step
+	(*Outcome)(nil),                // 21: realmfs.Outcome
+	(*Changes)(nil),                // 22: realmfs.Changes
+	(*FileChange)(nil),             // 23: realmfs.FileChange
+	(*Staged)(nil),                 // 24: realmfs.Staged
+	(*Make)(nil),                   // 25: realmfs.Make
+	(*Link)(nil),                   // 26: realmfs.Link
+	(*Remove)(nil),                 // 27: realmfs.Remove
+	(*Rename)(nil),                 // 28: realmfs.Rename
+	(*SetAttr)(nil),                // 29: realmfs.SetAttr
+	(*SetXattr)(nil),               // 30: realmfs.SetXattr
+	(*Lock)(nil),                   // 31: realmfs.Lock
+	(*SetLock)(nil),                // 32: realmfs.SetLock
+	(*JudgeRequest)(nil),           // 33: realmfs.JudgeRequest
+	(*JudgeReply)(nil),             // 34: realmfs.JudgeReply
+	(*NamedRequest)(nil),           // 35: realmfs.NamedRequest
+	(*NamedReply)(nil),             // 36: realmfs.NamedReply
+	(*ShardStatusRequest)(nil),     // 37: realmfs.ShardStatusRequest
+	(*ShardStatus)(nil),            // 38: realmfs.ShardStatus
+	(*AuditRequest)(nil),           // 39: realmfs.AuditRequest
+	(*AuditReply)(nil),             // 40: realmfs.AuditReply
+	(*AttendReply_NewContext)(nil), // 41: realmfs.AttendReply.NewContext
+	(*Staged_Holder)(nil),          // 42: realmfs.Staged.Holder
+	(*Place)(nil),                  // 43: realmfs.Place
+	(*Entry)(nil),                  // 44: realmfs.Entry
+	(*Inode)(nil),                  // 45: realmfs.Inode
+	(*Object)(nil),                 // 46: realmfs.Object
+	(*Edge)(nil),                   // 47: realmfs.Edge
+	(*Snapshot)(nil),               // 48: realmfs.Snapshot
+	(*Context)(nil),                // 49: realmfs.Context
+	(*Xattr)(nil),                  // 50: realmfs.Xattr
+	(*Version)(nil),                // 51: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	2,  // 0: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	41, // 1: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	42, // 2: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	43, // 3: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	44, // 4: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	43, // 1: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	44, // 2: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	45, // 3: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	46, // 4: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	2,  // 5: realmfs.StatRequest.header:type_name -> realmfs.Header
-	45, // 6: realmfs.StatRequest.trail:type_name -> realmfs.Edge
-	43, // 7: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	44, // 8: realmfs.StatReply.objects:type_name -> realmfs.Object
+	47, // 6: realmfs.StatRequest.trail:type_name -> realmfs.Edge
+	45, // 7: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	46, // 8: realmfs.StatReply.objects:type_name -> realmfs.Object
 	2,  // 9: realmfs.ListRequest.header:type_name -> realmfs.Header
-	45, // 10: realmfs.ListRequest.trail:type_name -> realmfs.Edge
-	42, // 11: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	43, // 12: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	43, // 13: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	47, // 10: realmfs.ListRequest.trail:type_name -> realmfs.Edge
+	44, // 11: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	45, // 12: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	45, // 13: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	2,  // 14: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	45, // 15: realmfs.SnapshotsRequest.trail:type_name -> realmfs.Edge
-	46, // 16: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	47, // 15: realmfs.SnapshotsRequest.trail:type_name -> realmfs.Edge
+	48, // 16: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,  // 17: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	43, // 18: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	44, // 19: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	47, // 20: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	45, // 18: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	46, // 19: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	49, // 20: realmfs.AcquireReply.context:type_name -> realmfs.Context
 	2,  // 21: realmfs.AttendRequest.header:type_name -> realmfs.Header
-	39, // 22: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
-	2,  // 23: realmfs.CommitRequest.header:type_name -> realmfs.Header
-	18, // 24: realmfs.CommitRequest.steps:type_name -> realmfs.Step
-	19, // 25: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	20, // 26: realmfs.Step.changes:type_name -> realmfs.Changes
-	23, // 27: realmfs.Step.make:type_name -> realmfs.Make
-	24, // 28: realmfs.Step.link:type_name -> realmfs.Link
-	25, // 29: realmfs.Step.remove:type_name -> realmfs.Remove
-	26, // 30: realmfs.Step.rename:type_name -> realmfs.Rename
-	27, // 31: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	28, // 32: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	30, // 33: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	43, // 34: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	47, // 35: realmfs.Outcome.context:type_name -> realmfs.Context
-	29, // 36: realmfs.Outcome.conflict:type_name -> realmfs.Lock
-	21, // 37: realmfs.Changes.files:type_name -> realmfs.FileChange
-	12, // 38: realmfs.Changes.claims:type_name -> realmfs.Claims
-	22, // 39: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	44, // 40: realmfs.Staged.object:type_name -> realmfs.Object
-	40, // 41: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	41, // 42: realmfs.Make.place:type_name -> realmfs.Place
-	41, // 43: realmfs.Link.place:type_name -> realmfs.Place
-	41, // 44: realmfs.Remove.place:type_name -> realmfs.Place
-	41, // 45: realmfs.Rename.from:type_name -> realmfs.Place
-	41, // 46: realmfs.Rename.to:type_name -> realmfs.Place
-	48, // 47: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,  // 48: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	29, // 49: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,  // 50: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	49, // 51: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,  // 52: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	2,  // 53: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	49, // 54: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	49, // 55: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 56: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 57: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	47, // 58: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	2,  // 22: realmfs.FinishedRequest.header:type_name -> realmfs.Header
+	15, // 23: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
+	41, // 24: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	2,  // 25: realmfs.CommitRequest.header:type_name -> realmfs.Header
+	20, // 26: realmfs.CommitRequest.steps:type_name -> realmfs.Step
+	21, // 27: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
+	22, // 28: realmfs.Step.changes:type_name -> realmfs.Changes
+	25, // 29: realmfs.Step.make:type_name -> realmfs.Make
+	26, // 30: realmfs.Step.link:type_name -> realmfs.Link
+	27, // 31: realmfs.Step.remove:type_name -> realmfs.Remove
+	28, // 32: realmfs.Step.rename:type_name -> realmfs.Rename
+	29, // 33: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	30, // 34: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	32, // 35: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	45, // 36: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	49, // 37: realmfs.Outcome.context:type_name -> realmfs.Context
+	31, // 38: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	23, // 39: realmfs.Changes.files:type_name -> realmfs.FileChange
+	12, // 40: realmfs.Changes.claims:type_name -> realmfs.Claims
+	24, // 41: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	46, // 42: realmfs.Staged.object:type_name -> realmfs.Object
+	42, // 43: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	43, // 44: realmfs.Make.place:type_name -> realmfs.Place
+	43, // 45: realmfs.Link.place:type_name -> realmfs.Place
+	43, // 46: realmfs.Remove.place:type_name -> realmfs.Place
+	43, // 47: realmfs.Rename.from:type_name -> realmfs.Place
+	43, // 48: realmfs.Rename.to:type_name -> realmfs.Place
+	50, // 49: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,  // 50: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	31, // 51: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,  // 52: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	51, // 53: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,  // 54: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	2,  // 55: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	51, // 56: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	51, // 57: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	2,  // 58: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 59: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	49, // 60: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3280,7 +3467,7 @@ func file_shard_proto_init() {
 		return
 	}
 	file_types_proto_init()
-	file_shard_proto_msgTypes[16].OneofWrappers = []any{
+	file_shard_proto_msgTypes[18].OneofWrappers = []any{
 		(*Step_Changes)(nil),
 		(*Step_Make)(nil),
 		(*Step_Link)(nil),
@@ -3290,15 +3477,15 @@ func file_shard_proto_init() {
 		(*Step_SetXattr)(nil),
 		(*Step_SetLock)(nil),
 	}
-	file_shard_proto_msgTypes[19].OneofWrappers = []any{}
-	file_shard_proto_msgTypes[25].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[21].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -468,7 +468,9 @@ type Inode struct {
 	Name []byte `protobuf:"bytes,40,opt,name=name,proto3" json:"name,omitempty"`
 	// Handles that were opened before this position may not write: a rollback took
 	// the lease, or the last name.
-	Voided        uint64 `protobuf:"varint,41,opt,name=voided,proto3" json:"voided,omitempty"`
+	Voided uint64 `protobuf:"varint,41,opt,name=voided,proto3" json:"voided,omitempty"`
+	// The sessions that have given up the lease, and still have the file open for writing.
+	OpenIn        []uint64 `protobuf:"varint,70,rep,packed,name=open_in,json=openIn,proto3" json:"open_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,6 +643,13 @@ func (x *Inode) GetVoided() uint64 {
 		return x.Voided
 	}
 	return 0
+}
+
+func (x *Inode) GetOpenIn() []uint64 {
+	if x != nil {
+		return x.OpenIn
+	}
+	return nil
 }
 
 type Entry struct {
@@ -1611,7 +1620,7 @@ const file_types_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xf5\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x8e\x04\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1635,7 +1644,8 @@ const file_types_proto_rawDesc = "" +
 	"\acontext\x18\x11 \x01(\v2\x10.realmfs.ContextR\acontext\x12\x1c\n" +
 	"\tallocated\x18\x12 \x01(\x04R\tallocated\x12\x12\n" +
 	"\x04name\x18( \x01(\fR\x04name\x12\x16\n" +
-	"\x06voided\x18) \x01(\x04R\x06voided\"A\n" +
+	"\x06voided\x18) \x01(\x04R\x06voided\x12\x17\n" +
+	"\aopen_in\x18F \x03(\x04R\x06openIn\"A\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +

@@ -4,10 +4,13 @@ for n in 1001 1002 1003 1006 1009; do echo pixels >render/beauty.$n.exr; done
 echo scene >comp_v001.nk
 echo scene >comp_v003.nk
 : >render/beauty.1007.exr
-# The shell closes a duplicate after each echo, so the lease has to be taken back.
+# The shell closes a duplicate after each echo, which gives up the lease and leaves a mark.
 exec 3>render/beauty.1008.exr 4>render.log
 echo half >&3
 fails 'being written 1008' realmfs snapshot frames . "$(mkdir .snap/now && echo now)"
+echo more >&3
+mkdir "$B/shot/.snap/at-once"
+fails 'being written 1008' realmfs snapshot frames . at-once
 taken=1
 until [[ $(realmfs snapshot create "$B/shot" s$taken 2>&1) == *'missing 1004-1005; empty 1007; still being written 1008' ]]; do
   ((++taken < 50))

@@ -1,0 +1,109 @@
+package client_test
+
+import (
+	"fmt"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// unfinished has client b take a snapshot, and reports whether that caught a file open.
+func (w *world) unfinished(path string) bool {
+	w.t.Helper()
+	name := fmt.Sprint(".snap/", len(w.snapshotsOf("/")))
+	w.mkdir(w.b, name)
+	return w.stat(w.b, name+"/"+path).Writing
+}
+
+func (w *world) halfSaved(c *client.Client, path string) *client.File {
+	w.t.Helper()
+	f := w.open(c, path, create)
+	w.write(f, 0, []byte("half"))
+	w.ok(f.Sync(w.ctx))
+	return f
+}
+
+func TestARollbackElsewhereLeavesOpenFilesUnfinished(t *testing.T) {
+	run(t, func(w *world) {
+		w.save(w.a, "victim", []byte("old"))
+		w.mkdir(w.a, ".snap/old")
+		victim, empty, synced := w.open(w.a, "victim", create), w.open(w.a, "empty", create), w.halfSaved(w.a, "synced")
+		w.write(victim, 0, []byte("new"))
+		w.ok(w.a.Sync(w.ctx))
+		rollBack := func(c *client.Client, name string) client.Snapshot {
+			undo, err := c.Rollback(w.ctx, client.Place{Dir: client.Root, Name: name}, w.snapshotsOf("/")[0], client.RestoreOptions{})
+			w.ok(err)
+			time.Sleep(5 * time.Second)
+			w.equal("with nothing written", w.unfinished("empty"), true)
+			w.equal("after an fsync", w.unfinished("synced"), true)
+			return undo
+		}
+		w.equal("commits, which give up the void lease", w.cost(func() {
+			undo := rollBack(w.b, "victim")
+			w.equal("in the undo snapshot", w.stat(w.b, ".snap/"+undo.Name+"/victim").Writing, true)
+		}).Commits, 1)
+		w.within(0, func() { w.write(empty, 0, nil) }) // It has kept its lease.
+		w.equal("the copy that came back", w.unfinished("victim"), false)
+		w.fails(second(victim.WriteAt(w.ctx, []byte("x"), 0)), syscall.ESTALE)
+		rollBack(w.a, "victim")
+		w.ok(empty.Close(w.ctx))
+		w.ok(synced.Close(w.ctx))
+		time.Sleep(10 * time.Millisecond)
+		w.equal("when closed", w.unfinished("empty") || w.unfinished("synced"), false)
+	})
+}
+
+func TestAFileIsUnfinishedUntilEachWriterHasClosedOrEnded(t *testing.T) {
+	run(t, func(w *world) {
+		first := w.open(w.a, "f", create)
+		w.ok(w.halfSaved(w.b, "f").Close(w.ctx)) // It recalls the lease.
+		w.equal("after a later writer's close", w.unfinished("f"), true)
+		w.open(w.a, "f", os.O_RDONLY)
+		w.ok(first.Close(w.ctx))
+		w.equal("with only a reader left", w.unfinished("f"), false)
+		w.halfSaved(w.a, "g")
+		w.fence(w.a)
+		w.equal("after a fence", w.unfinished("g"), false)
+	})
+}
+
+func TestALateWordOfACloseSparesTheNextSave(t *testing.T) {
+	run(t, func(w *world) {
+		var late atomic.Pointer[pb.FinishedRequest]
+		intercept(w, wire.Finished, func(request *pb.FinishedRequest, _ simnet.Call) simnet.Fate {
+			late.Store(request)
+			return simnet.Fate{}
+		})
+		w.ok(w.halfSaved(w.a, "f").Close(w.ctx))
+		w.halfSaved(w.a, "f")
+		w.ok(second(wire.Finished.Ask(w.ctx, w.Router, 1, late.Load())))
+		w.equal("at once", w.unfinished("f"), true)
+		time.Sleep(10 * time.Second)
+		w.equal("later", w.unfinished("f"), true)
+	})
+}
+
+func TestMarksOutliveALeaderAndSoDoesWordOfAClose(t *testing.T) {
+	run(t, func(w *world) {
+		w.halfSaved(w.a, "open")
+		w.ok(w.halfSaved(w.a, "closed").Close(w.ctx))
+		time.Sleep(5 * time.Millisecond) // The leader has heard, and has written nothing.
+		w.equal("before the crash", w.stat(w.b, "closed").Writing, true)
+		for _, meta := range w.Metas {
+			meta.Kill()
+		}
+		for _, meta := range w.Metas {
+			meta.Start()
+		}
+		time.Sleep(20 * time.Second)
+		w.equal("open", w.unfinished("open"), true)
+		w.equal("closed", w.unfinished("closed"), false)
+	})
+}

@@ -1,0 +1,166 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A file is unfinished while it has a lease or a mark. The step that ends a lease sets
+// the mark, so no snapshot falls between the two. Marks hold up no other writer.
+//
+// Taking a mark away has no caller who waits, and costs a save no commit: the leader
+// only notes that the file was closed. It writes that down at its next tick, or with
+// the next snapshot if that comes first.
+
+// marksPerCommand is larger than trimBudget, since it must keep up with the saves.
+const marksPerCommand = 128
+
+func (m *Machine) loadMarks(state pebble.Reader) {
+	m.marks = map[realm.Session]map[realm.Ino]uint64{}
+	for key, value := range kv.Under(state, m.keys.marks) {
+		m.noteMark(realm.Session(key.UintAt(len(m.keys.marks))), realm.Ino(key.LastUint()), kv.Key(value).UintAt(0))
+	}
+}
+
+func (m *Machine) noteMark(session realm.Session, ino realm.Ino, number uint64) {
+	if m.marks[session] == nil {
+		m.marks[session] = map[realm.Ino]uint64{}
+	}
+	m.marks[session][ino] = number
+}
+
+func (m *Machine) markKey(session realm.Session, ino realm.Ino) kv.Key {
+	return m.keys.marks.Uint(uint64(session)).Uint(uint64(ino))
+}
+
+// endLease leaves a mark in the lease's place if the changes, which may be nil, say so.
+// The caller stores the inode.
+func (u *update) endLease(file *pb.Inode, changes *pb.Changes) {
+	session, ino := realm.Session(file.Writer), realm.Ino(file.Ino)
+	file.Writer = 0
+	earlier, marked := u.marks[session][ino]
+	if !slices.Contains(changes.GetUnfinished(), file.Ino) {
+		if marked {
+			u.dropMark(session, ino, file)
+		}
+		return
+	}
+	if !marked {
+		file.OpenIn = append(file.OpenIn, uint64(session))
+	}
+	u.noteMark(session, ino, max(earlier, changes.Mark))
+	kv.PutUint(u.state, u.markKey(session, ino), u.marks[session][ino])
+}
+
+// dropMark takes nil for a file that has been reaped.
+func (u *update) dropMark(session realm.Session, ino realm.Ino, file *pb.Inode) {
+	if delete(u.marks[session], ino); len(u.marks[session]) == 0 {
+		delete(u.marks, session)
+	}
+	kv.Delete(u.state, u.markKey(session, ino))
+	if file != nil {
+		file.OpenIn = slices.DeleteFunc(file.OpenIn, func(other uint64) bool { return other == uint64(session) })
+	}
+}
+
+// unmark spares a later mark, which the file has got by being opened again.
+func (u *update) unmark(session realm.Session, ino realm.Ino, upTo uint64) {
+	if number, marked := u.marks[session][ino]; marked && number <= upTo {
+		file := u.Edit(ino)
+		if u.dropMark(session, ino, file); file != nil {
+			u.Put(file)
+		}
+	}
+}
+
+type markID struct{ session, ino uint64 }
+
+// closedFiles holds the marks that have been taken back and are still in the state.
+type closedFiles struct {
+	mu      sync.Mutex
+	numbers map[markID]uint64
+}
+
+func (c *closedFiles) add(id markID, number uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.numbers == nil {
+		c.numbers = map[markID]uint64{}
+	}
+	c.numbers[id] = max(c.numbers[id], number)
+}
+
+func (c *closedFiles) list() (marks []*pb.Mark) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, number := range c.numbers {
+		marks = append(marks, &pb.Mark{Session: id.session, Ino: id.ino, Number: number})
+	}
+	sortMarks(marks)
+	return marks
+}
+
+func sortMarks(marks []*pb.Mark) {
+	slices.SortFunc(marks, func(a, b *pb.Mark) int { return cmp.Or(cmp.Compare(a.Ino, b.Ino), cmp.Compare(a.Session, b.Session)) })
+}
+
+// forget comes only after the command, or a snapshot could overtake that.
+func (c *closedFiles) forget(marks []*pb.Mark) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, mark := range marks {
+		if id := (markID{mark.Session, mark.Ino}); c.numbers[id] <= mark.Number {
+			delete(c.numbers, id)
+		}
+	}
+}
+
+func (l *leader) finished(_ context.Context, request *pb.FinishedRequest) (*pb.Empty, error) {
+	session := request.Header.Session
+	l.group.View(func(pebble.Reader) {
+		for _, mark := range request.Marks {
+			if _, marked := l.machine.marks[realm.Session(session)][realm.Ino(mark.Ino)]; marked {
+				l.closed.add(markID{session, mark.Ino}, mark.Number)
+			}
+		}
+	})
+	return &pb.Empty{}, nil
+}
+
+func (l *leader) removeMarks() {
+	for marks := range slices.Chunk(l.closed.list(), marksPerCommand) {
+		if l.paced(&pb.ShardCommand{Finished: marks}) != nil {
+			return
+		}
+		l.closed.forget(marks)
+	}
+}
+
+// checkMarks finds the marks whose end was told to an earlier leader, or to none. A
+// session that is leaving will not say so again, so then they go before it is answered.
+func (l *leader) checkMarks(ctx context.Context, request *pb.AttendRequest) error {
+	session := request.Header.Session
+	var stale []*pb.Mark
+	slices.Sort(request.Unfinished)
+	l.group.View(func(pebble.Reader) {
+		for ino, number := range l.machine.marks[realm.Session(session)] {
+			if _, stands := slices.BinarySearch(request.Unfinished, uint64(ino)); !stands && number <= request.Marked {
+				stale = append(stale, &pb.Mark{Session: session, Ino: uint64(ino), Number: number})
+				l.closed.add(markID{session, uint64(ino)}, number)
+			}
+		}
+	})
+	if sortMarks(stale); request.Leaving && len(stale) > 0 && l.run(ctx, &pb.ShardCommand{Finished: stale}) != nil {
+		return wire.Unavailable("shard %d could not note that files were closed", l.machine.id)
+	}
+	return nil
+}
