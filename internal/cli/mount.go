@@ -67,9 +67,7 @@ func serveMount(ctx context.Context, connect client.Config, config mount.Config,
 	}
 	host, _ := os.Hostname()
 	connect.Name = fmt.Sprintf("%s pid %d %s", host, os.Getpid(), config.Dir)
-	cache := cmp.Or(connect.CacheBytes, client.DefaultCacheBytes)
-	config.TableBytes = cache / 8
-	connect.CacheBytes = cache - config.TableBytes
+	connect.CacheBytes, config.TableBytes = divideCache(cmp.Or(connect.CacheBytes, client.DefaultCacheBytes))
 	connecting, stop := context.WithTimeout(ctx, patience)
 	defer stop()
 	var err error
@@ -85,4 +83,12 @@ func serveMount(ctx context.Context, connect client.Config, config mount.Config,
 		err = errors.Join(err, fmt.Errorf("writes that were not yet confirmed may be lost: %w", closeErr))
 	}
 	return err
+}
+
+// divideCache shares out --cache between file data and the kernel's inodes, after
+// setting aside what the client's own names and inodes come to.
+func divideCache(cache int64) (data, table int64) {
+	const names = 16 << 20
+	table = cache / 8
+	return cache - table - min(cache/8, names), table
 }
