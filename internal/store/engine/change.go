@@ -50,7 +50,7 @@ func (c *change) writeBack() {
 	}
 	for id := range c.touched {
 		segment := c.e.segments[id]
-		segment.changed = time.Now()
+		segment.touch(time.Now())
 		if segment.footprint() > 0 {
 			c.set(usageKey(id), segment.encode())
 		} else {

@@ -15,6 +15,8 @@ const (
 	// settleFor is how long a segment is left alone after a change. Versions die
 	// in crowds, and waiting often leaves nothing to copy.
 	settleFor = 3 * time.Second
+	// trickleFor is how long small changes can put that off.
+	trickleFor = 20 * time.Second
 	// minGarbage is not worth a compaction.
 	minGarbage = 128 << 10
 	// checkpointBytes and checkpointEvery bound what a start has to replay.
@@ -146,7 +148,7 @@ func (e *Engine) survey(full bool) chores {
 			size = s.end
 		}
 		live := float64(s.footprint()) / float64(max(size, 1))
-		ripe := size-s.footprint() >= minGarbage && (now.Sub(s.changed) >= settleFor || s.sealed && (full || live < 0.1))
+		ripe := size-s.footprint() >= minGarbage && (s.settled(now) || s.sealed && (full || live < 0.1))
 		switch {
 		case !s.sealed:
 			plan.seal = ripe && live < worth || s.footprint() == 0 && now.Sub(s.changed) >= settleFor
@@ -222,7 +224,8 @@ func (e *Engine) compact(ctx context.Context, victim segmentID, hurry bool) erro
 	if err != nil {
 		// Let other segments have their turn, and repair replace what cannot be read.
 		e.mu.Lock()
-		e.segments[victim].changed = time.Now().Add(settleFor)
+		s := e.segments[victim]
+		s.changed, s.shifted = time.Now().Add(settleFor), time.Now()
 		e.mu.Unlock()
 	}
 	return err

@@ -90,6 +90,23 @@ type segment struct {
 	sealed  bool  // All its records are in the index, and it gets no more.
 	changed time.Time
 	readers atomic.Int32 // Rises only under Engine.mu, by way of a live blob.
+
+	// When the footprint last moved by a sixteenth of the size, and to what.
+	shifted   time.Time
+	shiftedTo int64
+}
+
+func (s *segment) touch(now time.Time) {
+	s.changed = now
+	if by := s.footprint() - s.shiftedTo; max(by, -by) >= s.size/16 {
+		s.shifted, s.shiftedTo = now, s.footprint()
+	}
+}
+
+// settled reports whether waiting longer is unlikely to spare much copying. A segment
+// that holds one piece of an object which is being patched never stops changing.
+func (s *segment) settled(now time.Time) bool {
+	return now.Sub(s.changed) >= settleFor || s.sealed && now.Sub(s.shifted) >= trickleFor
 }
 
 // Open recovers whatever is sound in the directory. It waits while the disk is

@@ -398,3 +398,33 @@ func TestPreallocatedSpaceComesBackAfterARestart(t *testing.T) {
 		t.Fatalf("the segment to compact is %d", victim)
 	}
 }
+
+// Each patch uses every blob of its object anew, and frees one that is old.
+func TestAnObjectThatIsPatchedAllTheTimeHoldsNoGarbageBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, vfs.NewMem(), "", 32<<20)
+		const length, page = 512 << 10, 4096
+		id := r.create(length)
+		patch := func(at uint32) {
+			next := r.write(id, length, length, Range{at * page, page})
+			r.drop(id)
+			id = next
+		}
+		// Each segment gets a patch, a frame that stays, and three that do not.
+		var passing []ID
+		for i := range uint32(24) {
+			patch(i)
+			r.create(128 << 10)
+			passing = append(passing, r.create(128<<10), r.create(128<<10), r.create(128<<10))
+		}
+		r.drop(passing...)
+		for range 60 {
+			patch(30)
+			r.idle(time.Second)
+		}
+		if stats := r.Stats(); stats.DiskBytes > 2*stats.StoredBytes {
+			t.Errorf("%d bytes take %d of the disk", stats.StoredBytes, stats.DiskBytes)
+		}
+		r.check()
+	})
+}
