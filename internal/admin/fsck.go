@@ -228,8 +228,11 @@ func (f *fsck) audit(ctx context.Context, header *pb.Header) error {
 
 // countCopies returns how many versions each store of the map says that it has.
 func (f *fsck) countCopies(ctx context.Context, view view) []uint64 {
-	counts := make([]uint64, len(view.Stores))
+	counts, duties := make([]uint64, len(view.Stores)), view.Duties()
 	fanOut(view.Stores, func(i int, store *pb.Store) {
+		if store.Removed || store.Draining && duties[store.Id] == 0 {
+			return // It may be switched off.
+		}
 		status, ok := callStore(ctx, f, store, wire.StoreStatus, &pb.Empty{}, askLimit)
 		if ok {
 			counts[i] = status.Versions

@@ -35,8 +35,9 @@ type Target struct {
 type Report struct {
 	// Healthy means that every server is up and caught up, and that everything
 	// which was committed before the question has three copies.
-	Healthy  bool     `json:"healthy"`
-	Problems []string `json:"problems"` // Why it is not healthy.
+	Healthy  bool      `json:"healthy"`
+	Troubles []Trouble `json:"troubles"` // Why it is not healthy.
+	Problems []string  `json:"problems"` // The same, each as one line.
 	// Partial means that some node did not answer, so the sums are too low.
 	Partial bool `json:"partial"`
 
@@ -57,6 +58,7 @@ type Report struct {
 	Clients       uint64 `json:"clients"`
 	Position      uint64 `json:"position"`
 	ReplicaGroups int    `json:"replica_groups"`
+	MovingGroups  int    `json:"moving_groups"` // Those that a new member is still copying.
 
 	Metas  []MetaReport  `json:"metas"`
 	Groups []GroupReport `json:"groups"` // The timeline, then the shards.
@@ -91,30 +93,28 @@ type GroupReport struct {
 	Commit uint64      `json:"commit"`
 }
 
-// StoreReport is the state of one store.
-type StoreReport struct {
-	ID            uint32 `json:"id"`
-	Name          string `json:"name"`
-	Address       string `json:"address"`
-	Domain        string `json:"domain"`
-	State         State  `json:"state"`
-	Full          bool   `json:"full"`
-	StoredBytes   uint64 `json:"stored_bytes"`
-	FreeBytes     uint64 `json:"free_bytes"`
-	WrittenBytes  uint64 `json:"written_bytes"`
-	Versions      uint64 `json:"versions"`
-	Staged        uint64 `json:"staged"`
-	MissingCopies uint64 `json:"missing_copies"`
-	Repaired      uint64 `json:"repaired_copies"`
-	Clones        uint64 `json:"clones"`
+// Trouble is one thing that is wrong, however many nodes it concerns.
+type Trouble struct {
+	What     string `json:"what"`
+	Response string `json:"response,omitempty"` // What the cluster is doing about it.
+	Advice   string `json:"advice,omitempty"`   // What an operator can do.
 }
 
-// Ill records a problem, unless the report has it already.
-func (r *Report) Ill(format string, args ...any) {
+func (t Trouble) String() string {
+	return strings.Join(slices.DeleteFunc([]string{t.What, t.Response, t.Advice}, func(s string) bool { return s == "" }), "; ")
+}
+
+// Ill records a trouble, unless the report has it already.
+func (r *Report) Ill(trouble Trouble) {
 	r.Healthy = false
-	if problem := fmt.Sprintf(format, args...); !slices.Contains(r.Problems, problem) {
-		r.Problems = append(r.Problems, problem)
+	if !slices.Contains(r.Troubles, trouble) {
+		r.Troubles, r.Problems = append(r.Troubles, trouble), append(r.Problems, trouble.String())
 	}
+}
+
+// awaits records a trouble that needs no more words.
+func (r *Report) awaits(format string, args ...any) {
+	r.Ill(Trouble{What: fmt.Sprintf(format, args...)})
 }
 
 func (r *Report) unknown() {
@@ -124,9 +124,10 @@ func (r *Report) unknown() {
 
 type survey struct {
 	Report
-	target Target
-	node   *wire.Node
-	roster *pb.Cluster
+	target  Target
+	node    *wire.Node
+	roster  *pb.Cluster
+	settled bool // The timeline plans no change to the map.
 }
 
 // Status asks every node how it is doing. It fails only if no meta node answers.
@@ -136,7 +137,7 @@ type survey struct {
 // So no stale opinion, such as the timeline's of a store that has just died, can
 // make a cluster look healthy.
 func Status(ctx context.Context, network wire.Network, target Target) (*Report, error) {
-	s := &survey{Report: Report{Healthy: true, Problems: []string{}}, target: target, node: wire.NewNode(network)}
+	s := &survey{Report: Report{Healthy: true, Troubles: []Trouble{}, Problems: []string{}}, target: target, node: wire.NewNode(network)}
 	if err := s.askMetas(ctx); err != nil {
 		return nil, err
 	}
@@ -144,6 +145,22 @@ func Status(ctx context.Context, network wire.Network, target Target) (*Report, 
 	uninformed := s.askShards(ctx)
 	s.askStores(ctx, cluster, uninformed)
 	return &s.Report, ctx.Err()
+}
+
+// AwaitHealth asks until the cluster is healthy or the limit has passed, and
+// returns the last answer.
+func AwaitHealth(ctx context.Context, limit time.Duration, status func(context.Context) (*Report, error)) (*Report, error) {
+	for deadline := time.Now().Add(limit); ; {
+		began := time.Now()
+		report, err := status(ctx)
+		if err == nil && report.Healthy || !time.Now().Before(deadline) {
+			return report, err
+		}
+		// Asking a large cluster is work for all of it, so it gets as long a rest.
+		if err := wire.Sleep(ctx, min(max(progressEvery, time.Since(began)), time.Until(deadline))); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func (s *survey) name(address, otherwise string) string {
@@ -160,10 +177,10 @@ type answer[R any] struct {
 }
 
 // settle asks again, for a moment, while the node answers and is behind.
-func settle[R any](ctx context.Context, last answer[R], ask func() answer[R], behind func(*R) string) answer[R] {
+func settle[R any](ctx context.Context, last answer[R], ask func() answer[R], behind func(*R) bool) answer[R] {
 	ctx, cancel := context.WithTimeout(ctx, settleLimit)
 	defer cancel()
-	for last.err == nil && behind(last.reply) != "" && wire.Sleep(ctx, settleEvery) == nil {
+	for last.err == nil && behind(last.reply) && wire.Sleep(ctx, settleEvery) == nil {
 		last = ask()
 	}
 	return last
@@ -241,13 +258,18 @@ func (s *survey) askMetas(ctx context.Context) error {
 		return err
 	}
 	if s.roster.Open < s.roster.Shards {
-		s.Ill("shard %d is being added", s.roster.Shards)
+		s.awaits("shard %d is being added", s.roster.Shards)
 	}
 	if leaderless := s.findLeaders(members, answers); len(leaderless) > 0 {
-		s.Ill("there is no leader of %s", strings.Join(leaderless, ", "))
+		s.Ill(Trouble{
+			What:     "there is no leader of " + Abridge(leaderless),
+			Response: "calls that need one wait, and nothing is lost; an election takes about a second",
+			Advice:   "if it lasts, start the meta nodes that do not answer",
+		})
 	} else {
 		fanOut(members, func(i int, address string) {
-			answers[i] = settle(ctx, answers[i], func() answer[pb.MetaStatus] { return s.askMeta(ctx, address) }, s.metaBehind)
+			answers[i] = settle(ctx, answers[i], func() answer[pb.MetaStatus] { return s.askMeta(ctx, address) },
+				func(status *pb.MetaStatus) bool { return s.metaBehind(status) != "" })
 		})
 	}
 	for i, address := range members {
@@ -255,18 +277,24 @@ func (s *survey) askMetas(ctx context.Context) error {
 		crew, _ := roster.Seat(s.roster, address)
 		meta.Crew, meta.Draining = slices.Index(s.roster.Crews, crew), slices.Contains(s.roster.Draining, address)
 		if meta.Draining && crew != nil {
-			s.Ill("%s is being drained, which needs a spare and the rest of crew %d up", meta.Name, meta.Crew)
+			s.awaits("%s is being drained, which needs a spare and the rest of crew %d up", meta.Name, meta.Crew)
 		}
 		if a := answers[i]; a.err != nil {
 			meta.State = Silent
-			if crew != nil {
-				s.Ill("%s: %v", meta.Name, a.err)
-			} else if !meta.Draining {
-				s.Ill("%s, a spare: %v. If it is gone for good, run 'realmfs metas remove %s'", meta.Name, a.err, address)
+			trouble := Trouble{
+				What:     fmt.Sprintf("%s does not answer: %v", meta.Name, a.err),
+				Response: "its crew works while most of it is up; a spare, if there is one, will take its seat",
+				Advice:   fmt.Sprintf("start it, or if it is gone for good: realmfs metas remove %s", address),
+			}
+			if crew == nil {
+				trouble.Response = "it is a spare, so nothing depends on it"
+			}
+			if crew != nil || !meta.Draining {
+				s.Ill(trouble)
 			}
 		} else if why := s.metaBehind(a.reply); why != "" {
 			meta.State = CatchingUp
-			s.Ill("%s %s", meta.Name, why)
+			s.awaits("%s %s", meta.Name, why)
 		}
 		s.Metas = append(s.Metas, meta)
 	}
@@ -319,7 +347,7 @@ func askLeader[Q, R any](ctx context.Context, s *survey, group realm.Shard, meth
 func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 	a := askLeader(ctx, s, realm.Timeline, wire.TimelineStatus, &pb.Empty{})
 	if a.err != nil {
-		s.Ill("the timeline's leader: %v", a.err)
+		s.awaits("the timeline's leader: %v", a.err)
 	}
 	if a.reply == nil {
 		s.unknown()
@@ -328,10 +356,12 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 	cluster := new(placement.Map).With(a.reply.Map)
 	s.Snapshots, s.Clients, s.Position, s.ReplicaGroups = &a.reply.Snapshots, a.reply.Sessions, a.reply.Position, len(cluster.Groups)
 	if len(cluster.Groups) == 0 {
-		s.Ill("no data can be stored yet: that takes %d stores, and %d have joined", placement.Replicas, len(cluster.Stores))
-	} else if !a.reply.Settled {
-		s.Ill("replica groups are being formed or moved")
+		s.Ill(Trouble{
+			What:   fmt.Sprintf("no data can be stored yet: that takes %d stores, and %d have joined", placement.Replicas, len(cluster.Present())),
+			Advice: "start more with 'realmfs store'",
+		})
 	}
+	s.settled = a.reply.Settled
 	return cluster
 }
 
@@ -346,7 +376,7 @@ func (s *survey) askShards(ctx context.Context) (uninformed []uint32) {
 	})
 	for i, a := range answers {
 		if a.err != nil {
-			s.Ill("the leader of %s: %v", GroupName(shards[i].Group), a.err)
+			s.awaits("the leader of %s: %v", GroupName(shards[i].Group), a.err)
 		}
 		if a.reply == nil {
 			s.unknown()
@@ -360,85 +390,4 @@ func (s *survey) askShards(ctx context.Context) (uninformed []uint32) {
 		uninformed = append(uninformed, a.reply.Uninformed...)
 	}
 	return uninformed
-}
-
-// askStores asks those of the map, if there is one, and those that are expected.
-func (s *survey) askStores(ctx context.Context, cluster *placement.Map, uninformed []uint32) {
-	var stores []*pb.Store
-	required := map[uint32]uint64{} // The position with which each must have caught up.
-	if cluster != nil {
-		stores = slices.Clone(cluster.Stores)
-		for _, group := range cluster.Groups {
-			for _, member := range group.GetMembers() {
-				required[member] = max(required[member], group.GetSince())
-			}
-		}
-	}
-	for _, address := range s.target.Stores {
-		if !slices.ContainsFunc(stores, func(store *pb.Store) bool { return store.GetAddress() == address }) {
-			stores = append(stores, &pb.Store{Address: address})
-		}
-	}
-	slices.SortStableFunc(stores, func(a, b *pb.Store) int {
-		return slices.Index(s.target.Stores, a.GetAddress()) - slices.Index(s.target.Stores, b.GetAddress())
-	})
-
-	answers := make([]answer[pb.StoreStatus], len(stores))
-	fanOut(stores, func(i int, store *pb.Store) {
-		ask := func() (a answer[pb.StoreStatus]) {
-			a.reply, a.err = call(ctx, s.node, store.GetAddress(), wire.StoreStatus, &pb.Empty{}, askLimit)
-			return a
-		}
-		answers[i] = settle(ctx, ask(), ask, func(status *pb.StoreStatus) string { return storeBehind(store, status, required[store.GetId()]) })
-	})
-	for i, store := range stores {
-		report := s.addStore(store, answers[i].reply)
-		var why string
-		switch {
-		case answers[i].err != nil:
-			report.State = Silent
-			s.unknown()
-			s.Ill("%s: %v", report.Name, answers[i].err)
-		case cluster == nil: // There is nothing to hold it against.
-		case store.GetId() == 0 || store.GetIncarnation() != answers[i].reply.Incarnation:
-			why = "has only just started"
-		case store.GetDown() || store.GetOut():
-			why = "answers, but the timeline does not hear from it"
-		case slices.Contains(uninformed, store.GetId()):
-			why = "has yet to be told by a shard what it must hold"
-		default:
-			why = storeBehind(store, answers[i].reply, required[store.GetId()])
-		}
-		if why != "" {
-			report.State = CatchingUp
-			s.Ill("%s %s", report.Name, why)
-		}
-	}
-}
-
-func storeBehind(store *pb.Store, status *pb.StoreStatus, required uint64) string {
-	switch {
-	case status.Missing > 0:
-		return fmt.Sprintf("is being repaired: %d copies to go, %d done", status.Missing, status.Repaired)
-	case status.CaughtUp < max(required, store.GetIncarnation()):
-		return "is checking its copies against the shards"
-	}
-	return ""
-}
-
-func (s *survey) addStore(store *pb.Store, status *pb.StoreStatus) *StoreReport {
-	s.TrimBacklog += status.GetStaged()
-	s.StoredBytes += status.GetStoredBytes()
-	s.DiskBytes += status.GetDiskBytes()
-	s.MissingCopies += status.GetMissing()
-	s.Repaired += status.GetRepaired()
-	s.Damaged += status.GetDamaged()
-	s.Stores = append(s.Stores, StoreReport{
-		ID: store.GetId(), Name: s.name(store.GetAddress(), fmt.Sprint("store ", store.GetId())),
-		Address: store.GetAddress(), Domain: store.GetDomain(), State: Up, Full: status.GetFull(),
-		StoredBytes: status.GetStoredBytes(), FreeBytes: status.GetFreeBytes(), WrittenBytes: status.GetWrittenBytes(),
-		Versions: status.GetVersions(), Staged: status.GetStaged(),
-		MissingCopies: status.GetMissing(), Repaired: status.GetRepaired(), Clones: status.GetClones(),
-	})
-	return &s.Stores[len(s.Stores)-1]
 }

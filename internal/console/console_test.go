@@ -49,7 +49,7 @@ func start(t *testing.T) (url string, c *client.Client) {
 			store := admin.StoreReport{Name: fmt.Sprint("store.", len(report.Stores)), State: admin.Up}
 			if len(report.Stores) == 417 {
 				store.State = admin.Silent
-				report.Ill("store.417: no answer")
+				report.Ill(admin.Trouble{What: "store.417 does not answer"})
 			}
 			report.Stores = append(report.Stores, store)
 		}

@@ -30,12 +30,28 @@ const (
 	bufferSize = 16000 // An ioctl's number has 14 bits for it.
 	pageSize   = 24    // So many snapshots fit, with the longest names.
 
-	// Ioctl is _IOWR(0xe7, version, [bufferSize]byte).
-	Ioctl = 3<<30 | bufferSize<<16 | 0xe7<<8 | version
+	ioctlType = 0xe7 // The same in every version.
+	// Ioctl is _IOWR(ioctlType, version, [bufferSize]byte).
+	Ioctl = 3<<30 | bufferSize<<16 | ioctlType<<8 | version
 )
 
-// ErrNotMounted means that no realmfs mount of this version serves a path.
-var ErrNotMounted = errors.New("not a directory in a realmfs mount")
+var (
+	// ErrNotMounted means that no realmfs mount serves a path.
+	ErrNotMounted = errors.New("not a directory in a realmfs mount")
+	// ErrOtherVersion means that the mount is of another release.
+	ErrOtherVersion = errors.New("the mount and this command speak different versions of their protocol: use the realmfs that made the mount, or mount again with this one")
+)
+
+// Admit returns 0 for an ioctl of this package, and otherwise what a mount answers.
+func Admit(ioctl uint32) syscall.Errno {
+	switch {
+	case ioctl == Ioctl || ioctl == DeskIoctl || ioctl == KeepIoctl:
+		return 0
+	case byte(ioctl>>8) == ioctlType:
+		return syscall.EPROTONOSUPPORT
+	}
+	return syscall.ENOTTY
+}
 
 type operation string
 
@@ -174,6 +190,8 @@ func exchange(dir string, ioctl uintptr, in, out any) error {
 	_, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), ioctl, uintptr(unsafe.Pointer(&buffer[0])))
 	if errno == syscall.ENOTTY || errno == syscall.ENOSYS {
 		return ErrNotMounted
+	} else if errno == syscall.EPROTONOSUPPORT {
+		return ErrOtherVersion
 	} else if errno != 0 {
 		return errno
 	}

@@ -28,6 +28,9 @@ import (
 // DefaultReplaceAfter leaves a machine the time to reboot.
 const DefaultReplaceAfter = 5 * time.Minute
 
+// DefaultHandOverLimit leaves time for a second try at each group.
+const DefaultHandOverLimit = 2 * time.Second
+
 // refillAtMostEvery limits how often a node sets damaged data aside without stopping.
 const refillAtMostEvery = time.Minute
 
@@ -46,6 +49,9 @@ type Config struct {
 	Join bool
 	// ReplaceAfter is how long a node may be silent before a spare takes its seat.
 	ReplaceAfter time.Duration
+	// HandOverLimit is how long the node may go on, once the context has ended, to
+	// pass the groups that it leads to others.
+	HandOverLimit time.Duration
 	// KeepLogBytes is that of replica.Config.
 	KeepLogBytes uint64
 	Log          *slog.Logger
@@ -128,11 +134,20 @@ func (n *node) serve(ctx context.Context, founding *pb.Cluster) (err error) {
 	defer stop()
 
 	ctx, cancel := context.WithCancel(ctx)
+	hosting, halt := context.WithCancel(context.WithoutCancel(ctx))
 	var reports sync.WaitGroup
 	var failure error
-	reports.Go(func() { failure = n.keepReporting(ctx); cancel() })
-	err = n.host.Run(ctx)
+	reports.Go(func() {
+		defer halt()
+		if failure = n.keepReporting(ctx); n.HandOverLimit > 0 {
+			limited, done := context.WithTimeout(hosting, n.HandOverLimit)
+			defer done()
+			n.host.HandOver(limited)
+		}
+	})
+	err = n.host.Run(hosting)
 	cancel()
+	halt()
 	reports.Wait()
 	return cmp.Or(err, failure)
 }

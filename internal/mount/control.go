@@ -12,8 +12,11 @@ import (
 // Ioctl answers package control. The kernel has checked that the caller may read
 // the directory, and OpenDir that it came the right way.
 func (f *fileSystem) Ioctl(interrupt <-chan struct{}, in *fuse.IoctlIn, message []byte, _ *fuse.IoctlOut, answer []byte) fuse.Status {
-	if in.Cmd != control.Ioctl && in.Cmd != control.DeskIoctl && in.Cmd != control.KeepIoctl || in.Flags&fuse.IOCTL_DIR == 0 {
+	if in.Flags&fuse.IOCTL_DIR == 0 {
 		return fuse.Status(syscall.ENOTTY)
+	}
+	if errno := control.Admit(in.Cmd); errno != 0 {
+		return fuse.Status(errno)
 	}
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()

@@ -109,3 +109,8 @@ func (m *Map) Up(group *pb.Group) int {
 	}
 	return count
 }
+
+// Degraded reports whether a store on which a group relies is down.
+func (m *Map) Degraded(group *pb.Group) bool {
+	return m.Up(group) < Replicas || slices.ContainsFunc(group.GetFormer(), func(id uint32) bool { return m.Store(id).GetDown() })
+}

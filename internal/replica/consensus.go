@@ -183,7 +183,7 @@ func (g *Group) tick() {
 }
 
 // balance hands the group back to its preferred leader, or to anyone if this
-// member is being drained or its disk has fallen far behind.
+// member is being drained or stopped, or its disk has fallen far behind.
 func (g *Group) balance() {
 	h, r := g.host, g.reign
 	if r == nil {
@@ -198,7 +198,7 @@ func (g *Group) balance() {
 		if m == g.preferred {
 			streak = r.keptUp + 1
 		}
-		if h.writer.overloaded() || h.draining || m == g.preferred && streak >= handBackTicks {
+		if h.writer.overloaded() || h.draining || h.leaving || m == g.preferred && streak >= handBackTicks {
 			heir = m.raftID()
 		}
 	})

@@ -130,6 +130,7 @@ type Host struct {
 	links       []*link  // To the other members.
 	running     bool
 	draining    bool
+	leaving     bool // HandOver has been called.
 	writer      logWriter
 	touched     []*Group // May have work that settle has yet to see.
 	ticks       uint64

@@ -148,9 +148,7 @@ func (l *leader) tendGuests() {
 			return outage || slices.ContainsFunc(cluster.Groups, broken) || !slices.ContainsFunc(cluster.Groups, roomy)
 		}, func() bool {
 			// If another member has lost its disk, the one that is away may alone have that base.
-			return slices.ContainsFunc(cluster.Groups, func(group *pb.Group) bool {
-				return cluster.Up(group) < placement.Replicas || len(group.Former) > 0
-			})
+			return slices.ContainsFunc(cluster.Groups, cluster.Degraded)
 		})
 	})
 	ctx, done := l.poll(l.ctx)

@@ -50,6 +50,9 @@ type Config struct {
 // errSuperseded means that the map shows another incarnation of this store.
 var errSuperseded = errors.New("the cluster knows this store under another incarnation")
 
+// ErrRemoved ends Run when an operator has removed the store.
+var ErrRemoved = errors.New("this store has been removed from the cluster")
+
 // Run serves until the context ends (nil) or the store fails.
 func Run(ctx context.Context, config Config) error {
 	config.Log = cmp.Or(config.Log, slog.Default())
@@ -158,8 +161,10 @@ func discover(ctx context.Context, node *wire.Node, config Config, cluster uint6
 }
 
 func (s *store) join(ctx context.Context, config Config, dir *directory) error {
-	reply, err := wire.Join.Ask(ctx, s.router, 0,
-		&pb.JoinRequest{Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: rand.Uint64()})
+	reply, err := wire.Join.Ask(ctx, s.router, 0, &pb.JoinRequest{
+		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: rand.Uint64(),
+		Capacity: uint64(s.engine.Stats().CapacityBytes),
+	})
 	if err != nil {
 		return fmt.Errorf("joining the cluster: %w", err)
 	}
@@ -207,7 +212,9 @@ func (s *store) reportLoop(ctx context.Context) error {
 			fencedAfter = reply.Position
 			s.router.Learn(reply.Roster) // First, so that a review asks every shard that the map's position has.
 			s.ledger.hear(reply)
-			if s.ledger.currentMap().Store(s.id).GetIncarnation() != s.incarnation {
+			if self := s.ledger.currentMap().Store(s.id); self.GetRemoved() {
+				return ErrRemoved
+			} else if self.GetIncarnation() != s.incarnation {
 				return errSuperseded
 			}
 		} else if ctx.Err() == nil && !wire.Is(err, pb.Failure_UNAVAILABLE) && !wire.Is(err, pb.Failure_NOT_LEADER) {

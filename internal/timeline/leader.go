@@ -131,7 +131,7 @@ func (l *leader) tendMap() {
 		}
 		health.Silent += tick
 		l.health[store.Id] = health
-		if !store.Out {
+		if !store.Out && !store.Draining {
 			l.free += health.Status.GetFreeBytes() / placement.Replicas
 			l.capacity += health.Status.GetCapacityBytes() / placement.Replicas
 		}
@@ -149,23 +149,18 @@ func (l *leader) tendMap() {
 				store.DownSince = time.Now().UnixNano()
 			}
 		}
-		replan := &pb.TimelineCommand_Replan{Base: uint64(cluster.Position), Change: change}
-		if _, err := propose[pb.Empty](l.ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Replan_{Replan: replan}}); err == nil {
-			for _, store := range change.Stores {
-				l.log.Info("store changed", "store", store.Id, "address", store.Address, "down", store.Down, "out", store.Out, "full", store.Full)
-			}
-			if len(change.Groups) > 0 {
-				l.log.Info("groups changed", "groups", len(change.Groups))
-			}
-		}
+		_ = l.replan(l.ctx, cluster, change) // A failure is tried again at the next tick.
 	}
 }
 
 func (l *leader) plan(cluster *placement.Map) *pb.MapChange {
+	return placement.Plan(cluster, l.storeHealth())
+}
+
+func (l *leader) storeHealth() map[uint32]placement.Health {
 	l.mu.Lock()
-	health := maps.Clone(l.health)
-	l.mu.Unlock()
-	return placement.Plan(cluster, health)
+	defer l.mu.Unlock()
+	return maps.Clone(l.health)
 }
 
 func (l *leader) clusterMap() (cluster *placement.Map) {

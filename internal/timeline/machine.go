@@ -196,16 +196,24 @@ func (u update) join(request *pb.JoinRequest) any {
 	if id == 0 {
 		id = uint32(len(u.cluster.Stores) + 1)
 		for _, store := range u.cluster.Stores {
-			if store.Address == request.Address {
+			// The nonce tells a late repeat of a removed store's request from a new store.
+			if store.Address == request.Address && (!store.Removed || kv.GetUint(u.state, joinKeys.Uint(uint64(store.Id))) == request.Nonce) {
 				id = store.Id
 			}
 		}
 	} else if u.cluster.Store(id) == nil {
 		return wire.Refused(syscall.ENOENT)
 	}
-	if key := joinKeys.Uint(uint64(id)); u.cluster.Store(id) == nil || kv.GetUint(u.state, key) != request.Nonce {
+	old := u.cluster.Store(id)
+	if old.GetRemoved() {
+		return errRemoved(id)
+	}
+	if key := joinKeys.Uint(uint64(id)); old == nil || kv.GetUint(u.state, key) != request.Nonce {
 		kv.PutUint(u.state, key, request.Nonce)
-		store := &pb.Store{Id: id, Address: request.Address, Domain: request.Domain, Full: u.cluster.Store(id).GetFull()}
+		store := &pb.Store{
+			Id: id, Address: request.Address, Domain: request.Domain, Capacity: request.Capacity,
+			Full: old.GetFull(), Draining: old.GetDraining(),
+		}
 		u.changeMap(&pb.MapChange{Stores: []*pb.Store{store}})
 	}
 	return &pb.JoinReply{Id: id, Incarnation: u.cluster.Store(id).Incarnation, Map: u.cluster.Since(0), Roster: u.roster}

@@ -63,6 +63,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.Roster, (*leader).latestRoster)
 	handle(s, wire.ReportMeta, (*leader).reportMeta)
 	handle(s, wire.Arrange, (*leader).arrange)
+	handle(s, wire.ArrangeStores, (*leader).arrangeStores)
 	handle(s, wire.Restore, (*leader).restore)
 	handle(s, wire.Keep, (*leader).keep)
 	handle(s, wire.Schedules, (*leader).schedules)

@@ -24,6 +24,9 @@ var (
 	Arrange    = Method[pb.ArrangeRequest, pb.Cluster]{ID: 68, Who: Administrators}
 )
 
+// ArrangeStores has the timeline's leader drain or remove stores.
+var ArrangeStores = Method[pb.ArrangeStoresRequest, pb.MapChange]{ID: 69}
+
 // The calls that the timeline and other shards make to a shard's leader.
 var (
 	Prepare = Method[pb.PrepareRequest, pb.PrepareReply]{ID: 70, Who: Servers}

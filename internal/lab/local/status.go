@@ -27,12 +27,32 @@ func (c *Cluster) Status(ctx context.Context) (*admin.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, node := range servers {
-		if trouble := c.Trouble(node); trouble != "" {
-			report.Ill("%s", trouble)
+	c.explain(report)
+	return report, nil
+}
+
+// explain adds what the processes tell, of those servers that the cluster still counts on.
+func (c *Cluster) explain(report *admin.Report) {
+	needed := map[string]bool{}
+	for _, meta := range report.Metas {
+		needed[meta.Address] = !meta.Draining || meta.Crew >= 0
+	}
+	for _, store := range report.Stores {
+		needed[store.Address] = !store.Drained()
+	}
+	var dead []string
+	for _, node := range c.Nodes(Meta, Store) {
+		switch pid, paused := c.Process(node); {
+		case !needed[c.Address(node)]:
+		case pid == 0:
+			dead = append(dead, node.String())
+		case paused:
+			report.Ill(admin.Trouble{What: c.Trouble(node)})
 		}
 	}
-	return report, nil
+	if len(dead) > 0 {
+		report.Ill(admin.Trouble{What: "not running: " + admin.Abridge(dead), Advice: fmt.Sprintf("realmfs up --dir %s --detach", c.Dir)})
+	}
 }
 
 // Trouble says what is wrong with a node's process and what to do, or nothing.

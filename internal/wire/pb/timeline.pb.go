@@ -23,6 +23,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ArrangeStoresRequest_What int32
+
+const (
+	ArrangeStoresRequest_DRAIN   ArrangeStoresRequest_What = 0
+	ArrangeStoresRequest_UNDRAIN ArrangeStoresRequest_What = 1
+	ArrangeStoresRequest_REMOVE  ArrangeStoresRequest_What = 2 // Only those that have been drained.
+)
+
+// Enum value maps for ArrangeStoresRequest_What.
+var (
+	ArrangeStoresRequest_What_name = map[int32]string{
+		0: "DRAIN",
+		1: "UNDRAIN",
+		2: "REMOVE",
+	}
+	ArrangeStoresRequest_What_value = map[string]int32{
+		"DRAIN":   0,
+		"UNDRAIN": 1,
+		"REMOVE":  2,
+	}
+)
+
+func (x ArrangeStoresRequest_What) Enum() *ArrangeStoresRequest_What {
+	p := new(ArrangeStoresRequest_What)
+	*p = x
+	return p
+}
+
+func (x ArrangeStoresRequest_What) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ArrangeStoresRequest_What) Descriptor() protoreflect.EnumDescriptor {
+	return file_timeline_proto_enumTypes[0].Descriptor()
+}
+
+func (ArrangeStoresRequest_What) Type() protoreflect.EnumType {
+	return &file_timeline_proto_enumTypes[0]
+}
+
+func (x ArrangeStoresRequest_What) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ArrangeStoresRequest_What.Descriptor instead.
+func (ArrangeStoresRequest_What) EnumDescriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{20, 0}
+}
+
 type OpenSessionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Client        string                 `protobuf:"bytes,1,opt,name=client,proto3" json:"client,omitempty"`
@@ -726,6 +775,7 @@ type JoinRequest struct {
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Domain        string                 `protobuf:"bytes,3,opt,name=domain,proto3" json:"domain,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"` // Random, so that a repeat changes nothing.
+	Capacity      uint64                 `protobuf:"varint,20,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +834,13 @@ func (x *JoinRequest) GetDomain() string {
 func (x *JoinRequest) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *JoinRequest) GetCapacity() uint64 {
+	if x != nil {
+		return x.Capacity
 	}
 	return 0
 }
@@ -1323,6 +1380,68 @@ func (*ArrangeRequest_Drain) isArrangeRequest_What() {}
 
 func (*ArrangeRequest_Forget) isArrangeRequest_What() {}
 
+// ArrangeStoresRequest changes all the stores or none, and is answered with the map.
+type ArrangeStoresRequest struct {
+	state  protoimpl.MessageState    `protogen:"open.v1"`
+	What   ArrangeStoresRequest_What `protobuf:"varint,1,opt,name=what,proto3,enum=realmfs.ArrangeStoresRequest_What" json:"what,omitempty"`
+	Stores []uint32                  `protobuf:"varint,2,rep,packed,name=stores,proto3" json:"stores,omitempty"`
+	// Nothing happens if one of them has changed since, so a late repeat is harmless.
+	MapPosition   uint64 `protobuf:"varint,3,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArrangeStoresRequest) Reset() {
+	*x = ArrangeStoresRequest{}
+	mi := &file_timeline_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArrangeStoresRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArrangeStoresRequest) ProtoMessage() {}
+
+func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArrangeStoresRequest.ProtoReflect.Descriptor instead.
+func (*ArrangeStoresRequest) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ArrangeStoresRequest) GetWhat() ArrangeStoresRequest_What {
+	if x != nil {
+		return x.What
+	}
+	return ArrangeStoresRequest_DRAIN
+}
+
+func (x *ArrangeStoresRequest) GetStores() []uint32 {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *ArrangeStoresRequest) GetMapPosition() uint64 {
+	if x != nil {
+		return x.MapPosition
+	}
+	return 0
+}
+
 type SessionsReply_State struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -1334,7 +1453,7 @@ type SessionsReply_State struct {
 
 func (x *SessionsReply_State) Reset() {
 	*x = SessionsReply_State{}
-	mi := &file_timeline_proto_msgTypes[20]
+	mi := &file_timeline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1465,7 @@ func (x *SessionsReply_State) String() string {
 func (*SessionsReply_State) ProtoMessage() {}
 
 func (x *SessionsReply_State) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[20]
+	mi := &file_timeline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,12 +1557,13 @@ const file_timeline_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12\x18\n" +
 	"\apending\x18( \x01(\bR\apending\x12\x1a\n" +
-	"\brestored\x18) \x01(\x04R\brestored\"e\n" +
+	"\brestored\x18) \x01(\x04R\brestored\"\x81\x01\n" +
 	"\vJoinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06domain\x18\x03 \x01(\tR\x06domain\x12\x14\n" +
-	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\"\x8d\x01\n" +
+	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x1a\n" +
+	"\bcapacity\x18\x14 \x01(\x04R\bcapacity\"\x8d\x01\n" +
 	"\tJoinReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12$\n" +
@@ -1486,7 +1606,16 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x12\x16\n" +
 	"\x05drain\x18\x02 \x01(\tH\x00R\x05drain\x12\x18\n" +
 	"\x06forget\x18\x03 \x01(\tH\x00R\x06forgetB\x06\n" +
-	"\x04whatB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x04what\"\xb5\x01\n" +
+	"\x14ArrangeStoresRequest\x126\n" +
+	"\x04what\x18\x01 \x01(\x0e2\".realmfs.ArrangeStoresRequest.WhatR\x04what\x12\x16\n" +
+	"\x06stores\x18\x02 \x03(\rR\x06stores\x12!\n" +
+	"\fmap_position\x18\x03 \x01(\x04R\vmapPosition\"*\n" +
+	"\x04What\x12\t\n" +
+	"\x05DRAIN\x10\x00\x12\v\n" +
+	"\aUNDRAIN\x10\x01\x12\n" +
+	"\n" +
+	"\x06REMOVE\x10\x02B-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_timeline_proto_rawDescOnce sync.Once
@@ -1500,56 +1629,60 @@ func file_timeline_proto_rawDescGZIP() []byte {
 	return file_timeline_proto_rawDescData
 }
 
-var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_timeline_proto_goTypes = []any{
-	(*OpenSessionRequest)(nil),    // 0: realmfs.OpenSessionRequest
-	(*OpenSessionReply)(nil),      // 1: realmfs.OpenSessionReply
-	(*EndSessionRequest)(nil),     // 2: realmfs.EndSessionRequest
-	(*EndSessionReply)(nil),       // 3: realmfs.EndSessionReply
-	(*HeartbeatRequest)(nil),      // 4: realmfs.HeartbeatRequest
-	(*HeartbeatReply)(nil),        // 5: realmfs.HeartbeatReply
-	(*SessionsReply)(nil),         // 6: realmfs.SessionsReply
-	(*ResetRequest)(nil),          // 7: realmfs.ResetRequest
-	(*Ticket)(nil),                // 8: realmfs.Ticket
-	(*CreateSnapshotRequest)(nil), // 9: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil), // 10: realmfs.DeleteSnapshotRequest
-	(*SnapshotReply)(nil),         // 11: realmfs.SnapshotReply
-	(*JoinRequest)(nil),           // 12: realmfs.JoinRequest
-	(*JoinReply)(nil),             // 13: realmfs.JoinReply
-	(*ReportRequest)(nil),         // 14: realmfs.ReportRequest
-	(*ReportReply)(nil),           // 15: realmfs.ReportReply
-	(*TimelineStatus)(nil),        // 16: realmfs.TimelineStatus
-	(*MetaReport)(nil),            // 17: realmfs.MetaReport
-	(*MetaReportReply)(nil),       // 18: realmfs.MetaReportReply
-	(*ArrangeRequest)(nil),        // 19: realmfs.ArrangeRequest
-	(*SessionsReply_State)(nil),   // 20: realmfs.SessionsReply.State
-	(*MapChange)(nil),             // 21: realmfs.MapChange
-	(*Cluster)(nil),               // 22: realmfs.Cluster
-	(*Snapshot)(nil),              // 23: realmfs.Snapshot
-	(*StoreStatus)(nil),           // 24: realmfs.StoreStatus
-	(*Session)(nil),               // 25: realmfs.Session
+	(ArrangeStoresRequest_What)(0), // 0: realmfs.ArrangeStoresRequest.What
+	(*OpenSessionRequest)(nil),     // 1: realmfs.OpenSessionRequest
+	(*OpenSessionReply)(nil),       // 2: realmfs.OpenSessionReply
+	(*EndSessionRequest)(nil),      // 3: realmfs.EndSessionRequest
+	(*EndSessionReply)(nil),        // 4: realmfs.EndSessionReply
+	(*HeartbeatRequest)(nil),       // 5: realmfs.HeartbeatRequest
+	(*HeartbeatReply)(nil),         // 6: realmfs.HeartbeatReply
+	(*SessionsReply)(nil),          // 7: realmfs.SessionsReply
+	(*ResetRequest)(nil),           // 8: realmfs.ResetRequest
+	(*Ticket)(nil),                 // 9: realmfs.Ticket
+	(*CreateSnapshotRequest)(nil),  // 10: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),  // 11: realmfs.DeleteSnapshotRequest
+	(*SnapshotReply)(nil),          // 12: realmfs.SnapshotReply
+	(*JoinRequest)(nil),            // 13: realmfs.JoinRequest
+	(*JoinReply)(nil),              // 14: realmfs.JoinReply
+	(*ReportRequest)(nil),          // 15: realmfs.ReportRequest
+	(*ReportReply)(nil),            // 16: realmfs.ReportReply
+	(*TimelineStatus)(nil),         // 17: realmfs.TimelineStatus
+	(*MetaReport)(nil),             // 18: realmfs.MetaReport
+	(*MetaReportReply)(nil),        // 19: realmfs.MetaReportReply
+	(*ArrangeRequest)(nil),         // 20: realmfs.ArrangeRequest
+	(*ArrangeStoresRequest)(nil),   // 21: realmfs.ArrangeStoresRequest
+	(*SessionsReply_State)(nil),    // 22: realmfs.SessionsReply.State
+	(*MapChange)(nil),              // 23: realmfs.MapChange
+	(*Cluster)(nil),                // 24: realmfs.Cluster
+	(*Snapshot)(nil),               // 25: realmfs.Snapshot
+	(*StoreStatus)(nil),            // 26: realmfs.StoreStatus
+	(*Session)(nil),                // 27: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	21, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	22, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	20, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
-	8,  // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	23, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
-	8,  // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	23, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	21, // 7: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	22, // 8: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	24, // 9: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	21, // 10: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	22, // 11: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	21, // 12: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	22, // 13: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	25, // 14: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	23, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	24, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	22, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	9,  // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	25, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	9,  // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	25, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	23, // 7: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	24, // 8: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	26, // 9: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	23, // 10: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	24, // 11: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	23, // 12: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	24, // 13: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	0,  // 14: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	27, // 15: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }
@@ -1569,13 +1702,14 @@ func file_timeline_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timeline_proto_rawDesc), len(file_timeline_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   21,
+			NumEnums:      1,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_timeline_proto_goTypes,
 		DependencyIndexes: file_timeline_proto_depIdxs,
+		EnumInfos:         file_timeline_proto_enumTypes,
 		MessageInfos:      file_timeline_proto_msgTypes,
 	}.Build()
 	File_timeline_proto = out.File

@@ -1130,6 +1130,9 @@ type Store struct {
 	Full          bool   `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
 	Changed       uint64 `protobuf:"varint,8,opt,name=changed,proto3" json:"changed,omitempty"`                      // The position of the last change to this record.
 	DownSince     int64  `protobuf:"varint,9,opt,name=down_since,json=downSince,proto3" json:"down_since,omitempty"` // While it is down: in nanoseconds since 1970, by some leader's clock.
+	Draining      bool   `protobuf:"varint,10,opt,name=draining,proto3" json:"draining,omitempty"`                   // To give up its groups, and take no others.
+	Removed       bool   `protobuf:"varint,11,opt,name=removed,proto3" json:"removed,omitempty"`                     // For good: it is down, out and in no group, and its id is never used again.
+	Capacity      uint64 `protobuf:"varint,12,opt,name=capacity,proto3" json:"capacity,omitempty"`                   // In bytes. Its share of the groups is in proportion.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1223,6 +1226,27 @@ func (x *Store) GetChanged() uint64 {
 func (x *Store) GetDownSince() int64 {
 	if x != nil {
 		return x.DownSince
+	}
+	return 0
+}
+
+func (x *Store) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *Store) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
+func (x *Store) GetCapacity() uint64 {
+	if x != nil {
+		return x.Capacity
 	}
 	return 0
 }
@@ -1678,7 +1702,7 @@ const file_types_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\x03R\x06opened\x12'\n" +
-	"\x06holder\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06holder\"\xde\x01\n" +
+	"\x06holder\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06holder\"\xb0\x02\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -1689,7 +1713,11 @@ const file_types_proto_rawDesc = "" +
 	"\x04full\x18\a \x01(\bR\x04full\x12\x18\n" +
 	"\achanged\x18\b \x01(\x04R\achanged\x12\x1d\n" +
 	"\n" +
-	"down_since\x18\t \x01(\x03R\tdownSince\"y\n" +
+	"down_since\x18\t \x01(\x03R\tdownSince\x12\x1a\n" +
+	"\bdraining\x18\n" +
+	" \x01(\bR\bdraining\x12\x18\n" +
+	"\aremoved\x18\v \x01(\bR\aremoved\x12\x1a\n" +
+	"\bcapacity\x18\f \x01(\x04R\bcapacity\"y\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12\x16\n" +

@@ -1,0 +1,198 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// maxNamed is how many things a sentence names before it counts the rest.
+const maxNamed = 4
+
+// cause is why a store keeps the cluster from being healthy. Each gives one
+// Trouble, however many stores it concerns. The gravest come first.
+type cause int
+
+const (
+	well cause = iota
+	away
+	beingReplaced
+	replaced
+	unheard
+	starting
+	untold
+	copying
+	checking
+)
+
+// causes has the words for one store, and for several.
+var causes = [...]struct{ one, several, response, advice string }{
+	away: {
+		"does not answer", "do not answer",
+		fmt.Sprintf("clients use the other copies; after %.0f s of silence, new copies are made elsewhere", placement.OutAfter.Seconds()),
+		"check the machine and its network, and start what has stopped",
+	},
+	beingReplaced: {
+		"is away, and not yet replaced", "are away, and not yet replaced",
+		"new copies are being made, provided that other stores are up and have room",
+		"start what has stopped, or add stores",
+	},
+	replaced: {
+		"is away, and has been replaced", "are away, and have been replaced",
+		"all of that data has three copies elsewhere",
+		"start what has stopped, or if it is gone for good: realmfs stores remove",
+	},
+	unheard: {
+		"answers, but the timeline does not hear from it", "answer, but the timeline does not hear from them",
+		"clients use the other copies", "check the network from there to the meta nodes",
+	},
+	starting: {one: "has only just started", several: "have only just started"},
+	untold:   {one: "has yet to be told by a shard what to hold", several: "have yet to be told by a shard what to hold"},
+	copying:  {one: "is fetching copies", several: "are fetching copies"},
+	checking: {one: "is checking its copies against the shards", several: "are checking their copies against the shards"},
+}
+
+// Abridge lists the first few names, and counts the rest.
+func Abridge(names []string) string {
+	if len(names) > maxNamed {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxNamed-1], ", "), len(names)-maxNamed+1)
+	}
+	return strings.Join(names, ", ")
+}
+
+func (s *survey) storesThat(match func(StoreReport) bool) []StoreReport {
+	return slices.DeleteFunc(slices.Clone(s.Stores), func(store StoreReport) bool { return !match(store) })
+}
+
+func (s *survey) explainStores(cluster *placement.Map) {
+	s.explainExposure(cluster)
+	for c := well + 1; int(c) < len(causes); c++ {
+		stores, words := s.storesThat(func(store StoreReport) bool { return store.cause == c }), causes[c]
+		if len(stores) == 0 {
+			continue
+		}
+		trouble := Trouble{What: s.describe(stores, words.one, words.several), Response: words.response, Advice: words.advice}
+		switch c {
+		case copying:
+			trouble.Response = fmt.Sprintf("%d copies to go, those of weakened groups first", s.MissingCopies)
+			if slices.ContainsFunc(stores, func(store StoreReport) bool { return store.Full }) {
+				trouble.Advice = "a store that is full cannot finish: delete files or snapshots"
+			}
+		case replaced:
+			trouble.Advice += " " + s.arguments(stores)
+		}
+		if len(stores) == 1 && stores[0].State == Silent {
+			trouble.What += " (" + stores[0].Why + ")"
+		}
+		s.Ill(trouble)
+	}
+	s.explainMoves(cluster)
+}
+
+// explainExposure says what the silent stores mean for the data.
+func (s *survey) explainExposure(cluster *placement.Map) {
+	silent := map[uint32]bool{}
+	for _, store := range s.Stores {
+		silent[store.ID] = store.State == Silent
+	}
+	var lacking [placement.Replicas + 1]int
+	for _, group := range cluster.Groups {
+		count := 0
+		for _, member := range group.GetMembers() {
+			if silent[member] {
+				count++
+			}
+		}
+		lacking[min(count, placement.Replicas)]++
+	}
+	for count, response := range slices.Backward([]string{
+		1: "their data can be read and written",
+		2: "new data goes to other groups, if there are any; what was written as the two went may be out of reach",
+		3: "reads of their data wait until one is back",
+	}) {
+		if count == 0 || lacking[count] == 0 {
+			continue
+		}
+		trouble := Trouble{What: fmt.Sprintf("%d of %d replica groups lack %d of their 3 stores", lacking[count], len(cluster.Groups), count), Response: response}
+		if count > 1 {
+			trouble.Advice = "bring those stores back at once, and do not wipe their disks"
+		}
+		s.Ill(trouble)
+	}
+}
+
+func (s *survey) explainMoves(cluster *placement.Map) {
+	s.MovingGroups = len(slices.DeleteFunc(slices.Clone(cluster.Groups), func(group *pb.Group) bool { return len(group.GetFormer()) == 0 }))
+	if draining := s.storesThat(func(store StoreReport) bool { return store.Draining && store.Groups > 0 }); len(draining) > 0 {
+		left := 0
+		for _, store := range draining {
+			left += store.Groups
+		}
+		trouble := Trouble{What: s.describe(draining, "is being drained", "are being drained"), Response: fmt.Sprint("replica groups still to move: ", left)}
+		if s.MovingGroups == 0 {
+			trouble.Advice = "if that does not fall, start or add stores with room in the domains that it needs, or call it off: realmfs stores undrain " + s.arguments(draining)
+		}
+		s.Ill(trouble)
+	}
+	if s.MovingGroups > 0 {
+		s.Ill(Trouble{
+			What:     fmt.Sprintf("%d of %d replica groups are being moved", s.MovingGroups, len(cluster.Groups)),
+			Response: "the old copies stay until the new ones are complete",
+		})
+	} else if !s.settled && len(cluster.Groups) > 0 {
+		s.awaits("replica groups are about to be formed or moved")
+	}
+}
+
+// describe makes a sentence that says where the stores are.
+func (s *survey) describe(stores []StoreReport, one, several string) string {
+	if len(stores) == 1 {
+		return stores[0].Name + " " + one
+	}
+	domains := byDomain(stores)
+	all := byDomain(s.Stores)
+	var places []string
+	for _, domain := range slices.SortedFunc(maps.Keys(domains), func(a, b string) int {
+		return cmp.Or(len(domains[b])-len(domains[a]), cmp.Compare(a, b))
+	}) {
+		switch these := domains[domain]; {
+		case len(these) == 1 || domain == "":
+			for _, store := range these {
+				places = append(places, store.Name)
+			}
+		case len(these) == len(all[domain]):
+			places = append(places, fmt.Sprintf("all %d in %s", len(these), domain))
+		default:
+			places = append(places, fmt.Sprintf("%d in %s", len(these), domain))
+		}
+	}
+	return fmt.Sprintf("%d stores %s: %s", len(stores), several, Abridge(places))
+}
+
+// arguments names stores as 'realmfs stores' takes them, if that can be done briefly.
+func (s *survey) arguments(stores []StoreReport) string {
+	if domain := stores[0].Domain; len(stores) > 1 && len(byDomain(stores)) == 1 && len(byDomain(s.Stores)[domain]) == len(stores) {
+		return "--domain " + domain
+	}
+	if len(stores) > maxNamed {
+		return "STORE... ('realmfs stores list' shows them)"
+	}
+	var addresses []string
+	for _, store := range stores {
+		addresses = append(addresses, store.Address)
+	}
+	return strings.Join(addresses, " ")
+}
+
+func byDomain(stores []StoreReport) map[string][]StoreReport {
+	domains := map[string][]StoreReport{}
+	for _, store := range stores {
+		domains[store.Domain] = append(domains[store.Domain], store)
+	}
+	return domains
+}

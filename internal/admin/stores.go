@@ -1,0 +1,115 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// drainPollEvery is longer than progressEvery, since each look fetches the whole map.
+const drainPollEvery = 500 * time.Millisecond
+
+// Selection names stores.
+type Selection struct {
+	Stores []string // Each an id or an address.
+	Domain string   // And all of this failure domain, unless it is empty.
+}
+
+// Stores is some stores that an operator wants to change.
+type Stores struct {
+	IDs []uint32
+
+	router  *wire.Router
+	cluster *placement.Map
+}
+
+// SelectStores fails unless all that is named exists.
+func SelectStores(ctx context.Context, network wire.Network, metas []string, selection Selection) (*Stores, error) {
+	router, err := connect(ctx, network, metas)
+	if err != nil {
+		return nil, err
+	}
+	status, err := ask(ctx, router, wire.TimelineStatus, realm.Timeline, &pb.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	s := &Stores{router: router, cluster: new(placement.Map).With(status.Map)}
+	add := func(matches func(*pb.Store) bool) (found bool) {
+		for _, store := range s.cluster.Present() {
+			if matches(store) {
+				s.IDs, found = append(s.IDs, store.Id), true
+			}
+		}
+		return found
+	}
+	for _, name := range selection.Stores {
+		if !add(func(store *pb.Store) bool { return name == store.Address || name == strconv.Itoa(int(store.Id)) }) {
+			return nil, fmt.Errorf("the cluster has no store %q: 'realmfs stores list' shows their ids and addresses", name)
+		}
+	}
+	if selection.Domain != "" && !add(func(store *pb.Store) bool { return store.Domain == selection.Domain }) {
+		return nil, fmt.Errorf("no store is in the domain %q: 'realmfs stores list' shows their domains", selection.Domain)
+	}
+	s.IDs = slices.Compact(slices.Sorted(slices.Values(s.IDs)))
+	return s, nil
+}
+
+// Drain returns once everything that the stores held has three copies elsewhere.
+// It calls progress whenever the number of groups that rely on them changes. If
+// the context ends first, the cluster carries on by itself.
+func (s *Stores) Drain(ctx context.Context, progress func(groups int)) error {
+	if err := s.arrange(ctx, pb.ArrangeStoresRequest_DRAIN); err != nil {
+		return err
+	}
+	for last := 0; ; {
+		left, duties := 0, s.cluster.Duties()
+		for _, id := range s.IDs {
+			if left += duties[id]; !s.cluster.Store(id).GetDraining() {
+				return errors.New("somebody has called off the drain")
+			}
+		}
+		if left == 0 {
+			return nil
+		} else if left != last {
+			progress(left)
+			last = left
+		}
+		_ = wire.Sleep(ctx, drainPollEvery)
+		status, err := wire.TimelineStatus.Ask(ctx, s.router, realm.Timeline, &pb.Empty{})
+		if err != nil {
+			return fmt.Errorf("the drain goes on, and 'realmfs status' shows how far it is: %w", err)
+		}
+		s.cluster = s.cluster.With(status.Map)
+	}
+}
+
+// Undrain lets the stores have groups again.
+func (s *Stores) Undrain(ctx context.Context) error {
+	return s.arrange(ctx, pb.ArrangeStoresRequest_UNDRAIN)
+}
+
+// Remove takes drained stores out of the cluster for good.
+func (s *Stores) Remove(ctx context.Context) error {
+	return s.arrange(ctx, pb.ArrangeStoresRequest_REMOVE)
+}
+
+// arrange asks for a change until the map shows it.
+func (s *Stores) arrange(ctx context.Context, what pb.ArrangeStoresRequest_What) error {
+	for slices.ContainsFunc(s.IDs, func(id uint32) bool { return !placement.Arranged(s.cluster.Store(id), what) }) {
+		request := &pb.ArrangeStoresRequest{What: what, Stores: s.IDs, MapPosition: uint64(s.cluster.Position)}
+		change, err := wire.ArrangeStores.Ask(ctx, s.router, realm.Timeline, request)
+		if err != nil {
+			return err
+		}
+		s.cluster = s.cluster.With(change)
+	}
+	return nil
+}

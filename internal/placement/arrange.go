@@ -1,0 +1,112 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Present returns the stores that have not been removed.
+func (m *Map) Present() []*pb.Store {
+	return slices.DeleteFunc(slices.Clone(m.Stores), (*pb.Store).GetRemoved)
+}
+
+// Duties returns, by store, how many groups rely on it: as a member, or as a former
+// one whose copies are still needed. A store that has none holds nothing of value.
+func (m *Map) Duties() map[uint32]int {
+	duties := map[uint32]int{}
+	for _, group := range m.Groups {
+		for _, id := range slices.Concat(group.GetMembers(), group.GetFormer()) {
+			duties[id]++
+		}
+	}
+	return duties
+}
+
+// Arranged reports whether a store is as an operator has asked.
+func Arranged(store *pb.Store, what pb.ArrangeStoresRequest_What) bool {
+	switch what {
+	case pb.ArrangeStoresRequest_DRAIN:
+		return store.GetDraining()
+	case pb.ArrangeStoresRequest_UNDRAIN:
+		return !store.GetDraining()
+	}
+	return store.GetRemoved()
+}
+
+// Arrange returns the change that an operator asks for, nil if there is nothing to
+// do, or why it must not be made.
+func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest) (*pb.MapChange, error) {
+	change, duties := &pb.MapChange{}, m.Duties()
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.Stores))) {
+		store := proto.CloneOf(m.Store(id))
+		switch {
+		case store == nil:
+			return nil, fmt.Errorf("there is no store %d", id)
+		case store.Changed > request.MapPosition:
+			return nil, nil
+		case Arranged(store, request.What):
+			continue
+		case store.Removed:
+			return nil, fmt.Errorf("store %d has been removed", id)
+		case request.What == pb.ArrangeStoresRequest_UNDRAIN:
+			store.Draining = false
+		case request.What == pb.ArrangeStoresRequest_DRAIN:
+			if store.Draining = true; store.Down { // Nobody expects it back, so repair need not wait.
+				store.Out, store.Incarnation = true, 0
+			}
+		case request.What != pb.ArrangeStoresRequest_REMOVE:
+			return nil, fmt.Errorf("%d is nothing that can be done to a store", request.What)
+		case !store.Draining || duties[id] > 0:
+			return nil, fmt.Errorf("store %d has not been drained", id)
+		default:
+			store.Removed, store.Down, store.Out, store.Full, store.Incarnation = true, true, true, false, 0
+		}
+		change.Stores = append(change.Stores, store)
+	}
+	if len(change.Stores) == 0 {
+		return nil, nil
+	}
+	if request.What == pb.ArrangeStoresRequest_DRAIN {
+		if err := checkDrain(m, health, request.Stores); err != nil {
+			return nil, err
+		}
+	}
+	return change, nil
+}
+
+// checkDrain refuses what could not be finished. Data is safe without it, since a
+// store is removed only once its groups are whole elsewhere.
+func checkDrain(m *Map, health map[uint32]Health, leavers []uint32) error {
+	for _, group := range m.Groups {
+		if m.Up(group) == 0 && slices.ContainsFunc(group.Members, func(id uint32) bool { return slices.Contains(leavers, id) }) {
+			return fmt.Errorf("that would lose data: stores %v hold the only copies of replica group %d, and all are down; bring one of them back",
+				group.Members, group.Id)
+		}
+	}
+	var before, after []*pb.Store
+	var toMove, room uint64
+	for _, store := range m.Present() {
+		status := health[store.Id].Status
+		if store.Draining || slices.Contains(leavers, store.Id) {
+			toMove += status.GetStoredBytes()
+		} else if !store.Down {
+			after, room = append(after, store), room+status.GetFreeBytes()
+		}
+		if !store.Draining {
+			before = append(before, store)
+		}
+	}
+	switch need := min(Replicas, countDomains(before)); {
+	case len(after) < Replicas:
+		return fmt.Errorf("that would leave %d working stores, and three copies need %d: add a store first", len(after), Replicas)
+	case countDomains(after) < need:
+		return fmt.Errorf("that would leave working stores in %d failure domains instead of %d: add a store in another domain first", countDomains(after), need)
+	case toMove > room:
+		return fmt.Errorf("%d MiB would have to move, and the other stores have room for %d: add a store first", toMove>>20, room>>20)
+	}
+	return nil
+}
