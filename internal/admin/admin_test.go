@@ -191,7 +191,16 @@ func TestHealthNeedsEveryCondition(t *testing.T) {
 		"store lacks copies":    {func(s *scene) { s.stores[1].Missing = 3 }, "3 copies to go"},
 		"store behind a group":  {func(s *scene) { s.stores[1].CaughtUp = 7 }, "store 2 is checking"},
 		"store behind its join": {func(s *scene) { s.stores[3].CaughtUp = 4 }, "store 4 is checking"},
-		"store never joined":    {func(s *scene) { s.timeline.Map.Stores = s.timeline.Map.Stores[:3] }, "just started"},
+		"dead store":            {func(s *scene) { s.paused["s1"] = true }, "1 of 1 replica groups lack 1 of their 3 stores"},
+		"dead rack, replaced": {func(s *scene) {
+			s.timeline.Map.Stores = append(s.timeline.Map.Stores, &pb.Store{Id: 5, Address: "s5"})
+			for _, store := range s.timeline.Map.Stores[3:] {
+				store.Domain, store.Down, store.Out, s.paused[store.Address] = "rack9", true, true, true
+			}
+		}, "all 2 in rack9; all of that data has three copies elsewhere; start what has stopped, or if it is gone for good: realmfs stores remove --domain rack9"},
+		"store being drained": {func(s *scene) { s.timeline.Map.Stores[0].Draining = true }, "stores undrain s1"},
+		"store removed":       {func(s *scene) { s.timeline.Map.Stores[3].Removed, s.timeline.Map.Stores[3].Down = true, true }, ""},
+		"store never joined":  {func(s *scene) { s.timeline.Map.Stores = s.timeline.Map.Stores[:3] }, "just started"},
 	}, 5*time.Second, func(t *testing.T, s *scene) (bool, []string) {
 		report, err := Status(t.Context(), s, Target{Metas: metas[1:2], Stores: []string{"s4"}})
 		if err != nil {

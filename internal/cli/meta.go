@@ -43,6 +43,7 @@ encrypted nor authenticated, so listen only on a network that you trust.`,
 			return flags.run(cmd, func(log *slog.Logger) error {
 				config.Network, config.FS, config.Dir, config.Log = network, vfs.Default, flags.data, log
 				config.Listen, config.Advertise, config.Metas = flags.listen, flags.advertise, flags.metas
+				config.HandOverLimit = meta.DefaultHandOverLimit
 				defer steerGarbage(cmd.Context(), metaGarbage)()
 				err := meta.Run(cmd.Context(), config)
 				if errors.Is(err, meta.ErrRemoved) {

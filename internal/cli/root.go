@@ -71,7 +71,7 @@ func newRoot() *cobra.Command {
 
 	add(groupNode, "The processes of a cluster:", newMeta(), newStore(), newMount())
 
-	add(groupAdmin, "Looking after a cluster:", newStatus(), newFsck(), newClients(), newShards(), newMetas(), newForceRecovery())
+	add(groupAdmin, "Looking after a cluster:", newStatus(), newFsck(), newClients(), newShards(), newMetas(), newStores(), newForceRecovery())
 
 	add(groupLab, "Measuring and testing:", newBench(), newFarm(), newTorture())
 

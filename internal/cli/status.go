@@ -2,17 +2,18 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/local"
-	"github.com/realmfs/realmfs/internal/wire/transport"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 // screenful is how many lines of one kind status prints without --all.
@@ -21,6 +22,7 @@ const screenful = 20
 func newStatus() *cobra.Command {
 	var target targetFlags
 	var asJSON, all bool
+	var wait time.Duration
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show whether a cluster is healthy, and what it is waiting for if not",
@@ -28,56 +30,104 @@ func newStatus() *cobra.Command {
 
 A cluster is healthy when every server is up and caught up, and everything has three
 copies. One that is not healthy usually still works. The exit code is 0 either way,
-and 1 only if no meta node answers.`,
+and 1 only if no meta node answers.
+
+With --wait it returns as soon as the cluster is healthy, and exits with 1 if it is
+not by then. Run that between the steps of a rolling restart.`,
 		Example: `  realmfs status
-  realmfs status --metas meta1:7100 --json | jq .healthy`,
+  realmfs status --metas meta1:7100 --json | jq .healthy
+  systemctl restart realmfs-meta && realmfs status --metas meta1:7100,meta2:7100 --wait 10m`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cluster, err := target.local()
 			if err != nil {
 				return err
 			}
-			var report *admin.Report
-			if cluster != nil {
-				report, err = cluster.Status(cmd.Context())
-			} else {
-				network := transport.New()
-				defer network.Close()
-				report, err = admin.Status(cmd.Context(), network, admin.Target{Metas: target.metas})
-			}
+			report, err := target.status(cmd.Context(), wait)
 			if err != nil {
 				return err
 			}
 			if asJSON {
-				return printJSON(cmd, report)
+				err = printJSON(cmd, report)
+			} else {
+				err = printStatus(cmd.OutOrStdout(), report, cluster, all)
 			}
-			return printStatus(cmd.OutOrStdout(), report, cluster, all)
+			if err == nil && wait > 0 && !report.Healthy {
+				err = fmt.Errorf("the cluster is still not healthy after %v", wait)
+			}
+			return err
 		},
 	}
 	target.register(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().BoolVar(&all, "all", false, "list every store and every problem, however many there are")
+	cmd.Flags().DurationVar(&wait, "wait", 0, "wait at most this long for the cluster to be healthy, and fail if it is not")
 	return cmd
 }
 
-func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all bool) error {
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	say := func(format string, args ...any) { fmt.Fprintf(table, format+"\n", args...) }
-	limit := screenful
-	if all {
-		limit = len(r.Problems) + len(r.Stores)
+func (f *targetFlags) status(ctx context.Context, wait time.Duration) (report *admin.Report, _ error) {
+	cluster, err := f.local()
+	if err != nil {
+		return nil, err
+	} else if cluster != nil {
+		return admin.AwaitHealth(ctx, wait, cluster.Status)
 	}
+	err = f.run(func(network wire.Network, metas []string) (err error) {
+		report, err = admin.AwaitHealth(ctx, wait, func(ctx context.Context) (*admin.Report, error) {
+			return admin.Status(ctx, network, admin.Target{Metas: metas})
+		})
+		return err
+	})
+	return report, err
+}
+
+// newTable returns a function that adds a line, whose columns are set apart by tabs.
+func newTable(out io.Writer) (say func(string, ...any), flush func() error) {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	return func(format string, args ...any) { fmt.Fprintf(table, format+"\n", args...) }, table.Flush
+}
+
+func printTroubles(say func(string, ...any), r *admin.Report, limit int) {
 	if r.Healthy {
 		say("Healthy: every server is up and caught up, and everything has three copies.")
 	} else {
 		say("Not healthy:")
 	}
-	for _, problem := range r.Problems[:min(limit, len(r.Problems))] {
-		say("  - %s", problem)
+	for _, trouble := range r.Troubles[:min(limit, len(r.Troubles))] {
+		say("  - %s", trouble.What)
+		if trouble.Response != "" {
+			say("      Meanwhile: %s", trouble.Response)
+		}
+		if trouble.Advice != "" {
+			say("      To do:     %s", trouble.Advice)
+		}
 	}
-	if len(r.Problems) > limit {
-		say("  - and %d more (--all shows them)", len(r.Problems)-limit)
+	if len(r.Troubles) > limit {
+		say("  - and %d more (--all shows them)", len(r.Troubles)-limit)
 	}
+	var full, drained []string
+	for _, store := range r.Stores {
+		if store.Drained() {
+			drained = append(drained, store.Name)
+		} else if store.Full {
+			full = append(full, store.Name)
+		}
+	}
+	if len(full) > 0 {
+		say("Full, so new data goes elsewhere: %s. Add stores, or delete files or snapshots.", admin.Abridge(full))
+	}
+	if len(drained) > 0 {
+		say("Drained, and ready for 'realmfs stores remove': %s.", admin.Abridge(drained))
+	}
+}
+
+func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all bool) error {
+	say, flush := newTable(out)
+	limit := screenful
+	if all {
+		limit = len(r.Troubles) + len(r.Stores)
+	}
+	printTroubles(say, r, limit)
 
 	snapshots, clients, least := "unknown", "unknown", ""
 	if r.Snapshots != nil {
@@ -98,14 +148,18 @@ func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all boo
 	for _, meta := range r.Metas {
 		say("%s\t%s\t%s\t%s\t%s", meta.Name, meta.Address, meta.State, seat(meta), leads(meta.Address, r.Groups))
 	}
-	printStores(say, r.Stores, limit)
+	if say(""); len(r.Stores) > limit {
+		printDomains(say, r.Stores)
+	} else if len(r.Stores) > 0 {
+		printStores(say, r.Stores)
+	}
 	if cluster != nil && cluster.Layout.Mounts > 0 {
 		say("")
 		for _, node := range cluster.Nodes(local.Mount) {
 			say("%s", cmp.Or(cluster.Trouble(node), fmt.Sprintf("%s is at %s", node, cluster.MountPath(node.Index))))
 		}
 	}
-	return table.Flush()
+	return flush()
 }
 
 func seat(meta admin.MetaReport) string {
@@ -131,26 +185,4 @@ func leads(address string, groups []admin.GroupReport) string {
 		return fmt.Sprintf("%s and %d more", names[0], len(names)-1)
 	}
 	return cmp.Or(strings.Join(names, ", "), "-")
-}
-
-// printStores lists, of very many stores, only those that need a look.
-func printStores(say func(string, ...any), stores []admin.StoreReport, limit int) {
-	shown := stores
-	if len(stores) > limit {
-		shown = slices.DeleteFunc(slices.Clone(stores), func(s admin.StoreReport) bool { return s.State == admin.Up && !s.Full })
-		say("\n%d of %d stores are up and have room (--all lists them).", len(stores)-len(shown), len(stores))
-	}
-	if len(shown) > 0 {
-		say("\nSTORE\tADDRESS\tSTATE\tSTORED\tFREE\tVERSIONS\tMISSING")
-	}
-	for _, s := range shown[:min(limit, len(shown))] {
-		if s.Full {
-			s.State += ", full"
-		}
-		if s.State == admin.Silent {
-			say("%s\t%s\t%s\t-\t-\t-\t-", s.Name, s.Address, s.State)
-		} else {
-			say("%s\t%s\t%s\t%s\t%s\t%d\t%d", s.Name, s.Address, s.State, formatBytes(s.StoredBytes), formatBytes(s.FreeBytes), s.Versions, s.MissingCopies)
-		}
-	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"log/slog"
 	"net"
 
@@ -32,10 +33,15 @@ encrypted nor authenticated, so listen only on a network that you trust.`,
 			network := transport.New()
 			defer network.Close()
 			return flags.run(cmd, func(log *slog.Logger) error {
-				return store.Run(cmd.Context(), store.Config{
+				err := store.Run(cmd.Context(), store.Config{
 					Network: network, FS: vfs.Default, Dir: flags.data, Log: log,
 					Listen: flags.listen, Advertise: flags.advertise, Metas: flags.metas, Domain: domain, Capacity: int64(capacity),
 				})
+				if errors.Is(err, store.ErrRemoved) {
+					log.Info("stopping", "reason", err)
+					return nil
+				}
+				return err
 			})
 		},
 	}

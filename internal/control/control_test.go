@@ -61,3 +61,15 @@ func FuzzEveryMessageGetsAReplyOrEINVAL(f *testing.F) {
 		}
 	})
 }
+
+func TestAnotherVersionIsToldFromAnotherIoctl(t *testing.T) {
+	for ioctl, want := range map[uint32]syscall.Errno{
+		Ioctl: 0, DeskIoctl: 0, KeepIoctl: 0,
+		Ioctl + 1: syscall.EPROTONOSUPPORT, DeskIoctl + 1<<16: syscall.EPROTONOSUPPORT, // A newer number, a larger buffer.
+		syscall.TCGETS: syscall.ENOTTY,
+	} {
+		if got := Admit(ioctl); got != want {
+			t.Errorf("ioctl %#x gets %v, want %v", ioctl, got, want)
+		}
+	}
+}

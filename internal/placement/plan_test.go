@@ -14,37 +14,51 @@ type farm struct {
 	t      *testing.T
 	silent map[uint32]bool
 	behind map[uint32]bool
+	// Each store says that it holds and has free so many bytes.
+	stored, free uint64
+	// watch sees each change before it is made.
+	watch func(*pb.MapChange)
 }
 
 func newFarm(t *testing.T) *farm {
-	return &farm{Map: &Map{}, t: t, silent: map[uint32]bool{}, behind: map[uint32]bool{}}
+	return &farm{Map: &Map{}, t: t, silent: map[uint32]bool{}, behind: map[uint32]bool{}, watch: func(*pb.MapChange) {}}
 }
 
 func (f *farm) apply(change *pb.MapChange) {
+	f.watch(change)
 	Stamp(change, uint64(f.Position)+1)
 	f.Map = f.With(change)
 }
 
-func (f *farm) join(count int, domain string) {
+func (f *farm) join(count int, domain string) { f.joinSized(count, domain, 1<<40) }
+
+func (f *farm) joinSized(count int, domain string, capacity uint64) {
 	for range count {
-		f.apply(&pb.MapChange{Stores: []*pb.Store{{Id: uint32(len(f.Stores) + 1), Domain: domain}}})
+		f.apply(&pb.MapChange{Stores: []*pb.Store{{Id: uint32(len(f.Stores) + 1), Domain: domain, Capacity: capacity}}})
 	}
+}
+
+func (f *farm) health() map[uint32]Health {
+	health := map[uint32]Health{}
+	for _, store := range f.Stores {
+		status := &pb.StoreStatus{
+			Incarnation: store.Incarnation, CaughtUp: uint64(f.Position),
+			CapacityBytes: store.Capacity, StoredBytes: f.stored, FreeBytes: f.free,
+		}
+		if f.behind[store.Id] {
+			status.CaughtUp = 0
+		}
+		if health[store.Id] = (Health{Status: status}); f.silent[store.Id] {
+			health[store.Id] = Health{Silent: OutAfter}
+		}
+	}
+	return health
 }
 
 func (f *farm) settle() {
 	f.t.Helper()
 	for range 50 {
-		health := map[uint32]Health{}
-		for _, store := range f.Stores {
-			status := &pb.StoreStatus{Incarnation: store.Incarnation, CaughtUp: uint64(f.Position)}
-			if f.behind[store.Id] {
-				status.CaughtUp = 0
-			}
-			if health[store.Id] = (Health{Status: status}); f.silent[store.Id] {
-				health[store.Id] = Health{Silent: OutAfter}
-			}
-		}
-		change := Plan(f.Map, health)
+		change := Plan(f.Map, f.health())
 		if change == nil {
 			return
 		}

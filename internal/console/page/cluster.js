@@ -9,7 +9,7 @@ const stateOf = (node) => ({ "not answering": "silent", "catching up": "open" })
 const chip = (node, detail) => element("span.chip", { title: node.state }, element(`i.${stateOf(node)}`), node.name, element("span.dim", null, detail));
 
 function describe(store) {
-  const state = `${store.name} (${store.address}) is ${store.state}.`;
+  const state = `${store.name} (${store.address}) in ${store.domain} is ${store.state}${store.draining ? ", and set to drain" : ""}.`;
   if (stateOf(store) === "silent") return state;
   return `${state} It holds ${bytes(store.stored_bytes)}, has ${bytes(store.free_bytes)} free, and lacks ${store.missing_copies} copies.`;
 }
@@ -40,18 +40,26 @@ export async function refreshHealth() {
   $("#figures").replaceChildren(...Object.entries(figures).map(([name, value]) =>
     element("section", null, element("span.dim", null, name), element("strong", null, value))));
 
-  const problems = report.problems.slice(0, maxProblems);
-  if (report.problems.length > maxProblems) problems.push(`And ${report.problems.length - maxProblems} more: see “realmfs status --all”.`);
-  $("#problems").replaceChildren(...problems.map((text) => element("p.error", null, text)));
+  const problems = report.troubles.slice(0, maxProblems);
+  if (report.troubles.length > maxProblems) problems.push({ what: `And ${report.troubles.length - maxProblems} more: see “realmfs status --all”.` });
+  $("#problems").replaceChildren(...problems.map(({ what, response, advice }) => element("p", null,
+    element("span.error", null, what),
+    ...(response ? [element("span.dim", null, `Meanwhile: ${response}`)] : []),
+    ...(advice ? [element("span", null, `To do: ${advice}`)] : []))));
   $("#problems").hidden = problems.length === 0;
 
   const led = (meta) => (report.groups ?? []).filter((group) => group.leader === meta.address).length;
   $("#metas").replaceChildren(...metas.map((meta) => chip(meta, meta.crew < 0 ? "spare" : `leads ${count(led(meta), "group")}`)));
-  $("#stores").replaceChildren(...stores.map((store) => {
+  const show = (store) => {
     const shown = stores.length > maxNamed ? element(`i.${stateOf(store)}`, { title: store.name }) : chip(store, stateOf(store) === "silent" ? "" : bytes(store.stored_bytes));
     shown.onpointerenter = () => ($("#store").textContent = describe(store));
     return shown;
-  }));
+  };
+  const domains = [...Map.groupBy(stores, (store) => store.domain)].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
+  const rows = stores.length > maxNamed && domains.length * 4 <= stores.length;
+  $("#stores").replaceChildren(...(rows ?
+    domains.map(([name, these]) => element("div.domain", null, element("span", null, name), element("span.dim", null, `${up(these)} up`), element("div", null, ...these.map(show)))) :
+    stores.map(show)));
 }
 
 export async function refreshSaves() {

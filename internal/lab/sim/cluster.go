@@ -25,6 +25,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -47,6 +48,9 @@ type Options struct {
 	// no founders, and join as spares.
 	Seats, Joiners int
 	ReplaceAfter   time.Duration
+	// Place gives store k its failure domain and capacity. By default each is a domain,
+	// and has its whole disk.
+	Place func(k int) (domain string, capacity int64)
 	// CacheBytes and DirtyBytes are passed to each client.
 	CacheBytes, DirtyBytes int64
 	// KeepLogBytes is passed to each meta. With little, a short absence needs a state transfer.
@@ -123,10 +127,23 @@ func (c *Cluster) runMeta(ctx context.Context, name string, network wire.Network
 }
 
 func (c *Cluster) runStore(ctx context.Context, name string, network wire.Network, disk *simdisk.Disk) error {
-	return store.Run(ctx, store.Config{
+	config := store.Config{
 		Network: network, FS: disk, Dir: "/data", Listen: name + ":7200", Advertise: name + ":7200",
 		Domain: name, Metas: Names(c.Metas), Log: c.logger(name),
-	})
+	}
+	if c.options.Place != nil {
+		config.Domain, config.Capacity = c.options.Place(slices.Index(Names(c.Stores), name))
+	}
+	for {
+		// One that is removed does as it is told, and comes back as a new store.
+		if err := store.Run(ctx, config); errors.Is(err, syscall.EIDRM) {
+			if err := disk.Rename("/data", fmt.Sprint("/removed", time.Now().UnixNano())); err != nil {
+				return err
+			}
+		} else if !errors.Is(err, store.ErrRemoved) {
+			return err
+		}
+	}
 }
 
 func (c *Cluster) logger(node string) *slog.Logger {

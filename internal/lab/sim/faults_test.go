@@ -36,10 +36,12 @@ func TestFaults(t *testing.T) {
 	forSeeds(t, 3, func(t *trial) error { return newFarm(t, nil).run() })
 }
 
-func (f *farm) run() error {
+func (f *farm) run() error { return f.runPhases(f.build, f.work, f.judge, f.demolish) }
+
+func (f *farm) runPhases(phases ...func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Hour)
 	defer cancel()
-	for _, phase := range []func(context.Context) error{f.build, f.work, f.judge, f.demolish} {
+	for _, phase := range phases {
 		if err := phase(ctx); err != nil {
 			return err
 		}
@@ -65,6 +67,8 @@ type farm struct {
 	// With growing, the roster changes. With hasty, it does so at any long fault,
 	// which then is the one loss of a meta's data that P4 covers.
 	growing, hasty bool
+	// With reshelving, stores are drained, removed and added.
+	reshelving bool
 
 	mounts      []*mount
 	renderers   []*renderer

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/replica"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -81,7 +82,7 @@ func (c *Cluster) StoresHealthy(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !timeline.Settled || len(timeline.Map.Stores) != len(c.Stores) || len(timeline.Map.Groups) == 0 {
+	if !timeline.Settled || len(present(timeline)) != len(c.Stores) || len(timeline.Map.Groups) == 0 {
 		return fmt.Errorf("the placement has not settled: %v", timeline.Map)
 	}
 	for _, header := range c.shards() {
@@ -94,7 +95,7 @@ func (c *Cluster) StoresHealthy(ctx context.Context) error {
 			return fmt.Errorf("shard %d has notices for stores %v", header.Shard, status.Uninformed)
 		}
 	}
-	for _, store := range timeline.Map.Stores {
+	for _, store := range present(timeline) {
 		status, err := wire.StoreStatus.Call(ctx, c.Router.Node, store.Address, &pb.Empty{})
 		if err != nil {
 			return err
@@ -104,6 +105,11 @@ func (c *Cluster) StoresHealthy(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// present returns the stores that have not been removed.
+func present(timeline *pb.TimelineStatus) []*pb.Store {
+	return new(placement.Map).With(timeline.GetMap()).Present()
 }
 
 // NoRestores passes if no rollback or clone is under way. They outlive their clients.
@@ -162,7 +168,7 @@ func (c *Cluster) Tidy(ctx context.Context) error {
 		return fmt.Errorf("%d inodes, %d snapshots and %d old records are kept, but %d, %d and at most %d can be reached",
 			inodes, timeline.Snapshots, old, len(found.live), found.snapshots, found.held)
 	}
-	for _, store := range timeline.Map.Stores {
+	for _, store := range present(timeline) {
 		if err := c.checkStore(ctx, store, timeline.Map.Groups, found.versions); err != nil {
 			return err
 		}

@@ -80,6 +80,9 @@ func (n *nemesis) run(ctx context.Context) {
 		kinds = append(kinds, growthFaults(n.random, len(kinds))...)
 		n.metaDamaged.Store(n.hasty)
 	}
+	if n.reshelving {
+		kinds = append(kinds, storeChanges(n.random, len(kinds))...)
+	}
 	for range 2 {
 		n.stir()
 		_ = wire.Sleep(ctx, 150*time.Millisecond)
@@ -303,7 +306,7 @@ func (f *fault) metasSound(ctx context.Context) error {
 // storesSound reads every version, since rot is not repaired before it is found.
 func (f *fault) storesSound(ctx context.Context) error {
 	timeline, err := wire.TimelineStatus.Ask(ctx, f.Router, realm.Timeline, &pb.Empty{})
-	for _, store := range timeline.GetMap().GetStores() {
+	for _, store := range present(timeline) {
 		if err == nil {
 			_, err = f.inventory(ctx, store, timeline.Map.Groups)
 		}
