@@ -25,7 +25,7 @@ var (
 )
 
 // ArrangeStores has the timeline's leader drain or remove stores.
-var ArrangeStores = Method[pb.ArrangeStoresRequest, pb.MapChange]{ID: 69}
+var ArrangeStores = Method[pb.ArrangeStoresRequest, pb.MapChange]{ID: 69, Who: Administrators}
 
 // The calls that the timeline and other shards make to a shard's leader.
 var (
