@@ -13,7 +13,7 @@ func TestAMemberThatHasHandedOverStopsWithoutAnElection(t *testing.T) {
 		for m := range 3 {
 			time.Sleep(20 * time.Second) // Each gets its own groups back.
 			began := time.Now()
-			c.node(m).HandOver(t.Context())
+			c.node(m).HandOver(c.t.Context())
 			c.crash(m)
 			for group := range groups {
 				c.commit(group, fmt.Sprint("without ", m))
@@ -28,6 +28,6 @@ func TestAMemberThatHasHandedOverStopsWithoutAnElection(t *testing.T) {
 
 		leader := c.commit(0, "last")
 		c.crash((leader+1)%3, (leader+2)%3)
-		c.node(leader).HandOver(t.Context()) // It returns, though nobody can take over.
+		c.node(leader).HandOver(c.t.Context()) // It returns, though nobody can take over.
 	})
 }
