@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"net"
 	"os"
 
@@ -18,7 +17,7 @@ import (
 )
 
 func newConsole() *cobra.Command {
-	var daemon daemonFlags
+	var logs logFlags
 	var target targetFlags
 	var listen, urlFile string
 	cmd := &cobra.Command{
@@ -48,16 +47,16 @@ through an SSH tunnel or a proxy with TLS.`,
 			if cluster != nil {
 				config.Metas, config.Status = cluster.MetaAddresses(), cluster.Status
 			}
-			return daemon.run(cmd, func(log *slog.Logger) error {
-				config.Log = log
-				return serveConsole(cmd, listen, urlFile, config)
-			})
+			if config.Log, err = logs.logger(cmd.ErrOrStderr()); err != nil {
+				return err
+			}
+			return serveConsole(cmd, listen, urlFile, config)
 		},
 	}
 	target.register(cmd)
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "serve at this `HOST:PORT`; port 0 picks a free one")
 	cmd.Flags().StringVar(&urlFile, "url-file", "", "write the address to this `FILE`, which only you can read, and don't print it")
-	daemon.register(cmd)
+	logs.register(cmd)
 	return cmd
 }
 

@@ -2,50 +2,61 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
-	"net"
-	"net/http"
-	"net/http/pprof"
-	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/realmfs/realmfs/internal/monitor"
 )
 
-// daemonFlags are shared by the commands that run until they are stopped.
+// daemonFlags are shared by the nodes of a cluster.
 type daemonFlags struct {
-	pprof string
-	level string
+	logFlags
+	http string
 }
 
 func (f *daemonFlags) register(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.pprof, "pprof", "", "serve Go profiles at http://`HOST:PORT`/debug/pprof/")
-	cmd.Flags().StringVar(&f.level, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
+	cmd.Flags().StringVar(&f.http, "http", "", "serve /metrics, /healthz and /readyz at `[HOST]:PORT`, and /debug/pprof/ to this machine")
+	f.logFlags.register(cmd)
 }
 
-// run calls serve with the process's logger, and serves profiles meanwhile.
-func (f *daemonFlags) run(cmd *cobra.Command, serve func(*slog.Logger) error) error {
-	var level slog.Level
-	if level.UnmarshalText([]byte(f.level)) != nil {
-		return fmt.Errorf("--log-level is %q, and must be debug, info, warn or error", f.level)
+// run calls serve with the process's logger, and lets the node be watched meanwhile.
+func (f *daemonFlags) run(cmd *cobra.Command, node monitor.Source, serve func(*slog.Logger) error) error {
+	log, err := f.logger(cmd.ErrOrStderr())
+	if err != nil {
+		return err
 	}
-	log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
 	slog.SetDefault(log)
-	if f.pprof != "" {
-		listener, err := net.Listen("tcp", f.pprof)
+	log.Info("starting", "node", cmd.Name(), "version", release())
+	if f.http != "" {
+		stop, err := monitor.Serve(f.http, release(), node, log)
 		if err != nil {
-			return fmt.Errorf("--pprof: %w", err)
+			return fmt.Errorf("--http: %w", err)
 		}
-		routes := http.NewServeMux()
-		routes.HandleFunc("/debug/pprof/", pprof.Index)
-		routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
-		routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
-		server := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second}
-		var serving sync.WaitGroup
-		serving.Go(func() { _ = server.Serve(listener) })
-		defer serving.Wait()
-		defer server.Close()
-		log.Info("serving profiles", "url", "http://"+listener.Addr().String()+"/debug/pprof/")
+		defer stop()
 	}
 	return serve(log)
+}
+
+// logFlags are shared by the commands that run until they are stopped.
+type logFlags struct{ level, format string }
+
+func (f *logFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.level, "log-level", "info", "the least `LEVEL` to log: debug, info, warn or error")
+	cmd.Flags().StringVar(&f.format, "log-format", "text", "the `FORMAT` of the log: text or json")
+}
+
+func (f *logFlags) logger(to io.Writer) (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(f.level)) != nil {
+		return nil, fmt.Errorf("--log-level is %q, and must be debug, info, warn or error", f.level)
+	}
+	switch options := (&slog.HandlerOptions{Level: level}); f.format {
+	case "text":
+		return slog.New(slog.NewTextHandler(to, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(to, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format is %q, and must be text or json", f.format)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/lab/local"
 	"github.com/realmfs/realmfs/internal/meta"
+	"github.com/realmfs/realmfs/internal/monitor"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
@@ -40,7 +41,7 @@ encrypted nor authenticated, so listen only on a network that you trust.`,
 			network := transport.New()
 			network.Self = flags.advertise
 			defer network.Close()
-			return flags.run(cmd, func(log *slog.Logger) error {
+			return flags.run(cmd, monitor.Meta(network, flags.advertise), func(log *slog.Logger) error {
 				config.Network, config.FS, config.Dir, config.Log = network, vfs.Default, flags.data, log
 				config.Listen, config.Advertise, config.Metas = flags.listen, flags.advertise, flags.metas
 				config.HandOverLimit = meta.DefaultHandOverLimit

@@ -8,41 +8,48 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/monitor"
 	"github.com/realmfs/realmfs/internal/mount"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
-// lastFlush is how long a mount that is told to stop waits for its writes.
-const lastFlush = 5 * time.Second
+const (
+	// lastFlush is how long a mount that is told to stop waits for its writes.
+	lastFlush  = 5 * time.Second
+	retryAfter = 5 * time.Second
+)
 
 func newMount() *cobra.Command {
 	var daemon daemonFlags
-	var connect client.Config
-	var config mount.Config
-	var patience time.Duration
+	var m mounter
+	connect, config := &m.connect, &m.config
 	cmd := &cobra.Command{
 		Use:   "mount MOUNTPOINT --metas HOST:PORT,...",
 		Short: "Mount a cluster's file system",
 		Long: `Mount a cluster's file system, and serve it until Ctrl-C or umount.
 
 When root mounts it, every user can use it, with the usual permissions. Anybody
-else needs fusermount3, and gets a mount that is theirs alone.`,
-		Example: "  realmfs mount /mnt/shows --metas meta1:7400,meta2:7400,meta3:7400 --cache 4G",
+else needs fusermount3, and gets a mount that is theirs alone. For 'mount -t realmfs'
+and /etc/fstab, see 'mount.realmfs --help'.`,
+		Example: "  realmfs mount /mnt/shows --metas meta1:7100,meta2:7100,meta3:7100 --cache 4G",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(connect.Metas) == 0 {
 				return errors.New("say where the cluster is, with --metas HOST:PORT,HOST:PORT")
 			}
-			return daemon.run(cmd, func(log *slog.Logger) (err error) {
+			return daemon.run(cmd, monitor.Mount(m.connected.Load), func(log *slog.Logger) (err error) {
 				connect.Log, config.Log = log, log
 				if config.Dir, err = filepath.Abs(args[0]); err != nil {
 					return err
 				}
-				return serveMount(cmd.Context(), connect, config, patience)
+				return m.serve(cmd.Context())
 			})
 		},
 	}
@@ -53,34 +60,60 @@ else needs fusermount3, and gets a mount that is theirs alone.`,
 	flags.Var((*byteCount)(&connect.DirtyBytes), "dirty", "memory for writes that are not yet committed (default 64M)")
 	flags.StringSliceVarP(&config.Options, "options", "o", nil, "mount `OPTIONS`, such as suid and dev, which are off by default")
 	flags.BoolVar(&config.StrictPaths, "strict-paths", false, "cache no names, so that stat and cd never lag; much slower")
-	flags.DurationVar(&patience, "connect-timeout", time.Minute, "give up if the cluster has not answered after this long")
+	flags.DurationVar(&m.patience, "connect-timeout", time.Minute, "give up if the cluster has not answered after this long")
+	flags.BoolVar(&m.keepTrying, "keep-trying", false, "mount after that time all the same, and let calls wait for the cluster")
+	flags.StringVar(&config.Source, "source", "realmfs", "the `NAME` that df and the table of mounts show")
 	flags.BoolVar(&config.Trace, "trace", false, "log every request of the kernel")
 	daemon.register(cmd)
 	return cmd
 }
 
-func serveMount(ctx context.Context, connect client.Config, config mount.Config, patience time.Duration) error {
-	if info, err := os.Stat(config.Dir); err != nil {
+// mounter is the process that serves a mount.
+type mounter struct {
+	connect    client.Config
+	config     mount.Config
+	patience   time.Duration
+	keepTrying bool
+
+	connected atomic.Pointer[client.Client]
+}
+
+func (m *mounter) serve(ctx context.Context) error {
+	if info, err := os.Stat(m.config.Dir); err != nil {
 		return fmt.Errorf("the mount point must be a directory, and a dead mount must first be unmounted: %w", err)
 	} else if !info.IsDir() {
-		return fmt.Errorf("the mount point %s is not a directory", config.Dir)
+		return fmt.Errorf("the mount point %s is not a directory", m.config.Dir)
 	}
 	host, _ := os.Hostname()
-	connect.Name = fmt.Sprintf("%s pid %d %s", host, os.Getpid(), config.Dir)
-	connect.CacheBytes, config.TableBytes = divideCache(cmp.Or(connect.CacheBytes, client.DefaultCacheBytes))
-	connecting, stop := context.WithTimeout(ctx, patience)
-	defer stop()
-	var err error
-	if config.Client, err = client.Connect(connecting, connect); err != nil {
-		return err
+	m.connect.Name = fmt.Sprintf("%s pid %d %s", host, os.Getpid(), m.config.Dir)
+	m.connect.CacheBytes, m.config.TableBytes = divideCache(cmp.Or(m.connect.CacheBytes, client.DefaultCacheBytes))
+	clients := make(chan *client.Client, 1)
+	m.config.Client = clients
+
+	var trying sync.WaitGroup
+	mounted, unmounted := context.WithCancel(ctx)
+	defer unmounted()
+	// A refusal comes before the time is up, and waiting will not cure it.
+	first, cancel := context.WithTimeout(ctx, m.patience)
+	defer cancel()
+	if err := m.try(first, clients); err != nil {
+		if !m.keepTrying || !errors.Is(first.Err(), context.DeadlineExceeded) {
+			return err
+		}
+		m.config.Log.Warn("the cluster does not answer yet; calls will wait until it does", "error", err)
+		trying.Go(func() { m.persist(mounted, clients) })
 	}
 	stopSteering := steerGarbage(ctx, mountGarbage)
-	err = mount.Run(ctx, config)
+	err := mount.Run(ctx, m.config)
 	stopSteering()
-	closing, stop := context.WithTimeout(context.WithoutCancel(ctx), lastFlush)
-	defer stop()
-	if closeErr := config.Client.Close(closing); closeErr != nil {
-		err = errors.Join(err, fmt.Errorf("writes that were not yet confirmed may be lost: %w", closeErr))
+	unmounted()
+	trying.Wait()
+	if c := m.connected.Load(); c != nil {
+		closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastFlush)
+		defer cancel()
+		if closeErr := c.Close(closing); closeErr != nil {
+			err = errors.Join(err, fmt.Errorf("writes that were not yet confirmed may be lost: %w", closeErr))
+		}
 	}
 	return err
 }
@@ -91,4 +124,27 @@ func divideCache(cache int64) (data, table int64) {
 	const names = 16 << 20
 	table = cache / 8
 	return cache - table - min(cache/8, names), table
+}
+
+func (m *mounter) try(ctx context.Context, clients chan<- *client.Client) error {
+	c, err := client.Connect(ctx, m.connect)
+	if err == nil {
+		m.connected.Store(c)
+		clients <- c
+	}
+	return err
+}
+
+// persist outlasts refusals too, since nobody is there to mount again.
+func (m *mounter) persist(ctx context.Context, clients chan<- *client.Client) {
+	for {
+		attempt, cancel := context.WithTimeout(ctx, time.Minute)
+		err := m.try(attempt, clients)
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		m.config.Log.Warn("still trying to reach the cluster", "error", err)
+		_ = wire.Sleep(ctx, retryAfter)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -24,7 +25,7 @@ const (
 	groupLab      = "lab"
 )
 
-// Main runs one command and returns the process's exit code.
+// Main runs the command line, the program's name included, and returns the exit code.
 func Main(args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -33,7 +34,10 @@ func Main(args []string) int {
 	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
 
 	root := newRoot()
-	root.SetArgs(args)
+	if filepath.Base(args[0]) == helperName {
+		root = newMountHelper()
+	}
+	root.SetArgs(args[1:])
 	root.SetOut(os.Stdout)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "realmfs:", err)
@@ -50,9 +54,8 @@ func newRoot() *cobra.Command {
 		Example: `  realmfs up                      # a cluster on this machine, mounted
   mkdir SHOT/.snap/before-review  # a snapshot, from any mount
   realmfs status                  # is all well?`,
-		SilenceUsage:      true,
-		SilenceErrors:     true,
-		CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
+		SilenceUsage:  true,
+		SilenceErrors: true,
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see '%s --help')", err, cmd.CommandPath())
@@ -74,6 +77,8 @@ func newRoot() *cobra.Command {
 	add(groupAdmin, "Looking after a cluster:", newStatus(), newFsck(), newClients(), newShards(), newMetas(), newStores(), newForceRecovery())
 
 	add(groupLab, "Measuring and testing:", newBench(), newFarm(), newTorture())
+
+	root.AddCommand(newVersion())
 
 	return root
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/realmfs/realmfs/internal/monitor"
 	"github.com/realmfs/realmfs/internal/store"
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
@@ -32,7 +33,7 @@ encrypted nor authenticated, so listen only on a network that you trust.`,
 			}
 			network := transport.New()
 			defer network.Close()
-			return flags.run(cmd, func(log *slog.Logger) error {
+			return flags.run(cmd, monitor.Store(network, flags.advertise), func(log *slog.Logger) error {
 				err := store.Run(cmd.Context(), store.Config{
 					Network: network, FS: vfs.Default, Dir: flags.data, Log: log,
 					Listen: flags.listen, Advertise: flags.advertise, Metas: flags.metas, Domain: domain, Capacity: int64(capacity),

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"strings"
@@ -28,7 +27,7 @@ func defaultDir() string {
 
 func newUp() *cobra.Command {
 	var options local.Options
-	var detach, profiles bool
+	var detach bool
 	cmd := &cobra.Command{
 		Use:   "up",
 		Short: "Start a cluster on this machine, and mount it",
@@ -44,9 +43,6 @@ they have. The counts given the first time are remembered.`,
 			if options.Metas == 0 || options.Shards == 0 || options.Stores == 0 {
 				return errors.New("a cluster needs at least 1 meta, 1 shard and 3 stores")
 			}
-			if profiles {
-				options.Prepare = func(_ local.Node, node *exec.Cmd) { node.Args = append(node.Args, "--pprof", "127.0.0.1:0") }
-			}
 			return up(cmd, options, detach)
 		},
 	}
@@ -60,7 +56,6 @@ they have. The counts given the first time are remembered.`,
 	flags.IntVar(&options.Mounts, "mounts", local.DefaultMounts, "mounts, each a separate client")
 	flags.Var((*byteCount)(&options.StoreCapacity), "store-capacity", "let each store use only this much of the disk, such as 500M")
 	flags.BoolVar(&detach, "detach", false, "return once every mount works, and leave the cluster running")
-	flags.BoolVar(&profiles, "pprof", false, "have the nodes serve Go profiles; their logs say where")
 	return cmd
 }
 

@@ -9,6 +9,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -30,8 +31,10 @@ const maxRequest = 1 << 20
 
 // Config says what to mount, and where.
 type Config struct {
-	Client *client.Client
+	// Client delivers one client. If that is still to come, calls wait for it.
+	Client <-chan *client.Client
 	Dir    string
+	Source string // What the table of mounts shows; "realmfs" if empty.
 	// Options are further mount options, such as "suid". Without any, the mount
 	// is nosuid and nodev. Root's mounts are always open to other users.
 	Options []string
@@ -74,11 +77,14 @@ func Run(ctx context.Context, config Config) error {
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		ctx:           serving,
-		client:        config.Client,
 		log:           config.Log,
 		table:         newTable(!config.StrictPaths, canInspectCallers()),
 	}
-	if f.server, err = fuse.NewServer(f, dir, options(config)); err != nil {
+	entrance := &lobby{f, make(chan struct{})}
+	if len(config.Client) > 0 {
+		entrance.admit(<-config.Client)
+	}
+	if f.server, err = fuse.NewServer(entrance, dir, options(config)); err != nil {
 		return fmt.Errorf("cannot mount %s (that takes /dev/fuse, and root or fusermount3): %w", dir, err)
 	}
 	owned.Go(f.evictDentries)
@@ -90,20 +96,24 @@ func Run(ctx context.Context, config Config) error {
 		defer close(unmounted)
 		f.server.Serve()
 	}()
-	config.Log.Info("mounted", "dir", dir, "session", config.Client.Session())
+	config.Log.Info("mounted", "dir", dir)
 
-	select {
-	case <-unmounted:
-		return nil
-	case <-ctx.Done():
-		return detach(dir)
+	for {
+		select {
+		case c := <-config.Client:
+			entrance.admit(c)
+		case <-unmounted:
+			return nil
+		case <-ctx.Done():
+			return detach(dir)
+		}
 	}
 }
 
 func options(config Config) *fuse.MountOptions {
 	root := os.Geteuid() == 0
 	return &fuse.MountOptions{
-		FsName:            "realmfs",
+		FsName:            cmp.Or(config.Source, "realmfs"),
 		Name:              "realmfs",
 		Options:           append([]string{"default_permissions"}, config.Options...),
 		AllowOther:        root,

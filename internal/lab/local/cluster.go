@@ -9,6 +9,7 @@
 //	log/KIND.K.log
 //	run/KIND.K.pid     believed only if that process names this node's path
 //	run/console.url    the web console's address and token, for the owner's eyes only
+//	run/targets.json   where the nodes serve metrics, as Prometheus's file_sd reads it
 //	mnt/K
 //
 // Nothing here restarts a node unless asked to.
@@ -87,6 +88,9 @@ type Layout struct {
 	Seats         int      `json:"seats,omitempty"`
 	Mounts        int      `json:"mounts"`
 	StoreCapacity int64    `json:"store_capacity,omitempty"`
+
+	// HTTP says where each node, by name, serves metrics, health and profiles.
+	HTTP map[string]string `json:"http,omitempty"`
 }
 
 // Cluster is a handle on a cluster's directory. It is safe for concurrent use
@@ -169,12 +173,16 @@ func create(o Options) error {
 	if _, err := os.Stat(path); err == nil {
 		return nil // Another Up came first.
 	}
-	return claimPorts(metas+stores, path, func(port int) error {
+	return claimPorts(2*(metas+stores)+o.Mounts, path, func(port int) error {
 		addresses := make([]string, metas+stores)
 		for i := range addresses {
 			addresses[i] = loopback(port + i)
 		}
 		layout.Metas, layout.Stores = addresses[:metas], addresses[metas:]
+		layout.HTTP = map[string]string{}
+		for i, node := range (&Cluster{Layout: layout}).Nodes() {
+			layout.HTTP[node.String()] = loopback(port + len(addresses) + i)
+		}
 		data, err := json.MarshalIndent(layout, "", "  ")
 		if err != nil {
 			return err

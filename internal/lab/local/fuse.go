@@ -44,8 +44,8 @@ func fusermount() (string, error) {
 
 var mountEscapes = strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`)
 
-// mounted asks the kernel's table, since touching a paused mount would hang.
-func mounted(path string) (bool, error) {
+// Mounted asks the kernel's table, since touching a paused mount would hang.
+func Mounted(path string) (bool, error) {
 	table, err := os.ReadFile("/proc/self/mounts")
 	return bytes.Contains(table, []byte(" "+mountEscapes.Replace(path)+" fuse")), err
 }
@@ -54,7 +54,7 @@ func mounted(path string) (bool, error) {
 func unmount(path string) error {
 	var failure error
 	for {
-		if is, err := mounted(path); err != nil || !is {
+		if is, err := Mounted(path); err != nil || !is {
 			return err
 		} else if failure != nil {
 			return fmt.Errorf("unmounting %s: %w", path, failure)
@@ -72,7 +72,7 @@ func unmount(path string) error {
 // probeMount opens the top directory, which takes an answer from its shard. A
 // child does it, because a process cannot exit while a mount owes it an answer.
 func probeMount(ctx context.Context, path string) error {
-	if is, err := mounted(path); err != nil {
+	if is, err := Mounted(path); err != nil {
 		return err
 	} else if !is {
 		return errors.New("it has not mounted yet")

@@ -147,6 +147,9 @@ func (c *Cluster) command(node Node) (cmd *exec.Cmd, err error) {
 	case Console:
 		args = []string{string(Console), "--dir", c.Dir, "--url-file", c.consoleURLPath()}
 	}
+	if address := c.HTTPAddress(node); address != "" {
+		args = append(args, "--http", address)
+	}
 	binary := c.options.Binary
 	if binary == "" {
 		binary, err = os.Executable()

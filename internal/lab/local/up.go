@@ -72,7 +72,7 @@ func (c *Cluster) startMissing(kinds ...Kind) ([]Node, error) {
 			return nil, err
 		}
 	}
-	return missing, each(missing, c.Start)
+	return missing, errors.Join(each(missing, c.Start), c.writeTargets())
 }
 
 func listens(ctx context.Context, address string) error {

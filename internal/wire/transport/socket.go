@@ -67,3 +67,6 @@ func (s socket) offer(p []byte) (rest []byte) {
 	})
 	return p[n:]
 }
+
+// Version is that of the protocol. Both ends must have the same.
+const Version = version

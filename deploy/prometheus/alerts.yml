@@ -1,0 +1,75 @@
+# docs/operations.md says what to do about each. They expect every node to be scraped
+# under the job "realmfs", with the label kind: meta, store or mount.
+groups:
+  - name: realmfs
+    rules:
+      - alert: RealmfsNoLeader
+        expr: max by (group) (realmfs_group_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Raft group {{ $labels.group }} has no leader, so clients wait."
+
+      - alert: RealmfsMetaDown
+        expr: up{job="realmfs", kind="meta"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Meta node {{ $labels.instance }} does not answer."
+
+      # From the timeline, which also knows of a store that runs but is cut off.
+      - alert: RealmfsStoreDown
+        expr: max by (address) (realmfs_cluster_store_down) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The store at {{ $labels.address }} is silent."
+
+      - alert: RealmfsNodeNotReady
+        expr: realmfs_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.kind }} {{ $labels.instance }} runs but cannot work; its /readyz says why."
+
+      # Under load a few copies are always a moment late.
+      - alert: RealmfsRepairIsSlow
+        expr: min_over_time(realmfs_store_missing_copies[30m]) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Store {{ $labels.instance }} has lacked at least {{ $value }} copies for half an hour."
+
+      - alert: RealmfsDiskDamaged
+        expr: increase(realmfs_store_damaged_copies_total[1h]) > 0 or realmfs_meta_disk_damaged == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.kind }} {{ $labels.instance }} has returned wrong bytes."
+
+      - alert: RealmfsSpaceIsLow
+        expr: sum(realmfs_store_free_bytes) / sum(realmfs_store_capacity_bytes) < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the stores' space is free."
+
+      - alert: RealmfsStoreFull
+        expr: realmfs_store_full == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Store {{ $labels.instance }} is full."
+
+      - alert: RealmfsSavesAreSlow
+        expr: max(realmfs_cluster_save_p99_seconds) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slowest 1% of saves take over {{ $value | humanizeDuration }}."
+
+      - alert: RealmfsClientStuck
+        expr: max(realmfs_cluster_stuck_clients) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} clients have lost writes, and refuse changes."

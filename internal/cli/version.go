@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/realmfs/realmfs/internal/replica"
+	"github.com/realmfs/realmfs/internal/store/engine"
+	"github.com/realmfs/realmfs/internal/wire/transport"
+)
+
+// stamped is set by scripts/package.
+var stamped string
+
+func release() string {
+	if info, ok := debug.ReadBuildInfo(); ok && stamped == "" {
+		return info.Main.Version
+	}
+	return stamped
+}
+
+func newVersion() *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "version",
+		Short: "Show the release, and the formats that it knows",
+		Long: `Show the release, and the formats that it knows.
+
+Releases with the same three formats can replace each other one node at a time. A
+node refuses a peer or a disk with any other format, and says so.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if asJSON {
+				return printJSON(cmd, map[string]any{
+					"version": release(), "go": runtime.Version(),
+					"wire_format": transport.Version, "meta_format": replica.Format, "store_format": engine.Format,
+				})
+			}
+			cmd.Printf("realmfs %s, built with %s for %s\n", release(), runtime.Version(), runtime.GOARCH)
+			cmd.Printf("formats: wire %d, meta disk %d, store disk %d\n", transport.Version, replica.Format, engine.Format)
+			return nil
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}

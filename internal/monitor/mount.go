@@ -1,0 +1,40 @@
+package monitor
+
+import (
+	"context"
+	"errors"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// Mount watches a mount's client, which is nil until it has reached the cluster.
+func Mount(connected func() *client.Client) Source { return mount(connected) }
+
+type mount func() *client.Client
+
+func (m mount) ready(context.Context) error {
+	c := m()
+	switch {
+	case c == nil:
+		return errors.New("it has yet to reach the cluster")
+	case c.Counters().Stuck:
+		return errors.New("it has lost writes, and refuses changes until that is reported")
+	}
+	return nil
+}
+
+func (m mount) measure(_ context.Context, s sheet) {
+	c := m()
+	if c == nil {
+		return
+	}
+	counters := c.Counters()
+	s.counter("mount_commits", "Commits sent to shards.", counters.Commits)
+	s.counter("mount_written_bytes", "File data sent to stores, one copy counted.", counters.StagedBytes)
+	s.counter("mount_fetched_bytes", "File data read from stores.", counters.FetchedBytes)
+	s.counter("mount_cache_hits", "Reads that the mount's own cache answered.", counters.CacheHits)
+	s.counter("mount_cache_misses", "Reads that it did not.", counters.CacheMisses)
+	s.counter("mount_sessions_lost", "Sessions that were fenced, or had writes refused.", counters.SessionsLost)
+	s.gauge("mount_dirty_bytes", "Writes that are not committed yet.", uint64(counters.DirtyBytes))
+	s.gauge("mount_cached_bytes", "File data in the mount's own cache.", uint64(counters.CachedBytes))
+}

@@ -1,0 +1,42 @@
+package monitor
+
+import (
+	"context"
+
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Store watches a store through the calls that it serves at an address.
+func Store(network wire.Network, address string) Source {
+	return store{wire.NewNode(network), address}
+}
+
+type store struct {
+	node    *wire.Node
+	address string
+}
+
+// ready does not ask for every copy: a store serves while it is being repaired.
+func (st store) ready(ctx context.Context) error {
+	_, err := wire.StoreStatus.Call(ctx, st.node, st.address, &pb.Empty{})
+	return err
+}
+
+func (st store) measure(ctx context.Context, s sheet) {
+	status, err := wire.StoreStatus.Call(ctx, st.node, st.address, &pb.Empty{})
+	if err != nil {
+		return
+	}
+	s.gauge("store_stored_bytes", "File data.", status.StoredBytes)
+	s.gauge("store_disk_bytes", "What is taken on the disk, garbage included.", status.DiskBytes)
+	s.gauge("store_free_bytes", "Room for more.", status.FreeBytes)
+	s.gauge("store_capacity_bytes", "What the store may use in all.", status.CapacityBytes)
+	s.flag("store_full", "Whether the store takes no new objects.", status.Full)
+	s.gauge("store_versions", "Versions of objects.", status.Versions)
+	s.gauge("store_staged_versions", "Versions on which no shard has spoken yet.", status.Staged)
+	s.gauge("store_missing_copies", "Versions that the store should hold and does not.", status.Missing)
+	s.counter("store_written_bytes", "Bytes written to the disk.", status.WrittenBytes)
+	s.counter("store_repaired_copies", "Versions fetched from other stores.", status.Repaired)
+	s.counter("store_damaged_copies", "Checksum failures.", status.Damaged)
+}

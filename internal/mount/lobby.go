@@ -1,0 +1,101 @@
+package mount
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// lobby holds requests back until the file system has a client, so that a machine can
+// mount before the servers are up. Until then the kernel knows no node but the root,
+// and looks up a name before it does anything to it, so it can send only these.
+type lobby struct {
+	*fileSystem
+	open chan struct{} // Closed once the client is set.
+}
+
+func (l *lobby) admit(c *client.Client) {
+	l.client = c
+	close(l.open)
+}
+
+func (l *lobby) isOpen() bool {
+	select {
+	case <-l.open:
+		return true
+	default:
+		return false
+	}
+}
+
+// after answers once there is a client. As in any outage, only death ends the wait.
+func (l *lobby) after(interrupt <-chan struct{}, in *fuse.InHeader, answer func() fuse.Status) fuse.Status {
+	for !l.isOpen() {
+		select {
+		case <-l.open:
+		case <-l.ctx.Done():
+			return fuse.Status(syscall.ESHUTDOWN)
+		case <-interrupt:
+			if thread(in.Pid).isDying() {
+				return fuse.EINTR
+			}
+			time.Sleep(killPoll)
+		}
+	}
+	return answer()
+}
+
+// GetAttr shows root a stand-in, since mount, umount and a boot all stat mount points.
+// Others wait: the kernel would judge their rights by it. It is never cached.
+func (l *lobby) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if in.Uid == 0 && !l.isOpen() {
+		out.Attr = kernelAttr(client.Attr{Node: client.Root, Mode: syscall.S_IFDIR | 0o700, Links: 1})
+		return fuse.OK
+	}
+	return l.after(interrupt, &in.InHeader, func() fuse.Status { return l.fileSystem.GetAttr(interrupt, in, out) })
+}
+
+// StatFs tells of no space, so that a df of all mounts does not hang.
+func (l *lobby) StatFs(interrupt <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	if !l.isOpen() {
+		return fuse.OK
+	}
+	return l.fileSystem.StatFs(interrupt, in, out)
+}
+
+func (l *lobby) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	return l.after(interrupt, in, func() fuse.Status { return l.fileSystem.Lookup(interrupt, in, name, out) })
+}
+
+func (l *lobby) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	return l.after(interrupt, &in.InHeader, func() fuse.Status { return l.fileSystem.OpenDir(interrupt, in, out) })
+}
+
+func (l *lobby) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return l.after(interrupt, &in.InHeader, func() fuse.Status { return l.fileSystem.SetAttr(interrupt, in, out) })
+}
+
+func (l *lobby) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
+	if status := l.after(interrupt, in, func() fuse.Status { return fuse.OK }); !status.Ok() {
+		return 0, status
+	}
+	return l.fileSystem.GetXAttr(interrupt, in, name, dest)
+}
+
+func (l *lobby) ListXAttr(interrupt <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
+	if status := l.after(interrupt, in, func() fuse.Status { return fuse.OK }); !status.Ok() {
+		return 0, status
+	}
+	return l.fileSystem.ListXAttr(interrupt, in, dest)
+}
+
+func (l *lobby) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	return l.after(interrupt, &in.InHeader, func() fuse.Status { return l.fileSystem.SetXAttr(interrupt, in, name, value) })
+}
+
+func (l *lobby) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	return l.after(interrupt, in, func() fuse.Status { return l.fileSystem.RemoveXAttr(interrupt, in, name) })
+}
