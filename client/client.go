@@ -43,6 +43,7 @@ const (
 type Config struct {
 	Metas      []string     // Addresses of meta nodes. One that answers is enough.
 	Network    wire.Network // Nil for sockets.
+	Credential string       // The file with which those use TLS; empty for a cluster without.
 	Name       string       // Shown in the list of sessions.
 	CacheBytes int64        // For file data that was read; 0 for 128 MiB.
 	DirtyBytes int64        // For writes that are not committed yet; 0 for 64 MiB.
@@ -70,6 +71,7 @@ type Client struct {
 	mu       sync.Mutex
 	closed   bool
 	session  *session  // Never nil. It may have ended.
+	barred   error     // Why no session can follow it: the credential has lapsed.
 	beatAt   time.Time // When the last heartbeat that is over, answered or not, began.
 	space    Space
 	saves    []byte // For the next heartbeat.
@@ -104,11 +106,14 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		inodes: map[Node]*inode{}, names: map[name]named{}, snapshots: map[uint64]time.Time{},
 		interests: map[realm.Shard]*interest{},
 	}
-	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	if config.Network == nil {
-		c.sockets = transport.New()
+		var err error
+		if c.sockets, err = transport.Open(config.Credential); err != nil {
+			return nil, err
+		}
 		config.Network = c.sockets
 	}
+	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	node := wire.NewNode(config.Network)
 	c.stores = stores.NewPool(c.ctx, node, c.beatSoon)
 	if err := c.start(ctx, node); err != nil {

@@ -139,6 +139,13 @@ func (c *Client) beat() (reopen bool) {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if wire.Barred(err) && c.barred == nil {
+		c.barred = err
+		c.changed.raise()
+		c.config.Log.Error("the cluster has shut this client out: start it again with a new credential", "cause", err)
+	} else if err == nil {
+		c.barred = nil // One server's clock was wrong.
+	}
 	if time.Since(c.beatAt) >= pausedAfter {
 		c.changed.raise()
 	}
@@ -188,6 +195,8 @@ func (c *Client) admit(ctx context.Context) (*session, error) {
 			return nil, errClosed
 		case c.stuck():
 			return nil, errLost
+		case c.barred != nil:
+			return nil, c.barred
 		case !c.session.ended && time.Since(c.beatAt) < pausedAfter:
 			return c.session, nil
 		}

@@ -70,7 +70,9 @@ func (l *leader) tendCrews() {
 	l.mu.Lock()
 	health := roster.Health{}
 	for _, address := range current.Metas {
-		health[address] = roster.Heard{Report: l.metas[address].Report, Silent: l.metas[address].Silent + tick}
+		heard := l.metas[address]
+		heard.Silent += tick
+		health[address] = heard
 	}
 	l.metas = maps.Clone(health)
 	l.mu.Unlock()
@@ -102,7 +104,7 @@ func (l *leader) reportMeta(ctx context.Context, report *pb.MetaReport) (*pb.Met
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if slices.Contains(l.machine.roster.Metas, report.Address) {
-			l.metas[report.Address] = roster.Heard{Report: report}
+			l.metas[report.Address] = roster.Heard{Report: report, Serial: wire.Caller(ctx).Serial}
 		}
 		reply.Roster, reply.Outage = l.machine.rosterAfter(report.RosterVersion), l.metas.Leaderless(l.machine.roster)
 	})
@@ -127,6 +129,8 @@ func (l *leader) arrange(ctx context.Context, request *pb.ArrangeRequest) (*pb.C
 		changed, refusal = roster.Drain(current, health, what.Drain)
 	case *pb.ArrangeRequest_Forget:
 		changed, refusal = roster.Forget(current, what.Forget)
+	case *pb.ArrangeRequest_Revoke:
+		changed, refusal = roster.Revoke(current, health, what.Revoke)
 	case *pb.ArrangeRequest_Shard:
 		changed, refusal = roster.AddShard(current, health, what.Shard)
 	}

@@ -58,6 +58,13 @@ func Is(err error, code pb.Failure_Code) bool {
 	return ok && e.Code == code
 }
 
+// Barred reports whether a call failed because a client's own credential has been
+// revoked or has expired, which is also FENCED. Any other lack of trust may be one
+// node's fault, so it is UNAVAILABLE, with EKEYREJECTED.
+func Barred(err error) bool {
+	return errors.Is(err, syscall.EKEYREVOKED) || errors.Is(err, syscall.EKEYEXPIRED)
+}
+
 // Failed encodes an error. One without a code, such as a disk's own errno, is
 // trouble at the server and no answer to the request, so it is UNAVAILABLE.
 func Failed(err error) Reply {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/realm"
@@ -57,6 +58,7 @@ func (r *route) hop() string { return cmp.Or(r.via, r.address) }
 func NewRouter(node *Node, seeds []string, known *pb.Cluster) *Router {
 	r := &Router{Node: node, seeds: seeds, troubles: map[realm.Shard]trouble{}, routes: map[realm.Shard]*route{}, contacts: map[string]contact{}, attempts: map[*attempt]bool{}}
 	r.roster.Store(known)
+	r.revoke(known)
 	return r
 }
 
@@ -66,7 +68,14 @@ func (r *Router) Cluster() *pb.Cluster { return r.roster.Load() }
 // Learn takes a roster if it is news. It may be nil.
 func (r *Router) Learn(news *pb.Cluster) {
 	for known := r.Cluster(); roster.Supersedes(news, known); known = r.Cluster() {
+		r.revoke(news)
 		r.roster.CompareAndSwap(known, news)
+	}
+}
+
+func (r *Router) revoke(news *pb.Cluster) {
+	if network, ok := r.Node.network.(Revoker); ok {
+		network.Revoke(news.GetRevoked())
 	}
 }
 
@@ -103,7 +112,8 @@ func Discover(ctx context.Context, node *Node, metas []string) (*Router, error) 
 			node.SetCluster(cluster.Id)
 			return NewRouter(node, metas, cluster), nil
 		}
-		if !slices.ContainsFunc(failures, Passing) || backoff.Wait(ctx) != nil {
+		hopeful := func(err error) bool { return Passing(err) && !errors.Is(err, syscall.EKEYREJECTED) }
+		if !slices.ContainsFunc(failures, hopeful) || backoff.Wait(ctx) != nil {
 			return nil, fmt.Errorf("reaching the cluster at %s: %w", strings.Join(metas, ", "), errors.Join(failures...))
 		}
 	}

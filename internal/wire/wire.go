@@ -57,6 +57,10 @@ type Network interface {
 	Listen(address string, handler Handler) (stop func(), err error)
 }
 
+// Revoker is a Network that knows credentials. It refuses these from now on, in both
+// directions, and ends their connections.
+type Revoker interface{ Revoke(serials []uint64) }
+
 // Node is one process's end of the network: what it calls through, and what it
 // serves. It refuses calls from other clusters once it knows its own.
 type Node struct {

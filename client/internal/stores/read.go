@@ -35,7 +35,7 @@ type Absence struct{ since time.Time }
 func (a *Absence) Lasts(err error) bool {
 	if !errors.Is(err, ErrGone) {
 		a.since = time.Time{}
-		return false
+		return wire.Barred(err)
 	}
 	if a.since.IsZero() {
 		a.since = time.Now()

@@ -1282,6 +1282,7 @@ type ArrangeRequest struct {
 	//	*ArrangeRequest_Shard
 	//	*ArrangeRequest_Drain
 	//	*ArrangeRequest_Forget
+	//	*ArrangeRequest_Revoke
 	What          isArrangeRequest_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1358,6 +1359,15 @@ func (x *ArrangeRequest) GetForget() string {
 	return ""
 }
 
+func (x *ArrangeRequest) GetRevoke() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*ArrangeRequest_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return 0
+}
+
 type isArrangeRequest_What interface {
 	isArrangeRequest_What()
 }
@@ -1374,11 +1384,17 @@ type ArrangeRequest_Forget struct {
 	Forget string `protobuf:"bytes,3,opt,name=forget,proto3,oneof"`
 }
 
+type ArrangeRequest_Revoke struct {
+	Revoke uint64 `protobuf:"fixed64,60,opt,name=revoke,proto3,oneof"`
+}
+
 func (*ArrangeRequest_Shard) isArrangeRequest_What() {}
 
 func (*ArrangeRequest_Drain) isArrangeRequest_What() {}
 
 func (*ArrangeRequest_Forget) isArrangeRequest_What() {}
+
+func (*ArrangeRequest_Revoke) isArrangeRequest_What() {}
 
 // ArrangeStoresRequest changes all the stores or none, and is answered with the map.
 type ArrangeStoresRequest struct {
@@ -1600,12 +1616,13 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04join\x18\x06 \x01(\bR\x04join\"S\n" +
 	"\x0fMetaReportReply\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
-	"\x06outage\x18\x02 \x01(\bR\x06outage\"|\n" +
+	"\x06outage\x18\x02 \x01(\bR\x06outage\"\x96\x01\n" +
 	"\x0eArrangeRequest\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x16\n" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x12\x16\n" +
 	"\x05drain\x18\x02 \x01(\tH\x00R\x05drain\x12\x18\n" +
-	"\x06forget\x18\x03 \x01(\tH\x00R\x06forgetB\x06\n" +
+	"\x06forget\x18\x03 \x01(\tH\x00R\x06forget\x12\x18\n" +
+	"\x06revoke\x18< \x01(\x06H\x00R\x06revokeB\x06\n" +
 	"\x04what\"\xb5\x01\n" +
 	"\x14ArrangeStoresRequest\x126\n" +
 	"\x04what\x18\x01 \x01(\x0e2\".realmfs.ArrangeStoresRequest.WhatR\x04what\x12\x16\n" +
@@ -1696,6 +1713,7 @@ func file_timeline_proto_init() {
 		(*ArrangeRequest_Shard)(nil),
 		(*ArrangeRequest_Drain)(nil),
 		(*ArrangeRequest_Forget)(nil),
+		(*ArrangeRequest_Revoke)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1402,8 +1402,9 @@ type Cluster struct {
 	Crews    []*Crew                `protobuf:"bytes,5,rep,name=crews,proto3" json:"crews,omitempty"`
 	Draining []string               `protobuf:"bytes,6,rep,name=draining,proto3" json:"draining,omitempty"` // To give up their seats, and take no others.
 	// The shards that get new directories: all but one that is being added.
-	Open          uint32 `protobuf:"varint,7,opt,name=open,proto3" json:"open,omitempty"`
-	Tenures       uint64 `protobuf:"varint,8,opt,name=tenures,proto3" json:"tenures,omitempty"` // The last one given out.
+	Open          uint32   `protobuf:"varint,7,opt,name=open,proto3" json:"open,omitempty"`
+	Tenures       uint64   `protobuf:"varint,8,opt,name=tenures,proto3" json:"tenures,omitempty"`          // The last one given out.
+	Revoked       []uint64 `protobuf:"fixed64,60,rep,packed,name=revoked,proto3" json:"revoked,omitempty"` // The serial numbers of credentials, sorted.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1492,6 +1493,13 @@ func (x *Cluster) GetTenures() uint64 {
 		return x.Tenures
 	}
 	return 0
+}
+
+func (x *Cluster) GetRevoked() []uint64 {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
 }
 
 // Crew is the meta nodes that host the same groups.
@@ -1727,7 +1735,7 @@ const file_types_proto_rawDesc = "" +
 	"\tMapChange\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
 	"\x06stores\x18\x02 \x03(\v2\x0e.realmfs.StoreR\x06stores\x12&\n" +
-	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\"\xd0\x01\n" +
+	"\x06groups\x18\x03 \x03(\v2\x0e.realmfs.GroupR\x06groups\"\xea\x01\n" +
 	"\aCluster\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05metas\x18\x02 \x03(\tR\x05metas\x12\x16\n" +
@@ -1736,7 +1744,8 @@ const file_types_proto_rawDesc = "" +
 	"\x05crews\x18\x05 \x03(\v2\r.realmfs.CrewR\x05crews\x12\x1a\n" +
 	"\bdraining\x18\x06 \x03(\tR\bdraining\x12\x12\n" +
 	"\x04open\x18\a \x01(\rR\x04open\x12\x18\n" +
-	"\atenures\x18\b \x01(\x04R\atenures\"]\n" +
+	"\atenures\x18\b \x01(\x04R\atenures\x12\x18\n" +
+	"\arevoked\x18< \x03(\x06R\arevoked\"]\n" +
 	"\x04Crew\x12#\n" +
 	"\x05seats\x18\x01 \x03(\v2\r.realmfs.SeatR\x05seats\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x18\n" +

@@ -21,6 +21,7 @@ type Health map[string]Heard
 type Heard struct {
 	Report *pb.MetaReport
 	Silent time.Duration
+	Serial uint64 // Of its credential.
 }
 
 func (h Heard) live() bool { return h.Report != nil && h.Silent <= liveFor }

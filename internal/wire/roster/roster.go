@@ -7,6 +7,9 @@
 // Only the timeline changes the roster, a pb.Cluster, and each change raises its
 // version. So anybody may pass one on, and the higher version is the truth. A
 // roster is never changed in place: the functions here return a new one.
+//
+// Since it reaches every node, and is on each meta node's disk before that listens,
+// the roster also lists the credentials that are revoked.
 package roster
 
 import (

@@ -74,7 +74,7 @@ func TestR15ASeatMovesOnlyWhenTheRestCanMakeUpForIt(t *testing.T) {
 			case 'e':
 				report.Tenure = 0
 			}
-			health[address] = Heard{report, map[byte]time.Duration{'s': 5 * time.Second, 'd': time.Hour}[c.nodes[i]]}
+			health[address] = Heard{Report: report, Silent: map[byte]time.Duration{'s': 5 * time.Second, 'd': time.Hour}[c.nodes[i]]}
 		}
 		got := ""
 		if changed, from, to := Replace(cluster, health, time.Minute); changed != nil && Check(changed) == nil {

@@ -19,13 +19,16 @@ import (
 )
 
 // Each end of a connection first sends the greeting, whose form never changes,
-// and then frames. Numbers are big-endian.
+// and then frames. With TLS, the handshake follows the greetings, and the server's
+// frames follow its verdict on the caller. Numbers are big-endian.
 //
-//	greeting  | "realmfs" | version (1) |
+//	greeting  | "realmfs" | TLS (1 bit) | version (7 bits) |
+//	verdict   | admitted, revoked, expired or unknown (1) |
 //	frame     | kind (1) | lane (1) | method (2) | call (8) | cluster (8) | n (4) | m (4) | message (n) | bulk (m) |
 const (
 	magic      = "realmfs"
 	version    = 1
+	withTLS    = 0x80
 	headerSize = 28
 )
 
@@ -115,7 +118,8 @@ func checkSizes(message, bulk int) error {
 	return nil
 }
 
-func readGreeting(reader io.Reader) error {
+// readGreeting is given our own TLS bit.
+func readGreeting(reader io.Reader, ours byte) error {
 	var greeting [len(magic) + 1]byte
 	if _, err := io.ReadFull(reader, greeting[:]); err != nil {
 		return err
@@ -123,8 +127,13 @@ func readGreeting(reader io.Reader) error {
 	if string(greeting[:len(magic)]) != magic {
 		return fmt.Errorf("%w: the other end is not a realmfs node", errProtocol)
 	}
-	if theirs := greeting[len(magic)]; theirs != version {
+	if theirs := greeting[len(magic)] &^ withTLS; theirs != version {
 		return fmt.Errorf("%w: the other end speaks version %d of the realmfs protocol, and this one version %d", errProtocol, theirs, version)
+	}
+	if theirs := greeting[len(magic)] & withTLS; theirs < ours {
+		return errPlain
+	} else if theirs > ours {
+		return errSecure
 	}
 	return nil
 }
@@ -133,10 +142,12 @@ func readGreeting(reader io.Reader) error {
 // of a failure to send because that closes the socket.
 type conn struct {
 	socket socket
+	sealer *sealer // Nil without TLS.
 	reader *bufio.Reader
 	turn   chan struct{} // Full while a frame is being sent.
 }
 
+// newConn makes a connection without TLS, whose peer's greeting is still to be read.
 func newConn(established net.Conn) *conn {
 	socket := newSocket(established)
 	c := &conn{socket: socket, reader: bufio.NewReaderSize(socket, readBuffer), turn: make(chan struct{}, 1)}
@@ -161,13 +172,12 @@ func (c *conn) send(ctx context.Context, h header, message []byte, bulk ...[]byt
 		return false
 	}
 	h.message, h.bulk = len(message), total(bulk)
+	var ready []byte
 	var pieces net.Buffers
 	if h.bulk > 0 || h.message > joinBytes {
 		pieces = append(make(net.Buffers, 0, 2+len(bulk)), h.encode(make([]byte, 0, headerSize)), message)
 		pieces = append(pieces, bulk...)
-	} else if rest := c.socket.offer(h.frame(message)); len(rest) > 0 {
-		pieces = net.Buffers{rest}
-	} else {
+	} else if ready = c.socket.offer(c.seal(h.frame(message))); len(ready) == 0 {
 		c.endTurn(nil)
 		return true
 	}
@@ -177,18 +187,40 @@ func (c *conn) send(ctx context.Context, h header, message []byte, bulk ...[]byt
 		_ = c.socket.SetWriteDeadline(time.Unix(1, 0)) // Fails only on a closed socket.
 		close(interrupted)
 	})
-	_, err := pieces.WriteTo(c.socket.Conn)
+	rest, err := c.write(ready, pieces)
 	if !stop() {
 		<-interrupted
 		_ = c.socket.SetWriteDeadline(time.Time{})
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
-		rest := bytes.Join(pieces, nil)
 		go func() { _, err := c.socket.Write(rest); c.endTurn(err) }()
 	} else {
 		c.endTurn(err)
 	}
 	return true
+}
+
+// seal makes a frame ready for the socket.
+func (c *conn) seal(frame []byte) []byte {
+	if c.sealer == nil {
+		return frame
+	}
+	return c.sealer.seal(make([]byte, 0, len(frame)+sealBytes), frame)
+}
+
+// write sends either bytes that are ready for the socket, or pieces that are not. If
+// the deadline passes, it returns a copy of the rest, ready.
+func (c *conn) write(ready []byte, pieces net.Buffers) (rest []byte, err error) {
+	if c.sealer != nil {
+		return c.sealer.write(ready, pieces)
+	}
+	if len(ready) > 0 {
+		pieces = net.Buffers{ready}
+	}
+	if _, err = pieces.WriteTo(c.socket.Conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		rest = bytes.Join(pieces, nil)
+	}
+	return rest, err
 }
 
 func (c *conn) endTurn(err error) {
@@ -203,6 +235,18 @@ func (c *conn) close() {
 	c.socket.Close()
 	c.turn <- struct{}{}
 	<-c.turn
+}
+
+// readWelcome reads what a server says before its frames.
+func (c *conn) readWelcome() error {
+	if c.sealer == nil {
+		return readGreeting(c.reader, 0)
+	}
+	said, err := c.reader.ReadByte()
+	if err == nil && verdict(said) != admitted {
+		return distrust{fmt.Errorf("this node's credential %w", verdict(said))}
+	}
+	return err
 }
 
 // read fills buffers with what follows a header.

@@ -31,14 +31,20 @@ const (
 type server struct {
 	ctx     context.Context // Ends with stop.
 	handler wire.Handler
+	trust   *trust // Nil without TLS.
 	running sync.WaitGroup
 	used    [wire.Bulk + 1]atomic.Int64 // Of laneBudget, by lane.
 	spare   atomic.Int32                // Workers that wait on jobs.
 	jobs    chan func()
+
+	complained atomic.Pointer[time.Time]
 }
 
 // Listen implements wire.Network.
 func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err error) {
+	if own := n.holder(); own.Role != credential.Server {
+		return nil, fmt.Errorf("a server needs a credential with the role server, and %q has the role %s", own.Name, own.Role)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	// Accepted sockets inherit the listener's options.
 	config := net.ListenConfig{KeepAliveConfig: keepAlive, Control: tuneSocket}
@@ -48,7 +54,7 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		cancel()
 		return nil, err
 	}
-	s := &server{ctx: ctx, handler: handler, jobs: make(chan func())}
+	s := &server{ctx: ctx, handler: handler, trust: n.trust, jobs: make(chan func())}
 	s.running.Go(func() {
 		for backoff := (wire.Backoff{}); ; {
 			if socket, err := listener.Accept(); err == nil {
@@ -72,28 +78,44 @@ type caller struct {
 }
 
 func (s *server) serve(socket net.Conn) {
-	ctx, cancel := context.WithCancel(wire.WithCaller(s.ctx, credential.Anyone()))
+	ctx, end := context.WithCancelCause(s.ctx)
 	context.AfterFunc(ctx, func() { socket.Close() })
-	c := &caller{conn: newConn(socket), ctx: ctx, calls: map[uint64]context.CancelFunc{}}
+	defer end(nil)
+	conn, holder, err := s.accept(ctx, end, socket)
+	if err != nil {
+		s.complain(socket.RemoteAddr().String(), err)
+		linger(socket)
+		return
+	}
+	c := &caller{conn: conn, ctx: wire.WithCaller(ctx, holder), calls: map[uint64]context.CancelFunc{}}
 	defer c.close()
-	defer cancel()
+	defer end(nil)
 
 	var h header
-	err := readGreeting(c.reader)
-	greeted := err == nil
-	for err == nil {
+	for err == nil && ctx.Err() == nil { // A revoked caller may have frames in our buffers.
 		if h, err = readHeader(c.reader); err == nil {
 			err = s.receive(c, h)
 		}
 	}
 	if errors.Is(err, errProtocol) {
-		if greeted {
-			c.reply(h.call, wire.Failed(wire.Malformed("%v", err)))
-		}
-		// Closing with unread bytes would reset the connection, and lose our last words.
-		_ = socket.SetReadDeadline(time.Now().Add(time.Second))
-		_, _ = io.Copy(io.Discard, c.reader)
+		c.reply(h.call, wire.Failed(wire.Malformed("%v", err)))
+		linger(socket)
 	}
+}
+
+// accept finds out who is calling.
+func (s *server) accept(ctx context.Context, end context.CancelCauseFunc, socket net.Conn) (*conn, credential.Holder, error) {
+	if s.trust != nil {
+		return s.trust.accept(ctx, end, socket)
+	}
+	c := newConn(socket)
+	return c, credential.Anyone(), readGreeting(c.reader, 0)
+}
+
+// linger precedes a close. Unread bytes would reset the connection, and lose our last words.
+func linger(socket net.Conn) {
+	_ = socket.SetReadDeadline(time.Now().Add(time.Second))
+	_, _ = io.Copy(io.Discard, socket)
 }
 
 // receive reads the rest of a frame, and sets a worker to answer it. A memo is

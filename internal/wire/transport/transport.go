@@ -5,7 +5,11 @@
 // the first call that needs it and closed when idle. A call to a peer that
 // refuses connections fails at once, and is never queued or repeated here:
 // callers know better where else to turn. A call to a paused peer waits until
-// its context ends. Nothing is encrypted or authenticated.
+// its context ends.
+//
+// A network with a credential speaks only TLS 1.3, only to holders of credentials
+// from the same authority, and calls only servers. One without speaks only to its
+// like, and lets every caller do everything.
 package transport
 
 import (
@@ -21,6 +25,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 const (
@@ -37,6 +42,7 @@ type Network struct {
 	ctx     context.Context // Ends with Close.
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	trust   *trust // Nil without TLS.
 
 	// Self, if it is set before any use, is what others call this network's listener.
 	// Its own calls to that address then run on the caller's goroutine and context.
@@ -47,7 +53,10 @@ type Network struct {
 	links map[peer]*link
 }
 
-var _ wire.Network = (*Network)(nil)
+var _ interface {
+	wire.Network
+	wire.Revoker
+} = (*Network)(nil)
 
 type peer struct {
 	address string
@@ -66,15 +75,37 @@ type link struct {
 	last    uint64 // The number of the newest call.
 	waiting map[uint64]chan wire.Reply
 	cancels []uint64      // Of calls that were sent, so the socket's buffer bounds them.
-	memos   net.Buffers   // What the socket has not taken yet.
+	memos   net.Buffers   // What the socket has not taken yet. Sealed once dialled.
 	backlog int           // The bytes of those, and of the ones being written.
 	ring    chan struct{} // Tells of cancels or memos.
 }
 
-// New returns a network with no connections yet.
+// New returns a network without TLS.
 func New() *Network {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Network{ctx: ctx, cancel: cancel, links: map[peer]*link{}}
+}
+
+// Open returns a network that uses the credential in a file, or without a path, no TLS.
+func Open(path string) (*Network, error) {
+	if path == "" {
+		return New(), nil
+	}
+	own, err := credential.Load(path)
+	if err != nil {
+		return nil, fmt.Errorf("reading the credential: %w", err)
+	}
+	n := New()
+	n.trust = &trust{own: own, revoked: map[uint64]bool{}, open: map[*context.CancelCauseFunc]uint64{}}
+	return n, nil
+}
+
+// holder is who others take this network for.
+func (n *Network) holder() credential.Holder {
+	if n.trust == nil {
+		return credential.Anyone()
+	}
+	return n.trust.own.Holder
 }
 
 // Close ends the outgoing connections and the calls on them. Listeners are
@@ -101,7 +132,7 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		return wire.Failed(wire.Malformed("%v", err)), nil
 	}
 	if s := n.own.Load(); s != nil && address == n.Self && len(request.Bulk) == 0 {
-		return s.handler(wire.WithCaller(ctx, credential.Anyone()), request), nil
+		return s.handler(wire.WithCaller(ctx, n.holder()), request), nil
 	}
 	answer := make(chan wire.Reply, 1)
 	l, call := n.begin(peer{address: address, lane: request.Lane}, answer)
@@ -126,7 +157,7 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		if len(answer) > 0 {
 			return <-answer, nil
 		}
-		return explain(address, context.Cause(l.ctx))
+		return n.explain(address, context.Cause(l.ctx))
 	}
 }
 
@@ -139,21 +170,37 @@ func (n *Network) Send(address string, request wire.Request) {
 	frame := header{kind: kindMemo, method: request.Method, cluster: request.Cluster}.frame(request.Message)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.backlog >= maxBacklog {
+		return
+	}
 	select {
 	case <-l.dialled:
-		if l.backlog == 0 {
+		if frame = l.conn.seal(frame); l.backlog == 0 {
 			frame = l.conn.socket.offer(frame)
 		}
 	default:
 	}
-	if len(frame) > 0 && l.backlog < maxBacklog {
+	if len(frame) > 0 {
 		l.memos, l.backlog = append(l.memos, frame), l.backlog+len(frame)
 		l.wake()
 	}
 }
 
 // explain keeps the part of a link's failure that means something to a person.
-func explain(address string, err error) (wire.Reply, error) {
+func (n *Network) explain(address string, err error) (wire.Reply, error) {
+	if v, ok := errors.AsType[verdict](err); ok {
+		own := n.holder()
+		failure := &wire.Error{Errno: syscall.EKEYREJECTED, Message: fmt.Sprintf("%s refuses this end: its credential, %q (%s), %v",
+			address, own.Name, credential.FormatSerial(own.Serial), v)}
+		// A server that is shut out must act as one that is cut off.
+		if errno, lapsed := lapses[v]; lapsed && own.Role != credential.Server {
+			failure.Code, failure.Errno = pb.Failure_FENCED, errno
+		}
+		return wire.Failed(failure), nil
+	}
+	if cause, ok := errors.AsType[distrust](err); ok {
+		return wire.Failed(&wire.Error{Errno: syscall.EKEYREJECTED, Message: fmt.Sprintf("calling %s: %v", address, cause)}), nil
+	}
 	if errors.Is(err, errProtocol) {
 		return wire.Failed(wire.Malformed("calling %s: %v", address, err)), nil
 	}
@@ -199,16 +246,12 @@ func (n *Network) run(to peer, l *link) {
 			delete(n.links, to)
 		}
 	}()
-	dialer := net.Dialer{Timeout: dialLimit, KeepAliveConfig: keepAlive, Control: tuneSocket}
-	socket, err := dialer.DialContext(l.ctx, "tcp", to.address)
-	if err != nil {
+	defer func() { n.own.Load().complain(to.address, context.Cause(l.ctx)) }()
+	if err := n.dial(to.address, l); err != nil {
 		l.end(err)
 		return
 	}
-	l.conn = newConn(socket)
-	close(l.dialled)
 	n.running.Go(func() { l.end(l.receive()) })
-	context.AfterFunc(l.ctx, func() { socket.Close() })
 	defer l.conn.close()
 
 	idle := time.NewTicker(idleAfter)
@@ -226,6 +269,29 @@ func (n *Network) run(to peer, l *link) {
 	}
 }
 
+// dial gives a link its connection.
+func (n *Network) dial(address string, l *link) error {
+	dialer := net.Dialer{Timeout: dialLimit, KeepAliveConfig: keepAlive, Control: tuneSocket}
+	socket, err := dialer.DialContext(l.ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(l.ctx, func() { socket.Close() })
+	if n.trust == nil {
+		l.conn = newConn(socket)
+	} else if l.conn, err = n.trust.dial(l.ctx, l.end, socket); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i, memo := range l.memos {
+		l.memos[i] = l.conn.seal(memo)
+	}
+	l.backlog = total(l.memos)
+	close(l.dialled)
+	return nil
+}
+
 // endIfIdle holds the network's lock, so that no call begins on the link meanwhile.
 func (n *Network) endIfIdle(l *link, seen uint64) (last uint64) {
 	n.mu.Lock()
@@ -240,7 +306,7 @@ func (n *Network) endIfIdle(l *link, seen uint64) (last uint64) {
 
 // receive hands replies to their callers until the connection fails.
 func (l *link) receive() error {
-	if err := readGreeting(l.conn.reader); err != nil {
+	if err := l.conn.readWelcome(); err != nil {
 		return err
 	}
 	for {

@@ -153,7 +153,7 @@ func TestAFullSocketHoldsUpNoCallerAndTearsNoFrame(t *testing.T) {
 	}
 	clear(bulk)
 	reader := bufio.NewReader(<-accepted)
-	readGreeting(reader)
+	readGreeting(reader, 0)
 	for {
 		h, err := readHeader(reader)
 		if err != nil {

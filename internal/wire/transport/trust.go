@@ -1,0 +1,177 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/credential"
+)
+
+const (
+	// handshakeLimit is long, for a server that a whole farm calls at once.
+	handshakeLimit = 30 * time.Second
+	// complainEvery keeps a peer that is refused again and again from filling the log.
+	complainEvery = 10 * time.Second
+)
+
+// distrust marks why one end will not talk to the other.
+type distrust struct{ error }
+
+func (d distrust) Unwrap() error { return d.error }
+
+var (
+	errPlain  = distrust{errors.New("it does not use TLS, and this end does: give both a --credential, or neither")}
+	errSecure = distrust{errors.New("it requires TLS, and this end has no credential: give one with --credential")}
+)
+
+// verdict is the first byte that a server sends inside TLS. An alert could not tell
+// a revoked credential from any other bad one.
+type verdict uint8
+
+const (
+	admitted verdict = iota
+	revoked
+	expired
+	unknown
+)
+
+func (v verdict) Error() string {
+	switch v {
+	case revoked:
+		return "has been revoked"
+	case expired:
+		return "has expired"
+	default:
+		return "is from another authority, or in a newer format"
+	}
+}
+
+// lapses are the verdicts that wire.Barred knows, by their errno.
+var lapses = map[verdict]syscall.Errno{revoked: syscall.EKEYREVOKED, expired: syscall.EKEYEXPIRED}
+
+// trust is a network's credential, and what it knows of other people's.
+type trust struct {
+	own *credential.Credential
+
+	mu      sync.Mutex
+	revoked map[uint64]bool
+	open    map[*context.CancelCauseFunc]uint64 // Ends a connection to the holder of this serial.
+}
+
+// config leaves checking certificates to us, since a role counts and no host's name.
+// Each end still proves that it has its certificate's key. Nothing is resumed: a
+// resumption would spare only the signatures (journal/tls.md).
+func (t *trust) config() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{t.own.Certificate},
+		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
+		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+	}
+}
+
+// dial makes the calling end of a connection, which end will end if the server's
+// credential lapses. The server's verdict is still to be read.
+func (t *trust) dial(ctx context.Context, end context.CancelCauseFunc, established net.Conn) (*conn, error) {
+	config := t.config()
+	// This comes before our own certificate is sent.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		peer, err := t.own.Verify(state.PeerCertificates[0])
+		if err == nil && peer.Role != credential.Server {
+			err = fmt.Errorf("its credential, %q, is not a server's", peer.Name)
+		} else if err == nil {
+			err = t.admit(ctx, end, peer).about(peer)
+		}
+		if err != nil {
+			return distrust{err}
+		}
+		return nil
+	}
+	return handshake(established, func(beneath net.Conn) *tls.Conn { return tls.Client(beneath, config) })
+}
+
+// accept makes the serving end of a connection, and tells the caller the verdict.
+func (t *trust) accept(ctx context.Context, end context.CancelCauseFunc, established net.Conn) (*conn, credential.Holder, error) {
+	c, err := handshake(established, func(beneath net.Conn) *tls.Conn { return tls.Server(beneath, t.config()) })
+	if err != nil {
+		return nil, credential.Holder{}, err
+	}
+	outcome := unknown
+	peer, err := t.own.Verify(c.sealer.tls.ConnectionState().PeerCertificates[0])
+	if err == nil {
+		outcome = t.admit(ctx, end, peer)
+		err = outcome.about(peer)
+	}
+	_, failure := c.socket.Write(c.sealer.seal(nil, []byte{byte(outcome)}))
+	if err != nil {
+		return nil, credential.Holder{}, distrust{err}
+	}
+	return c, peer.Holder, failure
+}
+
+// about is a verdict on the other end. It does not wrap the verdict, which would
+// then pass for one on this end.
+func (v verdict) about(peer credential.Grant) error {
+	if v == admitted {
+		return nil
+	}
+	return fmt.Errorf("its credential, %q (%s), %s", peer.Name, credential.FormatSerial(peer.Serial), v.Error())
+}
+
+// admit judges a peer, and goes on doing so until ctx ends.
+func (t *trust) admit(ctx context.Context, end context.CancelCauseFunc, peer credential.Grant) verdict {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.revoked[peer.Serial] {
+		return revoked
+	}
+	if !peer.Expires.IsZero() {
+		if time.Now().After(peer.Expires) {
+			return expired
+		}
+		timer := time.AfterFunc(time.Until(peer.Expires), func() { end(errClosed) })
+		context.AfterFunc(ctx, func() { timer.Stop() })
+	}
+	t.open[&end] = peer.Serial
+	context.AfterFunc(ctx, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.open, &end)
+	})
+	return admitted
+}
+
+// Revoke implements wire.Revoker.
+func (n *Network) Revoke(serials []uint64) {
+	t := n.trust
+	if t == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, serial := range serials {
+		t.revoked[serial] = true
+	}
+	for end, serial := range t.open {
+		if t.revoked[serial] {
+			(*end)(errClosed)
+		}
+	}
+}
+
+// complain logs a refusal, if this is a server. A client reports it to its user.
+func (s *server) complain(peer string, err error) {
+	if _, ok := errors.AsType[distrust](err); !ok || s == nil {
+		return
+	}
+	last, now := s.complained.Load(), time.Now()
+	if (last == nil || now.Sub(*last) > complainEvery) && s.complained.CompareAndSwap(last, &now) {
+		slog.Warn("no trust between this node and another", "peer", peer, "cause", err)
+	}
+}
