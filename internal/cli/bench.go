@@ -19,6 +19,7 @@ import (
 type benchTarget struct {
 	dir, label string
 	metas      []string
+	credential string
 	clients    int
 }
 
@@ -36,7 +37,7 @@ client. It exits with 1 if an answer was wrong or an operation failed.
 
 It runs on mounts of any file system, each a separate client; on the mounts of a
 local cluster (--dir), whose processes it then accounts for; or on the client
-library, with no FUSE (--metas).
+library, with no FUSE (--metas). For TLS, start the cluster with 'realmfs up --tls'.
 
 Scenarios, which change the defaults shown below (--json shows what was used):
 ` + bench.Catalogue(),
@@ -60,6 +61,7 @@ Scenarios, which change the defaults shown below (--json shows what was used):
 	flags.SortFlags = false
 	flags.StringVar(&target.dir, "dir", "", "the `DIR` of a cluster on this machine (by default that of 'realmfs up')")
 	flags.StringSliceVar(&target.metas, "metas", nil, "meta addresses, to use the client library and no mount")
+	registerCredential(cmd, &target.credential)
 	flags.IntVar(&target.clients, "clients", 4, "how many clients to start, with --metas")
 	flags.StringVar(&target.label, "label", "", "what to call the file system in the output")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
@@ -136,7 +138,7 @@ func (t benchTarget) open(ctx context.Context, mounts []string) (target bench.Ta
 		}
 		target.Dir, target.Label = t.dir, cmp.Or(t.label, "the client library")
 		if err = checkAddresses("--metas", t.metas...); err == nil {
-			disconnect, err = target.Connect(ctx, t.metas, t.clients)
+			disconnect, err = target.Connect(ctx, t.metas, t.credential, t.clients)
 		}
 	} else {
 		if len(mounts) == 0 {

@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,10 +19,17 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
 
+// webFlags say how browsers reach the console.
+type webFlags struct {
+	listen, urlFile  string
+	certificate, key string
+	insecure         bool
+}
+
 func newConsole() *cobra.Command {
 	var logs logFlags
 	var target targetFlags
-	var listen, urlFile string
+	var web webFlags
 	cmd := &cobra.Command{
 		Use:   "console",
 		Short: "Serve the web console",
@@ -28,17 +38,24 @@ their frames, diff, hold and rollback, and the cluster's health. 'realmfs up' st
 one by itself.
 
 The address that it prints ends in a token, which is new with each start and gives
-an administrator's rights. It speaks plain HTTP, so reach it from another machine
-through an SSH tunnel or a proxy with TLS.`,
+the rights of the console's --credential, or without TLS, all. Beyond loopback it needs
+HTTPS, with a certificate that your browsers trust, or else --insecure.`,
 		Example: `  realmfs console --metas meta1:7400
-  realmfs console --metas meta1:7400 --listen 127.0.0.1:8080 --url-file /run/realmfs/console.url`,
+  realmfs console --metas meta1:7400 --listen :8443 --https-cert web.crt --https-key web.key \
+      --credential console.pem --url-file /run/realmfs/console.url`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cluster, err := target.local()
 			if err != nil {
 				return err
 			}
-			network := transport.New()
+			if cluster != nil {
+				target.credential = cluster.Credential()
+			}
+			network, err := transport.Open(target.credential)
+			if err != nil {
+				return err
+			}
 			defer network.Close()
 			config := console.Config{Network: network, Metas: target.metas, Token: rand.Text(), UID: uint32(os.Getuid())}
 			config.Status = func(ctx context.Context) (*admin.Report, error) {
@@ -50,26 +67,46 @@ through an SSH tunnel or a proxy with TLS.`,
 			if config.Log, err = logs.logger(cmd.ErrOrStderr()); err != nil {
 				return err
 			}
-			return serveConsole(cmd, listen, urlFile, config)
+			return web.serve(cmd, config)
 		},
 	}
 	target.register(cmd)
-	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:0", "serve at this `HOST:PORT`; port 0 picks a free one")
-	cmd.Flags().StringVar(&urlFile, "url-file", "", "write the address to this `FILE`, which only you can read, and don't print it")
+	cmd.Flags().StringVar(&web.listen, "listen", "127.0.0.1:0", "serve at this `HOST:PORT`; port 0 picks a free one")
+	cmd.Flags().StringVar(&web.certificate, "https-cert", "", "serve HTTPS, with the certificate in this PEM `FILE`")
+	cmd.Flags().StringVar(&web.key, "https-key", "", "the PEM `FILE` with that certificate's key")
+	cmd.MarkFlagsRequiredTogether("https-cert", "https-key")
+	registerInsecure(cmd, &web.insecure)
+	cmd.Flags().StringVar(&web.urlFile, "url-file", "", "write the address to this `FILE`, which only you can read, and don't print it")
 	logs.register(cmd)
 	return cmd
 }
 
-func serveConsole(cmd *cobra.Command, listen, urlFile string, config console.Config) error {
-	listener, err := net.Listen("tcp", listen)
+func (f *webFlags) serve(cmd *cobra.Command, config console.Config) error {
+	if err := cmp.Or(checkAddresses("--listen", f.listen), checkExposure(f.listen, f.certificate != "" || f.insecure, "--https-cert and --https-key")); err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", f.listen)
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer listener.Close()
-	url := fmt.Sprintf("http://%s/#token=%s", listener.Addr(), config.Token)
-	if urlFile == "" {
+	scheme, address := "http", listener.Addr().String()
+	if f.certificate != "" {
+		pair, err := tls.LoadX509KeyPair(f.certificate, f.key)
+		if err != nil {
+			return fmt.Errorf("--https-cert and --https-key: %w", err)
+		}
+		scheme, listener = "https", tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{pair}})
+		// A browser takes the certificate only under a name that is in it.
+		if names := pair.Leaf.DNSNames; len(names) > 0 && !strings.HasPrefix(names[0], "*") {
+			_, port, _ := net.SplitHostPort(address)
+			address = net.JoinHostPort(names[0], port)
+		}
+	}
+	url := fmt.Sprintf("%s://%s/#token=%s", scheme, address, config.Token)
+	if f.urlFile == "" {
 		cmd.Println("The web console is at", url)
-	} else if err := writeSecret(urlFile, url+"\n"); err != nil {
+	} else if err := writeSecret(f.urlFile, url+"\n"); err != nil {
 		return fmt.Errorf("--url-file: %w", err)
 	}
 	config.Log.Info("serving the console", "address", listener.Addr())

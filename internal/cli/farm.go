@@ -91,6 +91,7 @@ were fenced. The subcommands are the parts, for a farm on many machines (docs/sc
 				return err
 			}
 			machine := farm.Machine{Dir: filepath.Join(cluster.Dir, "load"+plan.Start.Format("-20060102-150405")), Metas: cluster.MetaAddresses()}
+			machine.Credential = cluster.Credential()
 			plan.Start = time.Time{} // When the clients are ready.
 			cmd.PrintErrf("%d stores are up. The records will be in %s\n", len(cluster.Layout.Stores), machine.Dir)
 			if machine.Binary, err = os.Executable(); err == nil {
@@ -105,6 +106,7 @@ were fenced. The subcommands are the parts, for a farm on many machines (docs/sc
 	cmd.Flags().StringVar(&options.Dir, "dir", "", "where to keep the cluster and the records (default: a new temporary directory)")
 	cmd.Flags().IntVar(&options.Stores, "stores", 200, "how many store processes")
 	cmd.Flags().IntVar(&options.Shards, "shards", local.DefaultShards, "how many shards")
+	cmd.Flags().BoolVar(&options.TLS, "tls", false, "have all the processes use TLS")
 	flags.register(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.AddCommand(newFarmStores(), newFarmLoad(), newFarmCheck(), newFarmFill(), newFarmClient())
@@ -114,6 +116,7 @@ were fenced. The subcommands are the parts, for a farm on many machines (docs/sc
 func registerMachine(cmd *cobra.Command, machine *farm.Machine) {
 	cmd.Flags().StringVar(&machine.Dir, "dir", "", "this machine's `DIR` for data, records and logs")
 	cmd.Flags().StringSliceVar(&machine.Metas, "metas", nil, "the `ADDRESSES` of one or more meta nodes")
+	registerCredential(cmd, &machine.Credential)
 	cmd.Args = cobra.NoArgs
 	cmd.PreRunE = func(*cobra.Command, []string) (err error) {
 		if machine.Dir == "" || len(machine.Metas) == 0 {
@@ -131,10 +134,16 @@ func newFarmStores() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "stores",
 		Short:   "Run one machine's stores, until Ctrl-C",
-		Example: "  realmfs farm stores --dir /disk1/farm --metas meta1:7100 --count 100",
-		RunE:    func(cmd *cobra.Command, _ []string) error { return machine.Stores(cmd.Context(), host, port, count) },
+		Example: "  realmfs farm stores --dir /disk1/farm --metas meta1:7100 --credential server.pem --count 100",
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := checkExposure(fmt.Sprint(":", port), machine.Credential != "" || machine.Insecure, "--credential"); err != nil {
+				return err
+			}
+			return machine.Stores(cmd.Context(), host, port, count)
+		},
 	}
 	registerMachine(cmd, &machine)
+	registerInsecure(cmd, &machine.Insecure)
 	cmd.Flags().IntVar(&count, "count", 100, "how many")
 	cmd.Flags().StringVar(&host, "host", host, "the `NAME` by which others reach this machine")
 	cmd.Flags().IntVar(&port, "port", 7200, "of the first")
@@ -182,6 +191,7 @@ func newFarmClient() *cobra.Command {
 	cmd.Flags().StringVar(&config.Dir, "dir", "", "")
 	cmd.Flags().IntVar(&config.Index, "index", 0, "")
 	cmd.Flags().StringSliceVar(&config.Metas, "metas", nil, "")
+	registerCredential(cmd, &config.Credential)
 	cmd.Flags().StringVar(&config.Mount, "mount", "", "")
 	return cmd
 }
@@ -236,6 +246,7 @@ func newFarmFill() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringSliceVar(&config.Metas, "metas", nil, "the `ADDRESSES` of one or more meta nodes")
+	registerCredential(cmd, &config.Credential)
 	cmd.Flags().StringVar(&config.Root, "root", "/fill", "a new `DIR` in the file system")
 	cmd.Flags().IntVar(&config.Files, "files", 100000, "how many")
 	cmd.Flags().Var((*byteCount)(&config.Size), "size", "of each")

@@ -13,7 +13,6 @@ import (
 	"github.com/realmfs/realmfs/internal/meta"
 	"github.com/realmfs/realmfs/internal/monitor"
 	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/wire/transport"
 )
 
 func newMeta() *cobra.Command {
@@ -27,10 +26,11 @@ func newMeta() *cobra.Command {
 Run three, or five in production, on separate machines. More form several crews,
 which share out the shards, and those left over are spares. Give all the founders
 the same --metas, --shards and --seats; a new cluster forms once they have started.
-Later nodes take --join: see 'realmfs metas' and 'realmfs shards'. Traffic is neither
-encrypted nor authenticated, so listen only on a network that you trust.`,
+Later nodes take --join: see 'realmfs metas' and 'realmfs shards'.
+
+Beyond loopback it needs a server's --credential (see 'realmfs init'), or --insecure.`,
 		Example: `  realmfs meta --data /var/lib/realmfs/meta --listen :7100 --advertise meta1:7100 \
-      --metas meta1:7100,meta2:7100,meta3:7100`,
+      --metas meta1:7100,meta2:7100,meta3:7100 --credential /etc/realmfs/server.pem`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !config.Join && !slices.Contains(flags.metas, flags.advertise) {
 				return fmt.Errorf("--metas must list every meta node, and lacks this one, %s; to add it to a running cluster, give --join", flags.advertise)
@@ -38,7 +38,10 @@ encrypted nor authenticated, so listen only on a network that you trust.`,
 			if config.Shards < 1 || config.Shards > realm.MaxShards {
 				return fmt.Errorf("--shards must be from 1 to %d", realm.MaxShards)
 			}
-			network := transport.New()
+			network, err := flags.network()
+			if err != nil {
+				return err
+			}
 			network.Self = flags.advertise
 			defer network.Close()
 			return flags.run(cmd, monitor.Meta(network, flags.advertise), func(log *slog.Logger) error {

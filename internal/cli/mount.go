@@ -56,6 +56,7 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringSliceVar(&connect.Metas, "metas", nil, "the `ADDRESSES` of one or more meta nodes")
+	registerCredential(cmd, &connect.Credential)
 	flags.Var((*byteCount)(&connect.CacheBytes), "cache", "memory for cached file data and inodes, besides the kernel's (default 128M)")
 	flags.Var((*byteCount)(&connect.DirtyBytes), "dirty", "memory for writes that are not yet committed (default 64M)")
 	flags.StringSliceVarP(&config.Options, "options", "o", nil, "mount `OPTIONS`, such as suid and dev, which are off by default")

@@ -10,6 +10,7 @@ import (
 )
 
 func newForceRecovery() *cobra.Command {
+	var credential string
 	var acceptLoss, asJSON bool
 	cmd := &cobra.Command{
 		Use:   "force-recovery HOST:PORT",
@@ -24,7 +25,10 @@ it was confirmed. Without --accept-data-loss it only says what it would do.`,
   realmfs force-recovery meta1:7100 --accept-data-loss`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			network := transport.New()
+			network, err := transport.Open(credential)
+			if err != nil {
+				return err
+			}
 			defer network.Close()
 			recovery, err := admin.ForceRecovery(cmd.Context(), network, args[0], acceptLoss)
 			if err != nil {
@@ -42,6 +46,7 @@ it was confirmed. Without --accept-data-loss it only says what it would do.`,
 			return nil
 		},
 	}
+	registerCredential(cmd, &credential)
 	cmd.Flags().BoolVar(&acceptLoss, "accept-data-loss", false, "go ahead")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd

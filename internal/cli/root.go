@@ -72,9 +72,9 @@ func newRoot() *cobra.Command {
 
 	add(groupSnapshot, "Snapshots:", newSnapshot(), newConsole())
 
-	add(groupNode, "The processes of a cluster:", newMeta(), newStore(), newMount())
+	add(groupNode, "The processes of a cluster:", newInit(), newMeta(), newStore(), newMount())
 
-	add(groupAdmin, "Looking after a cluster:", newStatus(), newFsck(), newClients(), newShards(), newMetas(), newStores(), newForceRecovery())
+	add(groupAdmin, "Looking after a cluster:", newStatus(), newFsck(), newClients(), newCredential(), newShards(), newMetas(), newStores(), newForceRecovery())
 
 	add(groupLab, "Measuring and testing:", newBench(), newFarm(), newTorture())
 

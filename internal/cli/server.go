@@ -6,6 +6,8 @@ import (
 	"net"
 
 	"github.com/spf13/cobra"
+
+	"github.com/realmfs/realmfs/internal/wire/transport"
 )
 
 // serverFlags are shared by meta and store.
@@ -13,6 +15,8 @@ type serverFlags struct {
 	daemonFlags
 	data, listen, advertise string
 	metas                   []string
+	credential              string
+	insecure                bool
 }
 
 func (f *serverFlags) register(cmd *cobra.Command, metasUsage string) {
@@ -22,6 +26,8 @@ func (f *serverFlags) register(cmd *cobra.Command, metasUsage string) {
 	flags.StringVar(&f.listen, "listen", "", "accept calls at `[HOST]:PORT`")
 	flags.StringVar(&f.advertise, "advertise", "", "the `HOST:PORT` by which others reach this node (default: --listen)")
 	flags.StringSliceVar(&f.metas, "metas", nil, metasUsage)
+	registerCredential(cmd, &f.credential)
+	registerInsecure(cmd, &f.insecure)
 	f.daemonFlags.register(cmd)
 	cmd.Args = cobra.NoArgs
 	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error { return f.check(cmd) }
@@ -38,5 +44,28 @@ func (f *serverFlags) check(cmd *cobra.Command) error {
 	if host, port, _ := net.SplitHostPort(f.advertise); host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
 		return fmt.Errorf("other machines cannot reach this node at %q: give its name with --advertise HOST:PORT", f.advertise)
 	}
-	return nil
+	return checkExposure(f.listen, f.credential != "" || f.insecure, "--credential (see 'realmfs init')")
+}
+
+// network refuses a client's credential before anything is written to the disk.
+func (f *serverFlags) network() (*transport.Network, error) {
+	network, err := transport.Open(f.credential)
+	if err != nil {
+		return nil, err
+	}
+	return network, network.CheckServer()
+}
+
+func registerInsecure(cmd *cobra.Command, insecure *bool) {
+	cmd.Flags().BoolVar(insecure, "insecure", false, "listen beyond loopback without TLS, for a network on which everybody is trusted")
+}
+
+// checkExposure refuses an address that other machines can reach, unless it is allowed.
+// It looks up no name, since the answer may change.
+func checkExposure(listen string, allowed bool, remedy string) error {
+	host, _, _ := net.SplitHostPort(listen)
+	if allowed || host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return nil
+	}
+	return fmt.Errorf("other machines can reach %s, and nothing would be encrypted: give %s, or --insecure if you trust the whole network", listen, remedy)
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/realmfs/realmfs/internal/monitor"
 	"github.com/realmfs/realmfs/internal/store"
-	"github.com/realmfs/realmfs/internal/wire/transport"
 )
 
 func newStore() *cobra.Command {
@@ -23,15 +22,19 @@ func newStore() *cobra.Command {
 		Long: `Run a storage server, which keeps file data. Run one for each disk.
 
 It joins the cluster by itself. A cluster needs at least three, and keeps the three
-copies of an object in different failure domains where it can. Traffic is neither
-encrypted nor authenticated, so listen only on a network that you trust.`,
+copies of an object in different failure domains where it can.
+
+Beyond loopback it needs a server's --credential (see 'realmfs init'), or --insecure.`,
 		Example: `  realmfs store --data /disk1/realmfs --listen :7201 --advertise store7:7201 \
-      --metas meta1:7100,meta2:7100 --domain rack3`,
+      --metas meta1:7100,meta2:7100 --domain rack3 --credential /etc/realmfs/server.pem`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if domain == "" {
 				domain, _, _ = net.SplitHostPort(flags.advertise)
 			}
-			network := transport.New()
+			network, err := flags.network()
+			if err != nil {
+				return err
+			}
 			defer network.Close()
 			return flags.run(cmd, monitor.Store(network, flags.advertise), func(log *slog.Logger) error {
 				err := store.Run(cmd.Context(), store.Config{

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -13,14 +14,17 @@ import (
 
 // targetFlags say which cluster an administrator's command is for.
 type targetFlags struct {
-	dir   string
-	metas []string
+	dir        string
+	metas      []string
+	credential string // For metas. The cluster in dir has its own.
 }
 
 func (f *targetFlags) register(cmd *cobra.Command) {
 	cmd.PersistentFlags().StringVar(&f.dir, "dir", defaultDir(), "the `DIR` of a cluster on this machine")
 	cmd.PersistentFlags().StringSliceVar(&f.metas, "metas", nil, "`HOST:PORT,...` of some meta nodes of any other cluster")
+	cmd.PersistentFlags().StringVar(&f.credential, "credential", os.Getenv(credentialVariable), "with --metas: "+credentialUsage)
 	cmd.MarkFlagsMutuallyExclusive("dir", "metas")
+	cmd.MarkFlagsMutuallyExclusive("dir", "credential")
 }
 
 // local returns the cluster in --dir, or nil if --metas was given.
@@ -41,11 +45,14 @@ func (f *targetFlags) run(do func(network wire.Network, metas []string) error) e
 	if err != nil {
 		return err
 	}
-	metas := f.metas
+	metas, credential := f.metas, f.credential
 	if cluster != nil {
-		metas = cluster.MetaAddresses()
+		metas, credential = cluster.MetaAddresses(), cluster.Credential()
 	}
-	network := transport.New()
+	network, err := transport.Open(credential)
+	if err != nil {
+		return err
+	}
 	defer network.Close()
 	return do(network, metas)
 }

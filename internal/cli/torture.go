@@ -46,6 +46,9 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 			}
 			config.Progress = cmd.ErrOrStderr()
 			run := fmt.Sprintf("Commit %s, %s from seed %d, %v each, in %s", builtFrom(), count(clusters, "cluster"), config.Seed, config.Duration, config.Dir)
+			if config.TLS {
+				run += ", with TLS"
+			}
 			cmd.PrintErrln(run)
 			report, err := faults.Campaign(cmd.Context(), config, clusters)
 			if report == nil {
@@ -69,6 +72,7 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().Uint64Var(&config.Seed, "seed", 1, "of the load and the faults")
 	cmd.Flags().DurationVar(&config.Duration, "duration", 2*time.Minute, "how long to inject faults")
 	cmd.Flags().StringSliceVar(&config.Rounds, "rounds", nil, "only these kinds of round: "+strings.Join(faults.Rounds(), ", "))
+	cmd.Flags().BoolVar(&config.TLS, "tls", false, "have the nodes use TLS")
 }
 
 // builtFrom names the commit, which "go build" records and "go run" does not.

@@ -55,6 +55,7 @@ they have. The counts given the first time are remembered.`,
 	flags.IntVar(&options.Stores, "stores", local.DefaultStores, "store processes")
 	flags.IntVar(&options.Mounts, "mounts", local.DefaultMounts, "mounts, each a separate client")
 	flags.Var((*byteCount)(&options.StoreCapacity), "store-capacity", "let each store use only this much of the disk, such as 500M")
+	flags.BoolVar(&options.TLS, "tls", false, "have the nodes use TLS, with an authority in DIR/tls; remembered like the counts")
 	flags.BoolVar(&detach, "detach", false, "return once every mount works, and leave the cluster running")
 	return cmd
 }
@@ -135,7 +136,11 @@ func welcome(cluster *local.Cluster, took time.Duration, detach bool, console st
 		say("  cat %s/shot/.snap/review/frame.1  # still says first", there)
 		say("  %s snapshot list %s/shot", self, here)
 	} else {
-		say("  %s mount MOUNTPOINT --metas %s", self, strings.Join(layout.Metas, ","))
+		credential := ""
+		if layout.TLS {
+			credential = " --credential " + quote(cluster.Credential())
+		}
+		say("  %s mount MOUNTPOINT --metas %s%s", self, strings.Join(layout.Metas, ","), credential)
 	}
 	say("  %s status%s\n", self, dir)
 	if detach {

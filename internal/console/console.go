@@ -2,7 +2,7 @@
 // that is embedded in the program, and the JSON behind it. It stores nothing, and
 // opens a session with the cluster only once somebody looks.
 //
-// It acts with an administrator's rights, so every call needs the token, reads too.
+// It acts with all the rights of its credential, so every call needs the token, reads too.
 // The page takes that from the fragment of its address, which browsers send to no
 // server, and puts it in a header. There is no cookie that another site could ride on.
 package console

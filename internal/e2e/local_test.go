@@ -204,7 +204,7 @@ func TestNodesStartByHand(t *testing.T) {
 	metas := addresses[:3]
 	start := func(kind, address string, metas ...string) {
 		background(t, kind, "--data", filepath.Join(ports.Dir, address, "new"), "--listen", address[strings.Index(address, ":"):],
-			"--advertise", address, "--metas", strings.Join(metas, ","))
+			"--advertise", address, "--insecure", "--metas", strings.Join(metas, ","))
 	}
 	// Stores come first, and each knows of only one meta.
 	for i, address := range addresses[3:] {

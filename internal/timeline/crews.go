@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"syscall"
@@ -130,7 +131,9 @@ func (l *leader) arrange(ctx context.Context, request *pb.ArrangeRequest) (*pb.C
 	case *pb.ArrangeRequest_Forget:
 		changed, refusal = roster.Forget(current, what.Forget)
 	case *pb.ArrangeRequest_Revoke:
-		changed, refusal = roster.Revoke(current, health, what.Revoke)
+		if changed, refusal = roster.Revoke(current, health, what.Revoke); what.Revoke == wire.Caller(ctx).Serial {
+			refusal = errors.New("a credential cannot revoke itself: use another administrator's")
+		}
 	case *pb.ArrangeRequest_Shard:
 		changed, refusal = roster.AddShard(current, health, what.Shard)
 	}

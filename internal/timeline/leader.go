@@ -93,15 +93,18 @@ func (s *Service) lead(ctx context.Context, _ uint64) {
 	}
 }
 
+// fenceSilent also fences those whom a revocation is about to silence.
 func (l *leader) fenceSilent() {
-	var overdue []realm.Session
+	reasons := map[realm.Session]string{}
 	l.group.View(func(pebble.Reader) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		maps.DeleteFunc(l.silent, func(id realm.Session, _ time.Duration) bool { return l.machine.sessions[id] == nil })
-		for id := range l.machine.sessions {
+		for id, session := range l.machine.sessions {
 			if l.silent[id] += tick; l.silent[id] > silenceLimit {
-				overdue = append(overdue, id)
+				reasons[id] = "silent for " + wire.FenceAfter.String()
+			} else if roster.Revoked(l.machine.roster, session.Session.Holder.GetSerial()) {
+				reasons[id] = "its credential was revoked"
 			}
 		}
 		maps.DeleteFunc(l.stuck, func(_ realm.Session, client *stuckClient) bool {
@@ -111,9 +114,9 @@ func (l *leader) fenceSilent() {
 		maps.DeleteFunc(l.flushes, func(_ [2]uint64, deadline time.Time) bool { return time.Since(deadline) > maxFlush })
 	})
 	var fences sync.WaitGroup
-	for _, id := range overdue {
+	for id, reason := range reasons {
 		fences.Go(func() { // A failure is tried again at the next tick.
-			_, _ = l.endSession(l.ctx, &pb.EndSessionRequest{Session: uint64(id), Reason: "silent for " + wire.FenceAfter.String()})
+			_, _ = l.endSession(l.ctx, &pb.EndSessionRequest{Session: uint64(id), Reason: reason})
 		})
 	}
 	fences.Wait()

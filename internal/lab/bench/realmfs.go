@@ -32,7 +32,7 @@ func (t *Target) Watch(cluster *local.Cluster) {
 
 // Connect gives the target clients of the library, each with a session and
 // connections of its own. They run in this process, and share its garbage collector.
-func (t *Target) Connect(ctx context.Context, metas []string, count int) (disconnect func() error, err error) {
+func (t *Target) Connect(ctx context.Context, metas []string, credential string, count int) (disconnect func() error, err error) {
 	const patience = 10 * time.Second
 	var clients []*client.Client
 	disconnect = func() (err error) {
@@ -45,7 +45,7 @@ func (t *Target) Connect(ctx context.Context, metas []string, count int) (discon
 	}
 	for k := range count {
 		connecting, cancel := context.WithTimeout(ctx, patience)
-		c, err := client.Connect(connecting, client.Config{Metas: metas, Name: fmt.Sprint("bench.", k)})
+		c, err := client.Connect(connecting, client.Config{Metas: metas, Credential: credential, Name: fmt.Sprint("bench.", k)})
 		cancel()
 		if err != nil {
 			return nil, errors.Join(err, disconnect())
@@ -54,7 +54,10 @@ func (t *Target) Connect(ctx context.Context, metas []string, count int) (discon
 		clients, t.Clients = append(clients, c), append(t.Clients, Library(context.WithoutCancel(ctx), c, 0))
 	}
 	t.Status = func(ctx context.Context) (*admin.Report, error) {
-		network := transport.New()
+		network, err := transport.Open(credential)
+		if err != nil {
+			return nil, err
+		}
 		defer network.Close()
 		return admin.Status(ctx, network, admin.Target{Metas: metas})
 	}

@@ -63,10 +63,11 @@ const (
 
 // ClientConfig is one client's share of a plan.
 type ClientConfig struct {
-	Dir   string // Holds the plan, and gets the records.
-	Index int
-	Metas []string
-	Mount string // If set, it is used instead of the library.
+	Dir        string // Holds the plan, and gets the records.
+	Index      int
+	Metas      []string
+	Credential string
+	Mount      string // If set, it is used instead of the library.
 }
 
 type player struct {
@@ -94,7 +95,7 @@ func Play(ctx context.Context, config ClientConfig) (err error) {
 	name := clientName(config.Index)
 	var use files = mountFiles{bench.Mount(config.Mount)}
 	if config.Mount == "" {
-		c, failure := client.Connect(ctx, client.Config{Metas: config.Metas, Name: name, Log: slog.With("client", config.Index)})
+		c, failure := client.Connect(ctx, client.Config{Metas: config.Metas, Credential: config.Credential, Name: name, Log: slog.With("client", config.Index)})
 		if failure != nil {
 			return failure
 		}

@@ -23,11 +23,12 @@ const (
 
 // FillConfig describes files that are made only to be counted.
 type FillConfig struct {
-	Metas   []string
-	Root    string
-	Files   int
-	Size    int64
-	Clients int // Each fills a directory of its own below the root.
+	Metas      []string
+	Credential string
+	Root       string
+	Files      int
+	Size       int64
+	Clients    int // Each fills a directory of its own below the root.
 }
 
 // Fill makes files with the names and in the numbers of a shot's frames.
@@ -39,7 +40,7 @@ func Fill(ctx context.Context, config FillConfig) error {
 	clients, ctx := errgroup.WithContext(ctx)
 	for k := range config.Clients {
 		clients.Go(func() error {
-			c, err := client.Connect(ctx, client.Config{Metas: config.Metas, Name: fmt.Sprint("fill.", k)})
+			c, err := client.Connect(ctx, client.Config{Metas: config.Metas, Credential: config.Credential, Name: fmt.Sprint("fill.", k)})
 			if err != nil {
 				return err
 			}

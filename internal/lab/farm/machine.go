@@ -36,14 +36,16 @@ const (
 
 // Machine is where a share of a farm runs. Its processes end with this one.
 type Machine struct {
-	Dir    string
-	Metas  []string
-	Binary string // The realmfs program.
+	Dir        string
+	Metas      []string
+	Credential string // The file for all its processes; empty without TLS.
+	Insecure   bool   // Lets stores do without.
+	Binary     string // The realmfs program.
 }
 
 // start runs a process until ctx ends. All write to one log.
 func (m Machine) start(ctx context.Context, log *os.File, args ...string) (*exec.Cmd, error) {
-	cmd := exec.CommandContext(ctx, m.Binary, append(args, "--metas", strings.Join(m.Metas, ","))...)
+	cmd := exec.CommandContext(ctx, m.Binary, append(args, "--metas", strings.Join(m.Metas, ","), "--credential="+m.Credential)...)
 	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = log, log, stopLimit
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	cmd.Cancel = func() error {
@@ -71,7 +73,7 @@ func (m Machine) Stores(ctx context.Context, host string, port, count int) error
 		stores.Go(func() error {
 			number := strconv.Itoa(port + k)
 			cmd, err := m.start(running, log, "store", "--data", filepath.Join(m.Dir, fmt.Sprint("store.", k)),
-				"--listen", ":"+number, "--advertise", net.JoinHostPort(host, number))
+				"--listen", ":"+number, "--advertise", net.JoinHostPort(host, number), "--insecure="+strconv.FormatBool(m.Insecure))
 			if err == nil {
 				err = cmd.Wait()
 			}

@@ -18,7 +18,6 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/local"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/transport"
 )
 
 // rig is one cluster, and the means to hurt it.
@@ -53,7 +52,7 @@ func newRig(config Config) (*rig, error) {
 		return nil, err
 	}
 	var err error
-	if r.Cluster, err = local.Prepare(local.Options{Dir: config.Dir, Mounts: mounts, Prepare: r.prepare}); err != nil {
+	if r.Cluster, err = local.Prepare(local.Options{Dir: config.Dir, Mounts: mounts, TLS: config.TLS, Prepare: r.prepare}); err != nil {
 		return nil, err
 	}
 	r.network, r.disks = newNetwork(r.Cluster), &disks{cluster: r.Cluster, dir: filepath.Join(r.Dir, "disk")}
@@ -261,7 +260,10 @@ func (r *rig) heal(ctx context.Context) bool {
 }
 
 func (r *rig) fsck(ctx context.Context) error {
-	network := transport.New()
+	network, err := r.Network()
+	if err != nil {
+		return err
+	}
 	defer network.Close()
 	report, err := admin.Fsck(ctx, network, r.MetaAddresses(), admin.FsckOptions{})
 	if err == nil && !report.Clean {
@@ -288,7 +290,11 @@ func (r *rig) empty(ctx context.Context) error {
 func (r *rig) leader(ctx context.Context, group int) (local.Node, bool) {
 	ctx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
 	defer cancel()
-	network := transport.New()
+	network, err := r.Network()
+	if err != nil {
+		r.must(err)
+		return local.Node{}, false
+	}
 	defer network.Close()
 	caller := wire.NewNode(network)
 	found := make(chan local.Node, len(r.MetaAddresses()))

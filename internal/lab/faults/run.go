@@ -41,6 +41,7 @@ type Config struct {
 	Seed     uint64
 	Duration time.Duration
 	Rounds   []string // Which of Rounds to draw from; all by default.
+	TLS      bool
 	Progress io.Writer
 }
 
@@ -90,7 +91,8 @@ func Campaign(ctx context.Context, config Config, clusters int) (*history.Report
 		seed := strconv.FormatUint(config.Seed+uint64(i), 10)
 		dir := filepath.Join(config.Dir, "seed-"+seed)
 		running.Go(func() {
-			cmd := self(ctx, "cluster", "--dir", dir, "--seed", seed, "--duration", config.Duration.String(), "--rounds", strings.Join(config.Rounds, ","))
+			cmd := self(ctx, "cluster", "--dir", dir, "--seed", seed, "--duration", config.Duration.String(), "--rounds", strings.Join(config.Rounds, ","),
+				"--tls="+strconv.FormatBool(config.TLS))
 			cmd.SysProcAttr.Cloneflags, cmd.SysProcAttr.Pdeathsig, cmd.Stderr = syscall.CLONE_NEWNET, syscall.SIGTERM, config.Progress
 			output, err := cmd.Output()
 			if len(output) > 0 {

@@ -10,6 +10,7 @@
 //	run/KIND.K.pid     believed only if that process names this node's path
 //	run/console.url    the web console's address and token, for the owner's eyes only
 //	run/targets.json   where the nodes serve metrics, as Prometheus's file_sd reads it
+//	tls/               with TLS, what credential.Init makes
 //	mnt/K
 //
 // Nothing here restarts a node unless asked to.
@@ -64,7 +65,7 @@ const (
 	maxNodes      = 4096
 )
 
-// Options describes a cluster. The counts and the capacity matter only the
+// Options describes a cluster. The counts, the capacity and TLS matter only the
 // first time, and are remembered.
 type Options struct {
 	Dir                   string
@@ -72,6 +73,7 @@ type Options struct {
 	Seats                 int   // Metas in each crew; 0 means the default.
 	Mounts                int   // 0 means none.
 	StoreCapacity         int64 // In bytes; 0 means the disk's.
+	TLS                   bool
 
 	Binary string // The realmfs program; by default, the running one.
 	// Prepare may change a node's command, to give it more flags or another
@@ -86,6 +88,7 @@ type Layout struct {
 	Stores        []string `json:"stores"`
 	Shards        int      `json:"shards"`
 	Seats         int      `json:"seats,omitempty"`
+	TLS           bool     `json:"tls,omitempty"`
 	Mounts        int      `json:"mounts"`
 	StoreCapacity int64    `json:"store_capacity,omitempty"`
 
@@ -136,6 +139,9 @@ func Prepare(options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.TLS && !c.Layout.TLS {
+		return nil, fmt.Errorf("the cluster in %s was made without TLS: use another directory for a new one", c.Dir)
+	}
 	c.options = options
 	return c, nil
 }
@@ -172,6 +178,11 @@ func create(o Options) error {
 	path := filepath.Join(dir, layoutFile)
 	if _, err := os.Stat(path); err == nil {
 		return nil // Another Up came first.
+	}
+	if layout.TLS = o.TLS; o.TLS {
+		if err := makeAuthority(dir); err != nil {
+			return err
+		}
 	}
 	return claimPorts(2*(metas+stores)+o.Mounts, path, func(port int) error {
 		addresses := make([]string, metas+stores)

@@ -130,7 +130,8 @@ func (c *Cluster) Start(node Node) error {
 }
 
 func (c *Cluster) command(node Node) (cmd *exec.Cmd, err error) {
-	args := []string{string(node.Kind), "--metas", strings.Join(c.Layout.Metas, ",")}
+	// An empty credential keeps one in the environment from counting.
+	args := []string{string(node.Kind), "--metas", strings.Join(c.Layout.Metas, ","), "--credential=" + c.credentialOf(node)}
 	switch node.Kind {
 	case Meta:
 		args = append(args, "--listen", c.Address(node), "--data", c.path(node), "--shards", strconv.Itoa(c.Layout.Shards))

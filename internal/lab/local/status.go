@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/realmfs/realmfs/internal/admin"
-	"github.com/realmfs/realmfs/internal/wire/transport"
 )
 
 // Status is admin.Status, which here also knows of servers that never joined
@@ -21,7 +20,10 @@ func (c *Cluster) Status(ctx context.Context) (*admin.Report, error) {
 		// Whoever may answer at those ports, it is not this cluster.
 		return nil, fmt.Errorf("no meta node is running: 'realmfs up --dir %s' starts the cluster", c.Dir)
 	}
-	network := transport.New()
+	network, err := c.Network()
+	if err != nil {
+		return nil, err
+	}
 	defer network.Close()
 	report, err := admin.Status(ctx, network, target)
 	if err != nil {

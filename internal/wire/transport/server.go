@@ -40,11 +40,16 @@ type server struct {
 	complained atomic.Pointer[time.Time]
 }
 
+// CheckServer returns why nobody would call this network's listener, or nil.
+func (n *Network) CheckServer() error {
+	if own := n.holder(); own.Role != credential.Server {
+		return fmt.Errorf("a server needs a credential with the role server, and %q has the role %s", own.Name, own.Role)
+	}
+	return nil
+}
+
 // Listen implements wire.Network.
 func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err error) {
-	if own := n.holder(); own.Role != credential.Server {
-		return nil, fmt.Errorf("a server needs a credential with the role server, and %q has the role %s", own.Name, own.Role)
-	}
 	ctx, cancel := context.WithCancel(context.Background())
 	// Accepted sockets inherit the listener's options.
 	config := net.ListenConfig{KeepAliveConfig: keepAlive, Control: tuneSocket}

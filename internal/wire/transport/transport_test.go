@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -29,21 +30,27 @@ func freeAddress(t testing.TB) string {
 
 func listen(t testing.TB, address string, handler wire.Handler) (n *Network, stop func()) {
 	n = New()
+	return n, serveOn(t, n, address, handler)
+}
+
+func serveOn(t testing.TB, n *Network, address string, handler wire.Handler) (stop func()) {
 	stop, err := n.Listen(address, handler)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { stop(); n.Close() })
-	return n, stop
+	return stop
 }
 
 func echo(_ context.Context, request wire.Request) wire.Reply {
 	return wire.Reply{Failed: request.Method == 7 && request.Cluster == 9, Message: request.Message, Bulk: bytes.Join(request.Bulk, nil)}
 }
 
-func TestCallsCarryEverySizeIntact(t *testing.T) {
+func TestCallsCarryEverySizeIntact(t *testing.T) { bothWays(t, callsCarryEverySizeIntact) }
+
+func callsCarryEverySizeIntact(t *testing.T, n *Network) {
 	address := freeAddress(t)
-	n, _ := listen(t, address, echo)
+	serveOn(t, n, address, echo)
 	data := make([]byte, wire.MaxBulk)
 	rand.Read(data)
 	var calls sync.WaitGroup
@@ -62,10 +69,12 @@ func TestCallsCarryEverySizeIntact(t *testing.T) {
 	calls.Wait()
 }
 
-func TestMemosNeverWaitAndKeepTheirOrder(t *testing.T) {
+func TestMemosNeverWaitAndKeepTheirOrder(t *testing.T) { bothWays(t, memosNeverWaitAndKeepTheirOrder) }
+
+func memosNeverWaitAndKeepTheirOrder(t *testing.T, n *Network) {
 	const size, fit = 1 << 20, maxBacklog >> 20
 	address, resume, arrived := freeAddress(t), make(chan struct{}), make(chan wire.Request, 1<<12)
-	n, _ := listen(t, address, func(_ context.Context, memo wire.Request) wire.Reply {
+	serveOn(t, n, address, func(_ context.Context, memo wire.Request) wire.Reply {
 		<-resume
 		arrived <- memo
 		return wire.Reply{}
@@ -208,7 +217,7 @@ func TestACallerThatStallsInMidFrameGivesItsBudgetBack(t *testing.T) {
 		ours, theirs := net.Pipe()
 		s := &server{ctx: t.Context(), handler: echo}
 		go s.serve(theirs)
-		readGreeting(ours)
+		readGreeting(ours, 0)
 		ours.Write(header{message: 1000}.encode([]byte(greeting)))
 		synctest.Wait()
 		held := s.used[wire.Control].Load()
@@ -342,9 +351,12 @@ func FuzzConnection(f *testing.F) {
 	})
 }
 
-func BenchmarkCall(b *testing.B) {
+func BenchmarkCall(b *testing.B)        { benchmarkCall(b, New()) }
+func BenchmarkCallWithTLS(b *testing.B) { benchmarkCall(b, newIssuer(b)(as(credential.Server))) }
+
+func benchmarkCall(b *testing.B, n *Network) {
 	address := freeAddress(b)
-	n, _ := listen(b, address, func(context.Context, wire.Request) wire.Reply { return wire.Reply{} })
+	serveOn(b, n, address, func(context.Context, wire.Request) wire.Reply { return wire.Reply{} })
 	for name, size := range map[string]int{"64B": 64, "64KiB": 64 << 10, "1MiB": 1 << 20} {
 		b.Run(name, func(b *testing.B) {
 			request := wire.Request{Bulk: [][]byte{make([]byte, size)}}
