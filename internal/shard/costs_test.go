@@ -1,0 +1,108 @@
+package shard
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// With -v, these tests print figures that docs/performance.md quotes.
+
+func TestAContextIsTwoNumbersHoweverManySnapshotsThereAre(t *testing.T) {
+	w := newWorld(t)
+	w.mkdir("a", "a/shot")
+	w.write("a/shot/frame")
+	ino, made := w.ino("a/shot/frame"), 0
+	for _, count := range []int{1, 2000, 20000} {
+		var newest *pb.Snapshot
+		for ; made < count; made++ {
+			newest = w.snapshot([]string{"a", "a/shot"}[made%2])
+		}
+		w.advance()
+		got := w.read(ino).ContextOf(w.read(ino).Inode(ino, realm.Live))
+		if want := (&pb.Context{Realm: newest.Dir, Sequence: newest.Sequence}); !proto.Equal(got, want) {
+			t.Errorf("with %d snapshots the context is {%v}, want {%v}", count, got, want)
+		}
+		t.Logf("%d snapshots: {%v} takes %d bytes", count, got, proto.Size(got))
+	}
+}
+
+// trimCost deletes a snapshot and trims to the end, before the next is deleted: that
+// is the most that it can cost.
+func (w *world) trimCost(snapshot *pb.Snapshot) (visited, freed uint64) {
+	request := &pb.DeleteSnapshotRequest{Ticket: &pb.Ticket{Session: w.session, Number: w.next()}, Dir: snapshot.Dir, Name: snapshot.Name}
+	w.onTimeline(&pb.TimelineCommand{What: &pb.TimelineCommand_Delete{Delete: request}})
+	w.advance()
+	for _, m := range w.shards {
+		before, untrimmed := m.records.Old()
+		for range (untrimmed + trimBudget - 1) / trimBudget {
+			w.apply(m, &pb.ShardCommand{What: &pb.ShardCommand_Trim{Trim: &pb.Empty{}}})
+		}
+		if m.records.NeedsTrim() {
+			w.Fatalf("trimming visits more than the %d records that were filed under the snapshot", untrimmed)
+		}
+		after, _ := m.records.Old()
+		visited, freed = visited+untrimmed, freed+before-after
+	}
+	return visited, freed
+}
+
+// history snapshots a shot of 50 files, and after each snapshot rewrites some. At the
+// end it rewrites all. Another shot has old versions too, and keeps them.
+func (w *world) history(snapshots, rewritten int) (made []*pb.Snapshot) {
+	const files = 50
+	w.mkdir("a", "a/shot", "a/other")
+	rewrite := func(dir string, count int, random *rand.Rand) {
+		for _, i := range random.Perm(files)[:count] {
+			w.write(fmt.Sprint(dir, "/", i))
+		}
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	rewrite("a/other", files, random)
+	rewrite("a/shot", files, random)
+	for range snapshots {
+		w.snapshot("a/other")
+		made = append(made, w.snapshot("a/shot"))
+		rewrite("a/other", 1, random)
+		rewrite("a/shot", rewritten, random)
+	}
+	rewrite("a/shot", files, random)
+	return made
+}
+
+func TestTrimmingVisitsInProportionToWhatItFrees(t *testing.T) {
+	const snapshots = 40
+	orders := []struct {
+		name    string
+		arrange func([]*pb.Snapshot)
+		most    func(shared float64) float64 // Visits for each record freed, if so many snapshots hold it.
+	}{
+		{"oldest first", func([]*pb.Snapshot) {}, func(float64) float64 { return 1 }},
+		{"at random", func(s []*pb.Snapshot) {
+			rand.New(rand.NewPCG(2, 2)).Shuffle(len(s), func(i, j int) { s[i], s[j] = s[j], s[i] })
+		}, func(shared float64) float64 { return min(shared, 8) }},
+		{"newest first", slices.Reverse[[]*pb.Snapshot], func(shared float64) float64 { return shared }},
+	}
+	for rewritten, shared := range map[int]float64{50: 1, 5: 10, 0: snapshots} {
+		for _, order := range orders {
+			w := newWorld(t)
+			made := w.history(snapshots, rewritten)
+			order.arrange(made)
+			var visited, freed uint64
+			for _, snapshot := range made {
+				v, f := w.trimCost(snapshot)
+				visited, freed = visited+v, freed+f
+			}
+			t.Logf("%d of 50 files rewritten each time, deleted %s: %d records visited, %d freed", rewritten, order.name, visited, freed)
+			if freed < 100 || float64(visited) > order.most(shared)*float64(freed) {
+				t.Error("that is too many visits, or too few records")
+			}
+		}
+	}
+}
