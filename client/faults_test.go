@@ -267,6 +267,28 @@ func TestWritesThatFindNoRoomWaitAndHoldUpNoOtherClient(t *testing.T) {
 	})
 }
 
+func TestWritesThatNeverFindRoomAreLostLoudlyAndDeletingWorksAgain(t *testing.T) {
+	run(t, func(w *world) {
+		w.save(w.a, "old", noise(1, 100))
+		w.mkdir(w.a, ".snap/s")
+		f := w.open(w.a, "f", create)
+		w.write(f, 0, noise(2, 500_000))
+		for _, store := range w.Stores {
+			store.Disk().SetCapacity(1)
+		}
+		time.Sleep(900 * time.Millisecond) // The stores notice before the write is sent.
+		w.within(100*time.Second, func() { w.fails(w.a.FS().Unlink(w.ctx, "old"), syscall.EIO) })
+		w.holds(w.b, "old", noise(1, 100)) // It came after a write that was lost.
+		w.fails(f.Close(w.ctx), syscall.EIO)
+		w.within(time.Second, func() {
+			w.ok(w.a.FS().Unlink(w.ctx, "old"))
+			w.ok(w.a.DeleteSnapshot(w.ctx, client.Ref{Node: client.Root}, "s"))
+		})
+		w.holds(w.b, "f", nil)
+		w.fails(w.a.FS().WriteFile(w.ctx, "f", []byte("x")), syscall.ENOSPC)
+	})
+}
+
 func TestAFastWriterHearsOfAFullDiskBeforeItsNextHeartbeat(t *testing.T) {
 	run(t, func(w *world) {
 		for _, store := range w.Stores {

@@ -105,7 +105,8 @@ func (c *Client) Schedules(ctx context.Context) (schedules []Schedule, _ error) 
 }
 
 // Exclusive returns, for each snapshot, the bytes of file data that nothing else
-// holds: what deleting it alone would free, one copy counted. It takes time in
+// holds: the lengths of its own objects, one copy counted. Deleting it frees less where
+// one of those shares bytes with a later version. It takes time in
 // proportion to what has changed since them, and is not read at one instant.
 func (c *Client) Exclusive(ctx context.Context, sequences []uint64) ([]uint64, error) {
 	roster, err := ask(ctx, c, wire.Roster, realm.Timeline, &pb.Empty{})

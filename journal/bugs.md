@@ -194,6 +194,9 @@ waited behind it. The simulation then failed: a full disk had lost accepted writ
 know no way round that which keeps P2. Letting only snapshot deletions overtake the log failed 3 seeds of 100:
 they too commit what came before (R12).
 Test: `TestWritesThatFindNoRoomWaitAndHoldUpNoOtherClient`.
+**Later.** Waiting for ever is no answer either. Stores now keep slack for such writes, and a write that
+has found no room for 90 s is lost as in a fence. That is twice the simulation's longest full disk, which
+must still lose nothing. Test: `TestWritesThatNeverFindRoomAreLostLoudlyAndDeletingWorksAgain`.
 
 ## A writer's extended attributes lagged without limit
 

@@ -27,3 +27,6 @@ removed file's objects are live until it is reaped. It now looks at orphans too.
 
 **Not exact:** stores share blocks between a version and its base, and the shard does not know which. An
 object that was overwritten in part counts in full.
+Only a store could say which blocks are shared. Asking would mean sending each store every version that
+each snapshot alone holds, at every `list`. A flag for "built on its base" would not do either, since the
+base's base may be what is shared. So the table says beneath it what it counts.

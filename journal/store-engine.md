@@ -63,6 +63,10 @@ space, so the store gives up a ballast file. A fixed 1 MiB was enough to write t
 compact: with every other file deleted, nothing came back. The ballast now grows with the store, to a
 little over one segment. If it is taken too, the store waits and says so.
 
+The margin is only free space, so another program can take it, and writes that clients have accepted
+then find no room. For those there is a second file, the slack, of up to 64 MiB. It is apart from the
+ballast, or they would use up the room that deleting needs. A store with under 16 MiB of data has none.
+
 ## Not tried
 
 Several batches in flight at once, which a fast NVMe disk may want. Writing zeros ahead of a growing

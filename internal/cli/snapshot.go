@@ -30,7 +30,7 @@ type snapshotReport struct {
 	Inherited bool      `json:"inherited"` // Taken of an ancestor.
 	Held      bool      `json:"held"`
 	Scheduled bool      `json:"scheduled"`
-	// Frees is what deleting it alone would free, one copy counted. Only list has it.
+	// Frees is the size of the objects that it alone holds, one copy counted. Only list has it.
 	Frees *uint64 `json:"frees_bytes,omitempty"`
 	// Warnings say which frames are not fit for review. Only create has them.
 	Warnings []string `json:"warnings,omitempty"`
@@ -113,9 +113,11 @@ func newSnapshotList(asJSON *bool) *cobra.Command {
 
 Those that were taken of an ancestor are called _NAME_INODE.
 
-FREES is the file data that nothing else holds, which deleting that snapshot alone
-would free; the stores hold three copies of it. Data that two snapshots share counts
-for neither. A 1 MiB piece of a file that was overwritten only in part counts in full.`,
+FREES is the size of the 1 MiB pieces of files that only this snapshot has, counted
+once; the stores hold three copies. What two snapshots share counts for neither.
+Deleting the snapshot frees just that, if files were replaced or removed. A piece that
+was changed in place shares its unchanged bytes with its successor and still counts
+in full, so then less is freed. Of a piece that was cut short, only the rest counts.`,
 		Example: "  realmfs snapshot list shots/010",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -159,7 +161,13 @@ func printSnapshots(cmd *cobra.Command, dir string, reports []snapshotReport) er
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", printable(s.Name), s.Created.Local().Format(time.DateTime), by, formatBytes(*s.Frees), held)
 	}
-	return table.Flush()
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(reports, func(s snapshotReport) bool { return *s.Frees > 0 }) {
+		cmd.PrintErrln("FREES counts whole 1 MiB pieces of files. Where a piece was only partly overwritten, less is freed.")
+	}
+	return nil
 }
 
 func userName(uid uint32) string {

@@ -26,6 +26,11 @@ const (
 	// it ends, or a recall of the lease could fence the client meanwhile.
 	probeLimit = 2 * time.Second
 
+	// RoomPatience is how long a write that was accepted waits for room on some store.
+	// Nothing in the log may overtake it, not even the deletion that would make room,
+	// so it cannot wait for ever.
+	RoomPatience = 90 * time.Second
+
 	// A third copy may finish in the background within these bounds. Past them it
 	// is dropped, and the stores repair it once the version is committed.
 	thirdCopyLimit = 5 * time.Second
@@ -82,11 +87,13 @@ func (s *Staged) Record() *pb.Staged {
 
 // Stage makes a new version durable on two stores. It keeps trying, each time
 // under a new number, and fails only if the context ends, the session is fenced,
-// a store cannot make sense of the write, or the base is gone.
+// a store cannot make sense of the write, the base is gone, or there has been no
+// room for RoomPatience.
 func (p *Pool) Stage(ctx context.Context, numbers *Numbers, w Write) (*Staged, error) {
 	patience := minPatience + 4*p.typical(&p.writeTime)
 	var backoff wire.Backoff
 	var absence Absence
+	var shortage shortage
 	for first := true; ; first = false {
 		staged, err := p.attempt(ctx, numbers, &w, patience)
 		switch {
@@ -95,6 +102,8 @@ func (p *Pool) Stage(ctx context.Context, numbers *Numbers, w Write) (*Staged, e
 			return staged, nil
 		case ctx.Err() != nil, final(err), absence.Lasts(err):
 			return nil, err
+		case shortage.lasts(err):
+			return nil, fmt.Errorf("no store has had room for %v: %w", RoomPatience, err)
 		case errors.Is(err, errStuck):
 			patience = min(2*patience, maxPatience)
 		}
@@ -105,6 +114,24 @@ func (p *Pool) Stage(ctx context.Context, numbers *Numbers, w Write) (*Staged, e
 			return nil, err
 		}
 	}
+}
+
+// shortage adds up the time for which a write has been refused for lack of space.
+// Outages, and pauses of this process, do not count.
+type shortage struct {
+	latest time.Time
+	total  time.Duration
+}
+
+func (s *shortage) lasts(err error) bool {
+	if !wire.Is(err, pb.Failure_NO_SPACE) {
+		return false
+	}
+	if !s.latest.IsZero() {
+		s.total += min(time.Since(s.latest), probeLimit)
+	}
+	s.latest = time.Now()
+	return s.total >= RoomPatience
 }
 
 var errStuck = errors.New("too few stores answered in time")
@@ -298,7 +325,7 @@ func (s *sending) quorum(ctx context.Context, silent []uint32, answers <-chan an
 			silent = slices.DeleteFunc(silent, func(store uint32) bool { return store == a.store })
 			if a.err == nil {
 				acks++
-			} else {
+			} else if !wire.Is(failure, pb.Failure_NO_SPACE) || final(a.err) {
 				failure = a.err
 			}
 		case <-timer.C:

@@ -44,10 +44,11 @@ const (
 	segmentsDir = "segments"
 	indexDir    = "index"
 	ballastFile = "ballast"
+	slackFile   = "slack"
 )
 
 // Files lists what an engine keeps in its directory.
-func Files() []string { return []string{indexDir, segmentsDir, ballastFile} }
+func Files() []string { return []string{indexDir, segmentsDir, ballastFile, slackFile} }
 
 // Config says where an engine lives. The caller locks the directory.
 type Config struct {

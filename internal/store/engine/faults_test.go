@@ -351,6 +351,36 @@ func TestDiskFilledBySomebodyElse(t *testing.T) {
 	})
 }
 
+func TestWritesUnderWayGetTheSlackWhenSomebodyElseFillsTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const total, slack, size = 200 << 20, 2 << 20, 300 << 10
+		disk := vfs.NewMem()
+		r := newRig(t, injecting(disk, func(kind, path string) error {
+			if kind == "remove" && path == slackFile {
+				disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 4<<20 + slack + size, TotalBytes: total})
+			}
+			return nil
+		}), "", 0)
+		disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: total, TotalBytes: total})
+		for range 33 {
+			r.create(realm.ObjectSize)
+		}
+		r.idle(time.Second)
+		disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 4 << 20, TotalBytes: total})
+		r.idle(time.Second)
+		taken := 0
+		for ; taken < 20; taken++ {
+			if _, err := r.try(ID{}, 0, size, Range{0, size}); errors.Is(err, ErrNoSpace) {
+				break
+			}
+		}
+		if taken < slack/size-1 || taken > slack/size || !r.Full() {
+			t.Fatalf("%d writes were taken, and %+v", taken, r.Stats())
+		}
+		r.check()
+	})
+}
+
 func TestCompactionLeavesTheLastSpaceToTheIndex(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfs.NewMem()

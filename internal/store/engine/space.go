@@ -17,6 +17,9 @@ const (
 	// since freeing space takes space: to write the index, and to compact the first
 	// segment. It grows with the store, from this.
 	minBallast = 1 << 20
+	// The slack is another such file, for the writes that clients had accepted when
+	// that happened. It is a sixteenth of the segments, up to one client's backlog.
+	maxSlack = 64 << 20
 	// unknownDisk is taken for the size of a disk that does not tell.
 	unknownDisk = 1 << 40
 	// ranOutFor is how long ENOSPC counts for more than what the disk says is free.
@@ -37,6 +40,8 @@ type space struct {
 	full      bool
 	ranOutAt  time.Time
 	ballast   int64
+	slack     int64
+	spendable int64 // What writes may still take of a slack that was given up.
 }
 
 func (s *space) free() int64 {
@@ -77,6 +82,42 @@ func (s *space) admit(size int64) bool {
 	}
 	s.promised += size
 	return true
+}
+
+// admitIntoSlack lets a write use the room that giving up the slack has made.
+func (e *Engine) admitIntoSlack(size int64) bool {
+	s := &e.space
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.limited && s.capacity-s.segments-s.index-s.promised-size < s.reserve() {
+		return false // The slack is outside the capacity.
+	}
+	if slack := s.slack; slack > 0 {
+		s.slack = 0
+		s.mu.Unlock()
+		_ = e.config.FS.Remove(e.path(slackFile)) // The disk is asked what came of it.
+		e.measureDisk()
+		s.mu.Lock()
+		s.spendable = slack
+	}
+	if size > s.spendable || s.available-s.promised-size < s.forIndex() {
+		return false
+	}
+	s.spendable, s.promised = s.spendable-size, s.promised+size
+	return true
+}
+
+// tendSlack makes the slack anew only when there is plenty of room.
+func (e *Engine) tendSlack() {
+	s := &e.space
+	s.mu.Lock()
+	want := min(s.segments/16, maxSlack) &^ (minBallast - 1)
+	grow, shrink := want > s.slack && s.available > s.reserve()+s.margin()+want, want < s.slack/2
+	if grow || shrink {
+		s.slack, s.spendable = want, 0
+	}
+	s.mu.Unlock()
+	e.setAside(slackFile, want, grow, shrink)
 }
 
 func (s *space) admitted(size int64) {
@@ -123,7 +164,7 @@ func (e *Engine) measureDisk() {
 	}
 }
 
-// measureSpace also measures the index, and sees to the ballast.
+// measureSpace also measures the index, and sees to the ballast and the slack.
 func (e *Engine) measureSpace() {
 	e.measureDisk()
 	index := e.db.Metrics().DiskSpaceUsage()
@@ -138,14 +179,19 @@ func (e *Engine) measureSpace() {
 		s.ballast = want
 	}
 	s.mu.Unlock()
+	e.setAside(ballastFile, want, grow, shrink)
+	e.tendSlack()
+}
+
+func (e *Engine) setAside(name string, want int64, grow, shrink bool) {
 	if shrink {
-		_ = e.config.FS.Remove(e.path(ballastFile))
+		_ = e.config.FS.Remove(e.path(name))
 	}
-	if !grow && !shrink {
+	if !grow && !shrink || want == 0 {
 		return
 	}
 	// Without it the store still works, and may have to wait for others to make room.
-	if file, err := e.config.FS.OpenReadWrite(e.path(ballastFile), vfs.WriteCategoryUnspecified); err == nil {
+	if file, err := e.config.FS.OpenReadWrite(e.path(name), vfs.WriteCategoryUnspecified); err == nil {
 		_ = file.Preallocate(0, want)
 		_ = file.Close()
 	}

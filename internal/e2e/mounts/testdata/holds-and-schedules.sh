@@ -8,6 +8,7 @@ head -c 3000000 /dev/urandom >sq1/frame
 mkdir sq1/.snap/approved
 rm sq1/frame
 realmfs snapshot list sq1 --json | grep -q '"frees_bytes": 3000000'
+[[ $(realmfs snapshot list sq1 2>&1) == *'partly overwritten, less is freed.' ]]
 fails '(2.9 MiB) is lost' realmfs snapshot delete sq1 approved </dev/null
 
 is 'Held sq1/.snap/approved' as 1001 "$T/realmfs" snapshot hold sq1 approved
