@@ -18,8 +18,8 @@ import (
 // under memory pressure.
 
 const (
-	// nodeBytes is roughly what a node costs, with an edge and their places in the maps.
-	nodeBytes = 512
+	// nodeBytes is what a heap profile shows for a node, with an edge and their places in the maps.
+	nodeBytes = 800
 	minNodes  = 1024
 	// pruneSample is how many nodes are compared at a time, with the table locked.
 	// A quarter of them go.

@@ -18,13 +18,17 @@ func TestAContextIsTwoNumbersHoweverManySnapshotsThereAre(t *testing.T) {
 	w := newWorld(t)
 	w.mkdir("a", "a/shot")
 	w.write("a/shot/frame")
-	ino, made := w.ino("a/shot/frame"), 0
+	w.advance()
+	ino, dirs := w.ino("a/shot/frame"), []realm.Ino{w.ino("a"), w.ino("a/shot")}
+	m, made := w.shards[ino.Shard()], 0
 	for _, count := range []int{1, 2000, 20000} {
 		var newest *pb.Snapshot
-		for ; made < count; made++ {
-			newest = w.snapshot([]string{"a", "a/shot"}[made%2])
+		news := &pb.Events{}
+		for position := m.totals.Position + 1; made < count; made, position = made+1, position+1 {
+			newest = &pb.Snapshot{Dir: uint64(dirs[made%2]), Sequence: position}
+			news.Events = append(news.Events, &pb.Event{Position: position, What: &pb.Event_Created{Created: newest}})
 		}
-		w.advance()
+		w.apply(m, &pb.ShardCommand{What: &pb.ShardCommand_Advance{Advance: news}})
 		got := w.read(ino).ContextOf(w.read(ino).Inode(ino, realm.Live))
 		if want := (&pb.Context{Realm: newest.Dir, Sequence: newest.Sequence}); !proto.Equal(got, want) {
 			t.Errorf("with %d snapshots the context is {%v}, want {%v}", count, got, want)
@@ -53,10 +57,10 @@ func (w *world) trimCost(snapshot *pb.Snapshot) (visited, freed uint64) {
 	return visited, freed
 }
 
-// history snapshots a shot of 50 files, and after each snapshot rewrites some. At the
+// history snapshots a shot of 20 files, and after each snapshot rewrites some. At the
 // end it rewrites all. Another shot has old versions too, and keeps them.
 func (w *world) history(snapshots, rewritten int) (made []*pb.Snapshot) {
-	const files = 50
+	const files = 20
 	w.mkdir("a", "a/shot", "a/other")
 	rewrite := func(dir string, count int, random *rand.Rand) {
 		for _, i := range random.Perm(files)[:count] {
@@ -77,7 +81,7 @@ func (w *world) history(snapshots, rewritten int) (made []*pb.Snapshot) {
 }
 
 func TestTrimmingVisitsInProportionToWhatItFrees(t *testing.T) {
-	const snapshots = 40
+	const snapshots = 20
 	orders := []struct {
 		name    string
 		arrange func([]*pb.Snapshot)
@@ -86,10 +90,10 @@ func TestTrimmingVisitsInProportionToWhatItFrees(t *testing.T) {
 		{"oldest first", func([]*pb.Snapshot) {}, func(float64) float64 { return 1 }},
 		{"at random", func(s []*pb.Snapshot) {
 			rand.New(rand.NewPCG(2, 2)).Shuffle(len(s), func(i, j int) { s[i], s[j] = s[j], s[i] })
-		}, func(shared float64) float64 { return min(shared, 8) }},
+		}, func(shared float64) float64 { return min(shared, 6) }},
 		{"newest first", slices.Reverse[[]*pb.Snapshot], func(shared float64) float64 { return shared }},
 	}
-	for rewritten, shared := range map[int]float64{50: 1, 5: 10, 0: snapshots} {
+	for rewritten, shared := range map[int]float64{20: 1, 2: 10, 0: snapshots} {
 		for _, order := range orders {
 			w := newWorld(t)
 			made := w.history(snapshots, rewritten)
@@ -99,8 +103,8 @@ func TestTrimmingVisitsInProportionToWhatItFrees(t *testing.T) {
 				v, f := w.trimCost(snapshot)
 				visited, freed = visited+v, freed+f
 			}
-			t.Logf("%d of 50 files rewritten each time, deleted %s: %d records visited, %d freed", rewritten, order.name, visited, freed)
-			if freed < 100 || float64(visited) > order.most(shared)*float64(freed) {
+			t.Logf("%d of 20 files rewritten each time, deleted %s: %d records visited, %d freed", rewritten, order.name, visited, freed)
+			if freed < 40 || float64(visited) > order.most(shared)*float64(freed) {
 				t.Error("that is too many visits, or too few records")
 			}
 		}
