@@ -385,11 +385,21 @@ A violation is now printed with the faults around it.
 A second reader accepted this. The allowance is new, but it ends within one 5 ms poll of the last thread, holds for
 one errno on one mount, and excuses no wrong answer or loss. The reader read the code and did not repeat the kills.
 
+## A disk stayed dead after its power cut (a bug in the test)
+
+**Symptom.** In one short run of eight, a meta could not start again after a power cut: EIO from its lock file.
+**Cause.** The kernel's log showed that its ext4 had been shut down, but neither unmounted nor recovered. Something
+else held it, so mounting the image again gave the same dead file system. A mount namespace that is made meanwhile
+does just that, as we saw by hand, and a test of `up` that makes some had just been added.
+**Fix.** Each cluster has a mount namespace of its own, which nobody else copies. Load, faults and judge are the same.
+
 ## A farm's clients were not ready in time
 
 **Symptom.** On a crowded machine, the test of `realmfs farm` failed with "not-ready".
 **Cause.** The command gave its clients four seconds to mount and build their trees, however slow the machine.
 **Fix.** It fixes the start once they are all ready. A client that still begins late is reported as before.
+A second reader accepted this: the load and every check of it are the same. Getting ready may now take five
+minutes, not four seconds, which no document promises.
 
 ## The console lost a click now and then
 

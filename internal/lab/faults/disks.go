@@ -3,6 +3,7 @@ package faults
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -20,6 +21,20 @@ const (
 	// EXT4_IOC_SHUTDOWN, and its flag to write nothing more, not even the journal.
 	shutdown, noFlush = 0x8004587d, 2
 )
+
+// dropOthersMounts tidies a new mount namespace. A copy of a mount keeps its file
+// system alive. That is why the disks are mounted where nobody else can copy them:
+// after a power cut, one would come back as it was, shut down.
+func dropOthersMounts() error {
+	own, err := os.Readlink("/proc/self/ns/mnt")
+	parents, failure := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", os.Getppid()))
+	if err != nil || failure != nil || own == parents {
+		return errors.Join(errors.New("this must run in a new mount namespace: use 'realmfs torture'"), err, failure)
+	}
+	// It fails for a mount that has just gone.
+	_ = tool("", "umount", "--all", "--lazy", "--no-canonicalize", "--internal-only", "--types", "fuse.realmfs")
+	return nil
+}
 
 // disks gives each server a file system of its own.
 type disks struct {

@@ -51,6 +51,9 @@ func newRig(config Config) (*rig, error) {
 	if err := enterNamespace(); err != nil {
 		return nil, err
 	}
+	if err := dropOthersMounts(); err != nil {
+		return nil, err
+	}
 	var err error
 	if r.Cluster, err = local.Prepare(local.Options{Dir: config.Dir, Mounts: mounts, TLS: config.TLS, Prepare: r.prepare}); err != nil {
 		return nil, err

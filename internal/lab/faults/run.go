@@ -4,7 +4,8 @@
 //
 // Each cluster lives in a network namespace of its own, where nftables cuts its
 // links, and each server has an ext4 file system of its own on a loop device,
-// which can be filled up or lose its unsynced writes. So this needs root.
+// which can be filled up or lose its unsynced writes. Those are
+// in a mount namespace of the cluster's too. So this needs root.
 //
 // Faults stay within P4: between two times that the cluster is healthy, at most
 // one meta and one store lose data that they had synced.
@@ -94,6 +95,7 @@ func Campaign(ctx context.Context, config Config, clusters int) (*history.Report
 			cmd := self(ctx, "cluster", "--dir", dir, "--seed", seed, "--duration", config.Duration.String(), "--rounds", strings.Join(config.Rounds, ","),
 				"--tls="+strconv.FormatBool(config.TLS))
 			cmd.SysProcAttr.Cloneflags, cmd.SysProcAttr.Pdeathsig, cmd.Stderr = syscall.CLONE_NEWNET, syscall.SIGTERM, config.Progress
+			cmd.SysProcAttr.Unshareflags = syscall.CLONE_NEWNS
 			output, err := cmd.Output()
 			if len(output) > 0 {
 				err = json.Unmarshal(output, &reports[i])
@@ -123,8 +125,8 @@ func self(ctx context.Context, args ...string) *exec.Cmd {
 	return cmd
 }
 
-// Run tortures one cluster. The process must be alone in a new network
-// namespace. If ctx ends, the run is cut short, and what there is gets judged.
+// Run tortures one cluster. The process must be alone in new network and mount
+// namespaces. If ctx ends, the run is cut short, and what there is gets judged.
 func Run(ctx context.Context, config Config) (*history.Report, error) {
 	r, err := newRig(config)
 	if err != nil {
