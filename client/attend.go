@@ -98,7 +98,7 @@ func (c *Client) poll(s *session, shard realm.Shard) {
 func (c *Client) report(s *session, shard realm.Shard, flushed uint64) *pb.AttendRequest {
 	interest := c.interest(shard)
 	request := &pb.AttendRequest{
-		Header: c.header(shard, s.id, 0), Flushed: flushed, UnpinBelow: c.stamp().tick,
+		Header: c.header(shard, s), Flushed: flushed, UnpinBelow: c.stamp().tick,
 		Leaving: !interest.active && len(interest.inodes)+len(interest.pins) == 0,
 		Marked:  s.commits, Voided: interest.voided,
 	}

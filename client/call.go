@@ -76,9 +76,13 @@ func (c *Client) receive(ctx context.Context, event <-chan struct{}) error {
 	}
 }
 
-// header opens a request to a shard.
-func (c *Client) header(shard realm.Shard, session realm.Session, pin uint64) *pb.Header {
-	return &pb.Header{Shard: uint32(shard), Position: c.position.Load(), Session: uint64(session), Pin: pin}
+// header opens a request to a shard. The session may be nil.
+func (c *Client) header(shard realm.Shard, s *session) *pb.Header {
+	header := &pb.Header{Shard: uint32(shard), Position: c.position.Load()}
+	if s != nil {
+		header.Session, header.Pass = uint64(s.id), s.pass
+	}
+	return header
 }
 
 func (c *Client) heard(position uint64) {
@@ -129,10 +133,9 @@ func inquire[Q, R any](
 		c.mu.Lock()
 		c.counters.MetaReads++
 		q := query{stamp: c.stamp(), shard: node.shard()}
-		header := c.header(q.shard, 0, 0)
+		header := c.header(q.shard, c.session)
 		if pin && node.Snapshot == 0 && !c.session.ended {
-			q.session = c.session
-			header.Session, header.Pin = uint64(q.session.id), q.tick
+			q.session, header.Pin = c.session, q.tick
 			c.interest(q.shard).pins[q.tick] = true
 		}
 		c.mu.Unlock()

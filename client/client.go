@@ -158,7 +158,7 @@ func (c *Client) Close(ctx context.Context) error {
 	c.mu.Unlock()
 
 	if ctx.Err() == nil {
-		_, ending := wire.EndSession.Ask(ctx, c.router, realm.Timeline, &pb.EndSessionRequest{Session: uint64(s.id)})
+		_, ending := wire.EndSession.Ask(ctx, c.router, realm.Timeline, &pb.EndSessionRequest{Session: uint64(s.id), Pass: s.pass})
 		if ending != nil && !wire.Is(ending, pb.Failure_FENCED) {
 			err = errors.Join(err, fmt.Errorf("ending the session: %w", ending))
 		}

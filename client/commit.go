@@ -28,7 +28,7 @@ func (c *Client) dispatch(s *session) {
 		c.counters.Commits++
 		shard, sent := batch[0].shard, c.stamp()
 		request := &pb.CommitRequest{
-			Header: c.header(shard, s.id, 0), Number: s.commits, Steps: s.offer(batch), Local: !batch[0].crosses,
+			Header: c.header(shard, s), Number: s.commits, Steps: s.offer(batch), Local: !batch[0].crosses,
 		}
 		if slices.ContainsFunc(batch, func(e *entry) bool { return e.pins }) {
 			request.Header.Pin = sent.tick

@@ -113,6 +113,7 @@ func (c *Client) OpenNode(ctx context.Context, ref Ref, options OpenOptions) (*F
 func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent) error) (*File, error) {
 	var f *File
 	var attr Attr
+	var readOnly bool
 	began := time.Now()
 	err := find(intent{pin: true, objects: objectmap.PageObjects, use: func(n *inode) {
 		held := options
@@ -120,7 +121,7 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 			held.Flags |= os.O_RDWR
 		}
 		f, attr = c.newFile(n, held), c.attr(n)
-		f.waited = time.Since(began)
+		f.waited, readOnly = time.Since(began), c.session.readOnly
 	}})
 	if err != nil {
 		return nil, err
@@ -131,7 +132,7 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	if err == nil {
 		err = attr.checkRegular()
 	}
-	if err == nil && attr.Node.ReadOnly() && options.changes() {
+	if err == nil && (readOnly || attr.Node.ReadOnly()) && options.changes() {
 		err = syscall.EROFS
 	}
 	if err == nil && options.has(os.O_TRUNC) {

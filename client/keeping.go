@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/realmfs/realmfs/client/internal/cache"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/schedule"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -18,7 +19,7 @@ import (
 
 // Hold protects one of a directory's own snapshots from deletion and from expiry.
 func (c *Client) Hold(ctx context.Context, dir Ref, name string, uid uint32) (Snapshot, error) {
-	return c.setHold(ctx, dir, name, &pb.Hold{Uid: uid})
+	return c.setHold(AsUser(ctx, uid), dir, name, &pb.Hold{Uid: uid})
 }
 
 // Release undoes Hold.
@@ -85,7 +86,7 @@ func (c *Client) AddSchedule(ctx context.Context, dir Ref, s Schedule) (Schedule
 	if err := s.Check(); err != nil {
 		return Schedule{}, fmt.Errorf("%w: %w", err, syscall.EINVAL)
 	}
-	reply, err := c.keep(ctx, dir, &pb.KeepRequest{What: &pb.KeepRequest_Add{Add: s.encode(dir.Node.Ino)}})
+	reply, err := c.keep(AsUser(ctx, s.UID), dir, &pb.KeepRequest{What: &pb.KeepRequest_Add{Add: s.encode(dir.Node.Ino)}})
 	return decodeSchedule(reply.GetSchedule()), err
 }
 
@@ -151,8 +152,8 @@ type sharedVersion struct {
 }
 
 func (c *Client) exclusiveOn(ctx context.Context, shard realm.Shard, sequences []uint64) (map[uint64]uint64, error) {
-	found, shared := map[uint64]uint64{}, map[[2]uint64]sharedVersion{}
-	request := &pb.ExclusiveRequest{Header: c.header(shard, 0, 0), Snapshots: sequences}
+	found, shared := map[uint64]uint64{}, map[cache.Key]sharedVersion{}
+	request := &pb.ExclusiveRequest{Header: c.header(shard, nil), Snapshots: sequences}
 	for more := true; more; more = len(request.Resume) > 0 {
 		reply, err := ask(ctx, c, wire.Exclusive, shard, request)
 		if err != nil {
@@ -162,7 +163,7 @@ func (c *Client) exclusiveOn(ctx context.Context, shard realm.Shard, sequences [
 			found[sequences[i]] += bytes
 		}
 		for _, share := range reply.Shares {
-			id := [2]uint64{share.Version.GetSession(), share.Version.GetNumber()}
+			id := pieceKey(&pb.Object{Version: share.Version}, 0, 0)
 			v := shared[id]
 			v.disputed = v.disputed || v.holder != 0 && share.Snapshot != 0 && v.holder != share.Snapshot
 			v.holder, v.seen, v.length = max(v.holder, share.Snapshot), v.seen+1, max(v.length, share.Length)

@@ -60,7 +60,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 	c.mu.Unlock()
 	shard := n.node.shard()
 	reply, err := ask(s.ctx, c, wire.Acquire, shard,
-		&pb.AcquireRequest{Header: c.header(shard, s.id, 0), Ino: n.node.Ino, Objects: objectmap.PageObjects, Claim: claim})
+		&pb.AcquireRequest{Header: c.header(shard, s), Ino: n.node.Ino, Objects: objectmap.PageObjects, Claim: claim})
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -25,7 +25,7 @@ const (
 	// maxStretchCost keeps a step within wire.MaxCommitBytes.
 	maxStretchCost = 16 << 20
 	// recordBytes bounds the encoding of a file or an object in a step.
-	recordBytes = 128
+	recordBytes = 192
 )
 
 // stretch is the part of the log since the last cut. Its writes coalesce.

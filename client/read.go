@@ -183,7 +183,8 @@ func (c *Client) carryOut(ctx context.Context, plan *readPlan, p []byte) error {
 }
 
 func pieceKey(object *pb.Object, offset, length int) cache.Key {
-	return cache.Key{Session: object.Version.GetSession(), Number: object.Version.GetNumber(), Offset: offset, Length: length}
+	v := object.Version
+	return cache.Key{Session: v.GetSession(), Number: v.GetNumber(), Digest: wire.DigestOf(v), Offset: offset, Length: length}
 }
 
 // fetchBlock returns a piece that holds one byte of an object, and few others

@@ -22,7 +22,7 @@ var errVoided = fmt.Errorf("the file has been rolled back since it was opened: %
 
 // RestoreOptions say how to roll back or clone.
 type RestoreOptions struct {
-	UID uint32 // Of the undo snapshot.
+	UID uint32 // Who asks, and so owns the undo snapshot.
 	// UndoName names it, in place of UndoPrefix and the time.
 	UndoName string
 	// Progress, if set, is told now and then how many names have been dealt with.
@@ -131,7 +131,7 @@ func (c *Client) Clone(ctx context.Context, source Place, from Snapshot, destina
 }
 
 func (c *Client) restore(ctx context.Context, dir Ref, job *pb.Restore, options RestoreOptions) (*pb.SnapshotReply, error) {
-	reply, err := c.changeSnapshots(ctx, dir, "", func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+	reply, err := c.changeSnapshots(AsUser(ctx, options.UID), dir, "", func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		for {
 			reply, err := ask(ctx, c, wire.Restore, realm.Timeline, &pb.RestoreRequest{Ticket: ticket, Restore: job})
 			if !reply.GetPending() {

@@ -38,7 +38,7 @@ func (c *Client) sendFinished(s *session, shard realm.Shard) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(s.finished[shard]) > 0 && !s.ended {
-		request := &pb.FinishedRequest{Header: c.header(shard, s.id, 0), Marks: s.finished[shard]}
+		request := &pb.FinishedRequest{Header: c.header(shard, s), Marks: s.finished[shard]}
 		s.finished[shard] = nil
 		c.mu.Unlock()
 		_, _ = wire.Finished.Ask(s.ctx, c.router, shard, request) // The next poll says the same.

@@ -2,7 +2,8 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
+	"crypto/rand"
+	"encoding/binary"
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/stores"
@@ -24,6 +25,8 @@ const (
 // session is one run of the log. Once it has ended, nothing more is committed.
 type session struct {
 	id       realm.Session
+	pass     []byte          // Proves to servers that the session is this client's.
+	readOnly bool            // Its credential is limited to reading.
 	ctx      context.Context // Ends with the session.
 	cancel   context.CancelFunc
 	versions stores.Numbers
@@ -51,7 +54,12 @@ type session struct {
 	tickets    map[uint64]bool // In flight.
 }
 
-func newNonce() uint64 { return rand.Uint64() | 1 }
+// newNonce must not be guessed: whoever repeats it gets the session's pass.
+func newNonce() uint64 {
+	var nonce [8]byte
+	rand.Read(nonce[:])
+	return binary.BigEndian.Uint64(nonce[:]) | 1
+}
 
 func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 	started := time.Now()
@@ -66,10 +74,10 @@ func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 		return errClosed
 	}
 	s := &session{
-		id: realm.Session(reply.Session), abandoned: map[realm.Shard]uint64{},
+		id: realm.Session(reply.Session), pass: reply.Pass, readOnly: reply.ReadOnly, abandoned: map[realm.Shard]uint64{},
 		attending: map[realm.Shard]bool{}, tickets: map[uint64]bool{}, finished: map[realm.Shard][]*pb.Mark{},
 	}
-	s.versions.Session = s.id
+	s.versions.Session, s.versions.Pass = s.id, s.pass
 	s.ctx, s.cancel = context.WithCancel(c.ctx)
 	c.session, c.beatAt = s, started
 	for shard, interest := range c.interests {
@@ -124,13 +132,13 @@ func (c *Client) beat() (reopen bool) {
 	request := &pb.HeartbeatRequest{Stuck: c.stuck(), Saves: c.saves}
 	c.saves = nil
 	if !s.ended || request.Stuck {
-		request.Session = uint64(s.id)
+		request.Session, request.Pass = uint64(s.id), s.pass
 	}
 	c.mu.Unlock()
 
 	if reason != "" {
 		// Its leases must end, and a commit that is still on its way be refused.
-		_, err := ask(ctx, c, wire.EndSession, realm.Timeline, &pb.EndSessionRequest{Session: uint64(s.id), Reason: reason})
+		_, err := ask(ctx, c, wire.EndSession, realm.Timeline, &pb.EndSessionRequest{Session: uint64(s.id), Pass: s.pass, Reason: reason})
 		if err != nil && !wire.Is(err, pb.Failure_FENCED) {
 			return false
 		}

@@ -37,6 +37,14 @@ func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
 	}
 }
 
+type userKey struct{}
+
+// AsUser names, for the cluster's record, who asks for a change to snapshots whose
+// call has no other place for that.
+func AsUser(ctx context.Context, uid uint32) context.Context {
+	return context.WithValue(ctx, userKey{}, &uid)
+}
+
 // SnapshotOptions say how to take a snapshot.
 type SnapshotOptions struct {
 	UID uint32
@@ -52,7 +60,7 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Ref, name string, optio
 	}
 	c.awaitFinished(ctx)
 	snapshot := &pb.Snapshot{Dir: dir.Node.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID}
-	reply, err := c.changeSnapshots(ctx, dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+	reply, err := c.changeSnapshots(AsUser(ctx, options.UID), dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		// A repeat must not start the wait for writers afresh.
 		for until := time.Now().Add(options.Flush); ; {
 			attempt, cancel := context.WithTimeout(ctx, 2*wire.LongPoll)
@@ -112,7 +120,8 @@ func (c *Client) changeSnapshots(
 		return nil, err
 	}
 	s.lastTicket++
-	ticket := &pb.Ticket{Session: uint64(s.id), Number: s.lastTicket, Oldest: s.lastTicket}
+	ticket := &pb.Ticket{Session: uint64(s.id), Pass: s.pass, Number: s.lastTicket, Oldest: s.lastTicket}
+	ticket.User, _ = ctx.Value(userKey{}).(*uint32)
 	for number := range s.tickets {
 		ticket.Oldest = min(ticket.Oldest, number)
 	}

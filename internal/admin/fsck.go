@@ -54,10 +54,11 @@ type FsckReport struct {
 type version struct {
 	group, shard    uint32
 	session, number uint64
+	digest          realm.Digest
 }
 
 func keyOf(v *pb.Version) version {
-	return version{v.GetGroup(), v.GetShard(), v.GetSession(), v.GetNumber()}
+	return version{v.GetGroup(), v.GetShard(), v.GetSession(), v.GetNumber(), wire.DigestOf(v)}
 }
 
 func (v version) String() string {
@@ -346,7 +347,9 @@ func (f *fsck) inventory(ctx context.Context, store *pb.Store, group uint32, ver
 func (f *fsck) judge(ctx context.Context, view view, unnamed map[version][]uint32) (released []finding, staged int, err error) {
 	byShard := map[uint32][]*pb.Version{}
 	for v := range unnamed {
-		byShard[v.shard] = append(byShard[v.shard], &pb.Version{Group: v.group, Shard: v.shard, Session: v.session, Number: v.number})
+		byShard[v.shard] = append(byShard[v.shard], &pb.Version{
+			Group: v.group, Shard: v.shard, Session: v.session, Number: v.number, DigestHigh: v.digest.High, DigestLow: v.digest.Low,
+		})
 	}
 	for shard, versions := range byShard {
 		for page := range slices.Chunk(versions, wire.MaxVersionsPerPage) {

@@ -224,8 +224,8 @@ func (c *console) hold(ctx context.Context, s subject) (any, error) {
 	return changed(s.Hold(ctx, s.dir, s.Name, c.UID))
 }
 
-func release(ctx context.Context, s subject) (any, error) {
-	return changed(s.Release(ctx, s.dir, s.Name))
+func (c *console) release(ctx context.Context, s subject) (any, error) {
+	return changed(s.Release(client.AsUser(ctx, c.UID), s.dir, s.Name))
 }
 
 func (c *console) rollback(ctx context.Context, s subject) (any, error) {

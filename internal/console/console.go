@@ -125,7 +125,7 @@ func (c *console) routes() http.Handler {
 	routes.Handle("GET /api/diff", c.answer(workLimit, c.onSnapshot(diff)))
 	routes.Handle("POST /api/snapshot", c.answer(askLimit, c.linked(c.create)))
 	routes.Handle("POST /api/hold", c.answer(askLimit, c.onSnapshot(c.hold)))
-	routes.Handle("POST /api/release", c.answer(askLimit, c.onSnapshot(release)))
+	routes.Handle("POST /api/release", c.answer(askLimit, c.onSnapshot(c.release)))
 	routes.Handle("POST /api/rollback", c.answer(workLimit, c.onSnapshot(c.rollback)))
 	guarded := http.NewCrossOriginProtection().Handler(routes)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

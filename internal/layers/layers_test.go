@@ -32,7 +32,7 @@ var mayImport = map[string][]string{
 	"internal/placement/saved": {"internal/kv"},
 	"internal/schedule":        nil,
 	"internal/restore":         {"internal/compare"},
-	"internal/timeline":        {"internal/restore", "internal/schedule", "internal/replica", "internal/kv", "internal/placement/saved"},
+	"internal/timeline":        {"internal/restore", "internal/compare", "internal/schedule", "internal/replica", "internal/kv", "internal/placement/saved"},
 	"internal/shard":           {"internal/replica", "internal/kv", "internal/placement/saved"},
 	"internal/meta":            {"internal/replica", "internal/timeline", "internal/shard"},
 	"internal/store":           nil,

@@ -36,7 +36,7 @@ func (k keeper) Release(name string) (client.Snapshot, error) {
 	if !k.isRootOr(dir.UID) && !k.isRootOr(snapshot.HeldBy) {
 		return client.Snapshot{}, syscall.EPERM
 	}
-	return k.client.Release(k.ctx, k.here(), name)
+	return k.client.Release(client.AsUser(k.ctx, k.caller.Uid), k.here(), name)
 }
 
 func (k keeper) AddSchedule(s client.Schedule) (client.Schedule, error) {
@@ -56,7 +56,7 @@ func (k keeper) RemoveSchedule(id uint64) error {
 		return err
 	}
 	if slices.ContainsFunc(all, func(s client.Schedule) bool { return s.ID == id && k.isRootOr(s.UID) }) {
-		return k.client.RemoveSchedule(k.ctx, id)
+		return k.client.RemoveSchedule(client.AsUser(k.ctx, k.caller.Uid), id)
 	}
 	return syscall.EPERM
 }

@@ -14,6 +14,9 @@ import (
 // killPoll is how often a request that waits looks whether its caller is dying.
 const killPoll = 500 * time.Millisecond
 
+// opRmdir is FUSE_RMDIR.
+const opRmdir = 11
+
 // thread is the kernel's id of a calling thread.
 type thread uint32
 
@@ -41,6 +44,9 @@ func (f *fileSystem) begin(interrupt <-chan struct{}, header *fuse.InHeader) req
 // and Go's get signals all the time.
 func (f *fileSystem) start(interrupt <-chan struct{}, header *fuse.InHeader) request {
 	ctx, cancel := context.WithCancel(f.ctx)
+	if header.Opcode == opRmdir { // It may delete a snapshot, which is recorded.
+		ctx = client.AsUser(ctx, header.Uid)
+	}
 	caller := thread(header.Pid)
 	watch := time.AfterFunc(killPoll, func() {
 		select {

@@ -102,7 +102,7 @@ func (r reviewer) Clone(source control.Source, name string, progress func(uint64
 		return err
 	}
 	defer r.forgetAttr(r.node)
-	return r.client.Clone(r.ctx, source.At, source.Snapshot, r.at(name), client.RestoreOptions{Progress: progress})
+	return r.client.Clone(r.ctx, source.At, source.Snapshot, r.at(name), client.RestoreOptions{UID: r.caller.Uid, Progress: progress})
 }
 
 // outdate makes the kernel ask again about all that it has cached below a directory,

@@ -57,6 +57,10 @@ func (i Ino) Shard() Shard { return Shard(i & MaxShards) }
 // IsDir reports whether the inode is a directory.
 func (i Ino) IsDir() bool { return i&dirBit != 0 }
 
+// Digest is the part of a version's name that stands for its contents. It is zero
+// if the writer was trusted.
+type Digest struct{ High, Low uint64 }
+
 const (
 	// ObjectSize is the length of the slices into which files are cut.
 	ObjectSize = 1 << 20

@@ -25,6 +25,10 @@ func (l *leader) readBoth(ctx context.Context, request *pb.ChangesRequest, use f
 		if r.Snapshot(realm.Position(request.From)) == nil {
 			return wire.Refused(syscall.ENOENT)
 		}
+		s, dir := scopeOf(ctx, r), realm.Ino(request.Dir)
+		if !s.hasDir(dir, realm.Position(request.From)) || !s.hasDir(dir, realm.Position(request.To)) {
+			return errHidden
+		}
 		if err := l.machine.checkSettled(r, request.Dir, realm.Position(request.To)); err != nil {
 			return err
 		}
@@ -46,6 +50,12 @@ func (l *leader) changedInodes(ctx context.Context, request *pb.ChangesRequest) 
 	}
 	r := records.Load(frozen, l.machine.keys.records, l.machine.id).Read(frozen)
 	pairs, last := r.ChangedInodes(realm.Ino(request.Dir), realm.Position(request.From), realm.Position(request.To), after)
+	s := scopeOf(ctx, r)
+	for _, pair := range pairs {
+		if pair.Was, pair.Now = s.shown(pair.Was), s.shown(pair.Now); !s.has(pair.Now, realm.Position(request.To)) {
+			pair.Now = nil // It has been moved out.
+		}
+	}
 	reply := &pb.ChangedInodes{Position: position, Pairs: pairs}
 	if last != 0 {
 		reply.Resume = kv.Key(nil).Uint(uint64(last))

@@ -79,6 +79,9 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 	if wire.Home(step) != u.id {
 		return nil, errAcross
 	}
+	if err := u.allow(step); err != nil {
+		return nil, err
+	}
 	switch op := step.Op.(type) {
 	case *pb.Step_SetAttr:
 		return u.setAttr(op.SetAttr, step.Time)

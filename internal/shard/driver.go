@@ -19,6 +19,9 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	if n := len(request.Steps); n == 0 || n > wire.MaxSteps || request.Number == 0 || wire.Home(request.Steps[0]) != l.machine.id {
 		return nil, wire.Malformed("a commit has a number and 1 to %d steps, and goes to the shard of the first", wire.MaxSteps)
 	}
+	if err := l.guardHolders(ctx, request); err != nil {
+		return nil, err
+	}
 	var (
 		done    *answer
 		err     error
@@ -28,7 +31,7 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 		if across {
 			done, err = l.drive(ctx, request)
 		} else {
-			done, err = propose[answer](ctx, l, &pb.ShardCommand{What: &pb.ShardCommand_Commit{Commit: request}})
+			done, err = propose[answer](ctx, l, &pb.ShardCommand{Limits: limitsOf(ctx), What: &pb.ShardCommand_Commit{Commit: request}})
 		}
 		switch {
 		case errors.Is(err, errAcross):
@@ -84,7 +87,10 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 		Attempt: &pb.Attempt{Session: uint64(session), Number: request.Number, Term: l.term, Try: l.tries.Add(1)},
 		Home:    uint32(l.machine.id),
 	}
-	plan, err := namespace.For(request.Steps[0], view)
+	var plan *namespace.Plan
+	if err = l.allowAcross(ctx, request.Steps[0], view); err == nil {
+		plan, err = namespace.For(request.Steps[0], view)
+	}
 	if err == nil {
 		err = l.prepareAll(attempt, plan, decision, view.position)
 	}

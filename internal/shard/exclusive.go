@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/shard/records"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -21,6 +22,11 @@ func (l *leader) exclusive(ctx context.Context, request *pb.ExclusiveRequest) (*
 	}
 	var frozen *pebble.Snapshot
 	position, err := l.read(ctx, 0, func(r records.Reader) error {
+		for i, sequence := range request.Snapshots {
+			if !scopeOf(ctx, r).hasDir(realm.Ino(r.Snapshot(realm.Position(sequence)).GetDir()), realm.Live) {
+				request.Snapshots[i] = 0 // It holds nothing.
+			}
+		}
 		frozen = r.Freeze()
 		return nil
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/warrant"
 )
 
 const (
@@ -35,6 +36,7 @@ type leader struct {
 	tasks sync.WaitGroup
 
 	position atomic.Uint64 // The shard has applied at least this.
+	warrants atomic.Pointer[warrant.Key]
 	tries    atomic.Uint64
 	drivers  turns[realm.Session]
 	writers  turns[realm.Ino]

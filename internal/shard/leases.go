@@ -15,6 +15,9 @@ import (
 // acquire is R13. Writers take turns, and the one in front recalls the lease.
 func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.AcquireReply, error) {
 	m, session, ino := l.machine, realm.Session(request.Header.Session), realm.Ino(request.Ino)
+	if err := l.allowLease(ctx, request); err != nil {
+		return nil, err
+	}
 	poll, done := l.poll(ctx)
 	defer done()
 	var holder realm.Session
@@ -50,13 +53,14 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 		r := m.records.Read(state)
 		file := r.Inode(ino, realm.Live)
 		reply = &pb.AcquireReply{
-			Position: m.totals.Position, Inode: file, Objects: objects(r, file, 0, request.Objects, realm.Live),
+			Position: m.totals.Position, Inode: scopeOf(ctx, r).shown(file), Objects: objects(r, file, 0, request.Objects, realm.Live),
 			Context: r.ContextOf(file), Wanted: wanted,
 		}
 	})
 	if reply == nil {
 		return nil, errLeased(ino)
 	}
+	l.permit(ctx, reply.Objects)
 	_ = l.guests.pin(request.Header, ino, realm.Live) // A leased file is not being reaped.
 	return reply, nil
 }
@@ -80,6 +84,7 @@ func (l *leader) attend(ctx context.Context, request *pb.AttendRequest) (reply *
 	if err := l.checkMarks(poll, request); err != nil {
 		return nil, err
 	}
+	l.allowPins(ctx, request)
 	reply = l.guests.attend(poll, request)
 	if reply.Voided > request.Voided {
 		l.group.View(func(pebble.Reader) { reply.Spared = l.guests.leased(l.machine, session) })

@@ -21,6 +21,7 @@
 //	x index ino                pb.Remains: an orphan since that Raft index
 //	q store releases index     pb.Notices that the store has not yet confirmed
 //	j number                   pb.Restore: a rollback or a clone that is under way
+//	W                          the cluster's secret (see package warrant)
 //	m ...                      the cluster map (see package saved)
 package shard
 
@@ -48,6 +49,8 @@ const trimBudget = 32
 // keys holds the prefixes that the package comment lists.
 type keys struct {
 	records, totals, sessions, prepared, leases, marks, locks, lockers, orphans, queues, cluster, restores kv.Key
+
+	secret kv.Key
 }
 
 // Machine is a shard's replicated state.
@@ -64,6 +67,7 @@ type Machine struct {
 	queues   map[queueID]queue
 	cluster  *placement.Map
 	restores map[uint64]*pb.Restore
+	secret   []byte
 }
 
 // lease is a copy of what a leased inode says, so that a snapshot can find its
@@ -79,7 +83,7 @@ func NewMachine(id realm.Shard) *Machine {
 	return &Machine{id: id, keys: keys{
 		records: p.Byte('r'), totals: p.Byte('c'), sessions: p.Byte('s'), prepared: p.Byte('p'), leases: p.Byte('l'),
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
-		restores: p.Byte('j'), marks: p.Byte('w'),
+		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'),
 	}}
 }
 
@@ -101,6 +105,7 @@ func (m *Machine) load(state pebble.Reader) {
 		inode := m.records.Read(state).Inode(realm.Ino(key.LastUint()), realm.Live)
 		m.leases[realm.Ino(inode.Ino)] = lease{realm.Session(inode.Writer), inode.Parents}
 	}
+	kv.Read(state, m.keys.secret, func(secret []byte) { m.secret = slices.Clone(secret) })
 	m.loadMarks(state)
 	m.loadQueues(state)
 	m.loadRestores(state)
@@ -120,6 +125,7 @@ type update struct {
 	*Machine
 	*records.Writer
 	state   *pebble.Batch
+	limits  *pb.Holder // Of a commit's caller, or nil.
 	notices map[queueID]*pb.Notices
 }
 
@@ -137,8 +143,13 @@ func (m *Machine) Apply(state *pebble.Batch, index uint64, encoded []byte) any {
 		if page := what.Advance.Seed; page != nil {
 			u.seed(page)
 		}
+		if secret := what.Advance.Secret; secret != nil {
+			m.secret = secret
+			kv.Set(state, m.keys.secret, secret)
+		}
 		u.advance(what.Advance.Events)
 	case *pb.ShardCommand_Commit:
+		u.limits = command.Limits
 		return u.commit(what.Commit)
 	case *pb.ShardCommand_Prepare:
 		return u.prepare(what.Prepare)

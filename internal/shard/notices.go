@@ -75,7 +75,10 @@ func (u *update) notify(version *pb.Version, releases bool, list func(*pb.Notice
 
 func (u *update) queueNotices() {
 	for _, version := range u.Released {
-		u.notify(version, true, func(n *pb.Notices) *[]*pb.Version { return &n.Release })
+		// The stores' reviews find the rare one that its session could still commit again.
+		if !u.committable(version) {
+			u.notify(version, true, func(n *pb.Notices) *[]*pb.Version { return &n.Release })
+		}
 	}
 	for id, notices := range u.notices {
 		kv.Put(u.state, u.queueKeys(id).Uint(u.totals.Index), notices)

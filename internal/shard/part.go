@@ -170,6 +170,7 @@ func (u *update) editLink(edit *pb.Part_LinkEdit, time int64) *pb.Inode {
 		inode.Links = uint32(len(inode.Parents))
 	}
 	if inode.Links == 0 {
+		inode.Ancestors = ancestorsOf(u.Reader, realm.Ino(edit.From))
 		kv.Put(u.state, u.keys.orphans.Uint(u.totals.Index).Uint(inode.Ino), &pb.Remains{})
 		u.totals.Orphans++
 	}

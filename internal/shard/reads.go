@@ -100,9 +100,10 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 		if err := l.machine.checkSettled(r, request.Place.GetDir(), at); err != nil {
 			return err
 		}
-		reply.Entry, err = lookup(r, request.Place, at)
+		s := scopeOf(ctx, r)
+		reply.Entry, err = s.lookup(request.Place, at)
 		if ino := realm.Ino(reply.Entry.GetIno()); ino.Shard() == l.machine.id {
-			if reply.Inode, err = stat(r, ino, nil, at); err != nil {
+			if reply.Inode, err = s.stat(0, ino, nil, at); err != nil {
 				return err
 			}
 			reply.Objects = objects(r, reply.Inode, 0, request.Objects, at)
@@ -110,6 +111,7 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 		}
 		return err
 	})
+	l.permit(ctx, reply.Objects)
 	return reply, err
 }
 
@@ -120,12 +122,13 @@ func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.S
 		if err := l.machine.checkSettled(r, request.Ino, at); err != nil {
 			return err
 		}
-		if reply.Inode, err = stat(r, ino, request.Trail, at); err != nil {
+		if reply.Inode, err = scopeOf(ctx, r).stat(request.Header.Session, ino, request.Trail, at); err != nil {
 			return err
 		}
 		reply.Objects = objects(r, reply.Inode, request.FirstObject, request.Objects, at)
 		return l.guests.pin(request.Header, ino, at)
 	})
+	l.permit(ctx, reply.Objects)
 	return reply, err
 }
 
@@ -140,17 +143,21 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 		if err := l.machine.checkSettled(r, request.Dir, at); err != nil {
 			return err
 		}
-		if reply.Dir, err = stat(r, dir, request.Trail, at); err != nil {
+		s := scopeOf(ctx, r)
+		if reply.Dir, err = s.stat(0, dir, request.Trail, at); err != nil {
 			return err
 		}
-		size := 0
-		for entry := range r.Entries(dir, request.After, at) {
+		entries, size := r.Entries(dir, request.After, at), 0
+		if !s.hasDir(dir, at) {
+			entries = slices.Values(s.waysOn(dir, request.After))
+		}
+		for entry := range entries {
 			if reply.More = len(reply.Entries) == limit || size > maxListBytes; reply.More {
 				break
 			}
 			reply.Entries = append(reply.Entries, entry)
 			if ino := realm.Ino(entry.Ino); request.Inodes && ino.Shard() == l.machine.id {
-				inode, err := stat(r, ino, nil, at)
+				inode, err := s.stat(0, ino, nil, at)
 				if err != nil {
 					return err
 				}
@@ -165,11 +172,15 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 func (l *leader) snapshots(ctx context.Context, request *pb.SnapshotsRequest) (reply *pb.SnapshotsReply, err error) {
 	reply = &pb.SnapshotsReply{}
 	reply.Position, err = l.read(ctx, 0, func(r records.Reader) error {
-		if !r.Follows(request.Trail) {
+		s, dir := scopeOf(ctx, r), realm.Ino(request.Dir)
+		if request.For != nil && wire.Trusted(s.Holder) {
+			s.Holder = wire.DecodeHolder(request.For)
+		}
+		if !r.Follows(request.Trail) || s.checkTrail(request.Trail) != nil {
 			return wire.Refused(syscall.ESTALE)
 		}
-		reply.Snapshots = slices.DeleteFunc(r.Holders(realm.Ino(request.Dir)), func(snapshot *pb.Snapshot) bool {
-			return len(request.Name) > 0 && !bytes.Equal(snapshot.Name, request.Name)
+		reply.Snapshots = slices.DeleteFunc(r.Holders(dir), func(snapshot *pb.Snapshot) bool {
+			return len(request.Name) > 0 && !bytes.Equal(snapshot.Name, request.Name) || !s.hasDir(dir, realm.Position(snapshot.Sequence))
 		})
 		return nil
 	})
@@ -197,11 +208,10 @@ func (l *leader) judge(_ context.Context, request *pb.JudgeRequest) (*pb.JudgeRe
 }
 
 func (m *Machine) verdict(state pebble.Reader, version *pb.Version) pb.JudgeReply_Verdict {
-	session := m.sessions[realm.Session(version.Session)]
 	switch {
 	case m.records.Read(state).Names(version):
 		return pb.JudgeReply_NAMED
-	case version.Session > m.totals.Position, session != nil && version.Number >= session.Settled:
+	case m.committable(version):
 		return pb.JudgeReply_STAGED
 	}
 	return pb.JudgeReply_RELEASED

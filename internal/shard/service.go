@@ -90,6 +90,9 @@ func handle[Q, R any](d *Dispatcher, method wire.Method[Q, R], answer func(*lead
 		if err := l.catchUp(ctx, max(header.Position, header.Session, 1)); err != nil {
 			return nil, err
 		}
+		if err := l.guardSession(ctx, header); err != nil {
+			return nil, err
+		}
 		return answer(l, ctx, request)
 	})
 }

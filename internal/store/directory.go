@@ -21,7 +21,7 @@ import (
 // stamp says whose a directory is. It is one line of text, the same in every
 // format, and kept twice, since nothing else can be trusted without it:
 //
-//	realmfs store format 1 cluster 9f0c... id 3 salt 51e2... crc 1c291ca3
+//	realmfs store format 2 cluster 9f0c... id 3 salt 51e2... crc 1c291ca3
 type stamp struct {
 	Format  uint32
 	Cluster uint64

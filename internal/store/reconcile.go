@@ -82,7 +82,8 @@ func (s *store) reconcile(ctx context.Context, group uint32) (pages int, err err
 					return pages, err
 				}
 			}
-			last := engine.ID{Group: group, Shard: shard, Session: math.MaxUint64, Number: math.MaxUint64}
+			last := engine.LastOf(group)
+			last.Shard = shard
 			if more = page.More; more && len(page.Versions) == 0 {
 				return pages, fmt.Errorf("shard %d sent an empty page that is not the last", shard)
 			} else if more {

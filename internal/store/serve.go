@@ -25,7 +25,7 @@ const (
 )
 
 func idOf(v *pb.Version) engine.ID {
-	return engine.ID{Group: v.GetGroup(), Shard: v.GetShard(), Session: v.GetSession(), Number: v.GetNumber()}
+	return engine.ID{Group: v.GetGroup(), Shard: v.GetShard(), Session: v.GetSession(), Number: v.GetNumber(), Digest: wire.DigestOf(v)}
 }
 
 func idsOf(versions []*pb.Version) []engine.ID {
@@ -37,7 +37,7 @@ func idsOf(versions []*pb.Version) []engine.ID {
 }
 
 func versionOf(id engine.ID) *pb.Version {
-	return &pb.Version{Group: id.Group, Shard: id.Shard, Session: id.Session, Number: id.Number}
+	return &pb.Version{Group: id.Group, Shard: id.Shard, Session: id.Session, Number: id.Number, DigestHigh: id.Digest.High, DigestLow: id.Digest.Low}
 }
 
 func (s *store) checkVersion(ctx context.Context, id engine.ID) error {
@@ -115,7 +115,7 @@ func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := s.awaitJoin(ctx); err != nil {
+	if err := s.guardWrite(ctx, request); err != nil {
 		return nil, nil, err
 	}
 	if s.ledger.currentMap().Group(w.ID.Group) == nil {
@@ -129,6 +129,10 @@ func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte
 	if s.ledger.isFenced(w.ID.Session) {
 		return nil, nil, wire.Errorf(pb.Failure_FENCED, "session %d is fenced", w.ID.Session)
 	}
+	trusted := wire.Trusted(wire.Caller(ctx))
+	if !trusted {
+		w.ID.Digest = s.key.Digest(request, data)
+	}
 	err = s.stage(w)
 	if s.noteDamage(w.Base, err) || errors.Is(err, engine.ErrAbsent) {
 		if err = s.obtainBase(ctx, w.Base, request.MapPosition); err == nil {
@@ -138,7 +142,11 @@ func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte
 	if err != nil {
 		return nil, nil, s.failure(w.Base, err)
 	}
-	return &pb.WriteReply{Store: s.id, Incarnation: s.incarnation, Full: s.engine.Full()}, nil, nil
+	reply := &pb.WriteReply{Store: s.id, Incarnation: s.incarnation, Full: s.engine.Full(), DigestHigh: w.ID.Digest.High, DigestLow: w.ID.Digest.Low}
+	if !trusted {
+		reply.Receipt = s.key.Receipt(s.id, s.incarnation, &pb.Object{Version: versionOf(w.ID), Length: w.Length, Sequence: w.Context.Sequence})
+	}
+	return reply, nil, nil
 }
 
 func (s *store) stage(w *engine.Write) error {
@@ -161,6 +169,9 @@ func (s *store) stage(w *engine.Write) error {
 
 func (s *store) read(ctx context.Context, request *pb.ReadRequest, _ []byte) (*pb.ReadReply, []byte, error) {
 	id := idOf(request.Version)
+	if err := s.guardRead(ctx, request.Version); err != nil {
+		return nil, nil, err
+	}
 	if err := s.checkVersion(ctx, id); err != nil {
 		return nil, nil, err
 	}

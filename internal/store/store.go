@@ -32,6 +32,7 @@ import (
 	"github.com/realmfs/realmfs/internal/store/engine"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/warrant"
 )
 
 // Config is all that a store needs.
@@ -88,9 +89,10 @@ type store struct {
 	engine *engine.Engine
 	ledger *ledger
 
-	joined      chan struct{} // Closed once the two fields below are set.
+	joined      chan struct{} // Closed once the three fields below are set.
 	id          uint32
 	incarnation uint64
+	key         *warrant.Key
 
 	reads   slots
 	fetches slots
@@ -171,7 +173,7 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	if err := dir.setStore(reply.Id); err != nil {
 		return err
 	}
-	s.id, s.incarnation = reply.Id, reply.Incarnation
+	s.id, s.incarnation, s.key = reply.Id, reply.Incarnation, warrant.NewKey(reply.Secret)
 	s.router.Learn(reply.Roster)
 	s.ledger.join(reply)
 	close(s.joined)

@@ -114,6 +114,10 @@ func (l *leader) restore(ctx context.Context, request *pb.RestoreRequest) (*pb.S
 	if err := checkRestore(request.Restore); err != nil {
 		return nil, err
 	}
+	request.Restore = askedRestore(request.Restore)
+	if err := l.guardRestore(ctx, request); err != nil {
+		return nil, err
+	}
 	command := &pb.TimelineCommand{What: &pb.TimelineCommand_Restore{Restore: request}}
 	if _, err := propose[pb.SnapshotOutcome](ctx, l, command); err != nil && !wire.Is(err, pb.Failure_FENCED) {
 		return nil, err
@@ -166,9 +170,11 @@ func (l *leader) spread(ctx context.Context, place *pb.Place) (spread *pb.Milest
 		return nil, err
 	}
 	l.group.View(func(state pebble.Reader) {
-		spread = &pb.Milestone{Position: l.machine.totals.Position, Shards: readDir(state, place.Dir).GetShards()}
+		if inside(state, wire.Caller(ctx), place.Dir) {
+			spread = &pb.Milestone{Position: l.machine.totals.Position, Shards: readDir(state, place.Dir).GetShards()}
+		}
 	})
-	if len(spread.Shards) == 0 {
+	if len(spread.GetShards()) == 0 {
 		return nil, wire.Refused(syscall.ENOENT)
 	}
 	return spread, nil

@@ -27,17 +27,23 @@ func (m *Machine) loadSchedules(state pebble.Reader) {
 func (u update) keep(request *pb.KeepRequest) *pb.SnapshotOutcome {
 	switch what := request.What.(type) {
 	case *pb.KeepRequest_Hold:
-		return u.setHold(what.Hold)
+		if what.Hold.Hold == nil {
+			return u.recorded(pb.Deed_RELEASE, request.Ticket, u.setHold(what.Hold))
+		}
+		return u.recorded(pb.Deed_HOLD, request.Ticket, u.setHold(what.Hold))
 	case *pb.KeepRequest_Add:
-		return u.addSchedule(what.Add)
+		return u.recorded(pb.Deed_ADD_SCHEDULE, request.Ticket, u.addSchedule(what.Add))
 	default:
-		return u.removeSchedule(request.GetRemove())
+		return u.recorded(pb.Deed_REMOVE_SCHEDULE, request.Ticket, u.removeSchedule(request.GetRemove()))
 	}
 }
 
 // setHold tells the shards too, since it is they who list snapshots. A second hold
 // leaves the first one's owner in place.
 func (u update) setHold(request *pb.KeepRequest_SetHold) *pb.SnapshotOutcome {
+	if u.outside(request.Dir) {
+		return refusal(syscall.EACCES)
+	}
 	key := snapshotKeys.Uint(request.Dir).Bytes(request.Name)
 	snapshot := kv.Get[pb.Snapshot](u.state, key)
 	if snapshot == nil {
@@ -57,6 +63,8 @@ func (u update) addSchedule(s *pb.Schedule) *pb.SnapshotOutcome {
 		return slices.ContainsFunc(u.schedules, func(other *pb.Schedule) bool { return other.Name == s.Name })
 	}
 	switch {
+	case u.outside(s.Dir):
+		return refusal(syscall.EACCES)
 	case readDir(u.state, s.Dir) == nil:
 		return refusal(syscall.ENOENT)
 	case len(u.schedules) >= schedule.Max:
@@ -78,7 +86,7 @@ func (u update) addSchedule(s *pb.Schedule) *pb.SnapshotOutcome {
 
 func (u update) removeSchedule(id uint64) *pb.SnapshotOutcome {
 	s := kv.Get[pb.Schedule](u.state, scheduleKeys.Uint(id))
-	if s == nil {
+	if s == nil || u.outside(s.Dir) {
 		return refusal(syscall.ENOENT)
 	}
 	kv.Delete(u.state, scheduleKeys.Uint(id))
@@ -94,13 +102,13 @@ func (u update) chore(chore *pb.Chore) any {
 	}
 	if len(chore.Take) > 0 {
 		snapshot := &pb.Snapshot{Dir: chore.Dir, Name: chore.Take, Created: u.time, Uid: s.Uid, Schedule: s.Id}
-		if errno := u.createSnapshot(snapshot).Errno; errno != 0 {
+		if errno := u.recorded(pb.Deed_CREATE, nil, u.createSnapshot(snapshot)).Errno; errno != 0 {
 			return wire.Refused(syscall.Errno(errno))
 		}
 	}
 	for _, name := range chore.Expire {
 		if kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(chore.Dir).Bytes(name)).GetSchedule() == s.Id {
-			u.deleteSnapshot(&pb.DeleteSnapshotRequest{Dir: chore.Dir, Name: name})
+			u.recorded(pb.Deed_DELETE, nil, u.deleteSnapshot(&pb.DeleteSnapshotRequest{Dir: chore.Dir, Name: name}))
 		}
 	}
 	return &pb.Empty{}
@@ -143,7 +151,9 @@ func (l *leader) schedules(ctx context.Context, _ *pb.Empty) (*pb.SchedulesReply
 	reply := &pb.SchedulesReply{}
 	l.group.View(func(state pebble.Reader) {
 		for _, s := range l.machine.schedules {
-			reply.Schedules = append(reply.Schedules, withPath(state, s))
+			if inside(state, wire.Caller(ctx), s.Dir) {
+				reply.Schedules = append(reply.Schedules, withPath(state, s))
+			}
 		}
 	})
 	return reply, nil

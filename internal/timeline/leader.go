@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/latency"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
+	"github.com/realmfs/realmfs/internal/wire/warrant"
 )
 
 const (
@@ -38,7 +40,9 @@ const (
 // leader is what the timeline knows only while this node leads it.
 type leader struct {
 	*Service
-	ctx context.Context
+	ctx    context.Context
+	secret []byte // For servers only.
+	key    *warrant.Key
 
 	mu       sync.Mutex // May be taken inside a View, never around one.
 	applied  map[uint32]uint64
@@ -72,7 +76,7 @@ func (s *Service) lead(ctx context.Context, _ uint64) {
 		silent: map[realm.Session]time.Duration{}, stuck: map[realm.Session]*stuckClient{},
 		flushes: map[[2]uint64]time.Time{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
 	}
-	for l.adoptRoster() != nil {
+	for l.adoptRoster() != nil || l.adoptSecret() != nil {
 		if wire.Sleep(ctx, tick) != nil {
 			return
 		}
@@ -194,7 +198,20 @@ func (l *leader) openSession(ctx context.Context, request *pb.OpenSessionRequest
 	if request.Nonce == 0 || len(request.Client) > maxLabel {
 		return nil, wire.Malformed("a session needs a nonce, and a name of at most %d bytes", maxLabel)
 	}
-	return propose[pb.OpenSessionReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Open{Open: request}})
+	reply, err := propose[pb.OpenSessionReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Open{Open: request}})
+	if caller := wire.Caller(ctx); err == nil && !wire.Trusted(caller) {
+		reply.Pass, reply.ReadOnly = l.key.Pass(caller.Serial, reply.Session), caller.ReadOnly
+	}
+	return reply, err
+}
+
+// leave ends the caller's own session, or any for an administrator.
+func (l *leader) leave(ctx context.Context, request *pb.EndSessionRequest) (*pb.EndSessionReply, error) {
+	if err := l.guardSession(ctx, request.Session, request.Pass); err != nil && wire.Administrators.Admit(wire.Caller(ctx)) != nil {
+		return nil, err
+	}
+	reason := strings.ToValidUTF8(request.Reason[:min(len(request.Reason), maxLabel)], "")
+	return l.endSession(ctx, &pb.EndSessionRequest{Session: request.Session, Reason: reason})
 }
 
 func (l *leader) endSession(ctx context.Context, request *pb.EndSessionRequest) (*pb.EndSessionReply, error) {
@@ -205,8 +222,13 @@ func (l *leader) endSession(ctx context.Context, request *pb.EndSessionRequest) 
 	return reply, err
 }
 
-func (l *leader) heartbeat(_ context.Context, request *pb.HeartbeatRequest) (reply *pb.HeartbeatReply, err error) {
+func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (reply *pb.HeartbeatReply, err error) {
 	id := realm.Session(request.Session)
+	if id != 0 {
+		if err := l.guardSession(ctx, request.Session, request.Pass); err != nil {
+			return nil, err
+		}
+	}
 	l.group.View(func(pebble.Reader) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -271,6 +293,7 @@ func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinRep
 	if err != nil {
 		return nil, err
 	}
+	reply.Secret = l.secret
 	l.log.Info("store joined", "store", reply.Id, "address", request.Address, "incarnation", reply.Incarnation)
 	l.mu.Lock()
 	defer l.mu.Unlock()

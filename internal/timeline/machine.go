@@ -19,10 +19,15 @@
 //	m ...                the cluster map (see package saved)
 //	J number             pb.Restore: a rollback or a clone that is under way
 //	S id                 pb.Schedule
+//	A number             pb.Deed
+//	a shelf              how many deeds it has ever had
+//	a shelf place        a deed's number
+//	w                    the cluster's secret (see package warrant)
 //	R                    pb.Cluster: the roster of meta nodes
 package timeline
 
 import (
+	"bytes"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -48,6 +53,9 @@ var (
 	mapKeys      = prefix.Byte('m')
 	restoreKeys  = prefix.Byte('J')
 	scheduleKeys = prefix.Byte('S')
+	deedKeys     = prefix.Byte('A')
+	shelfKeys    = prefix.Byte('a')
+	secretKey    = prefix.Byte('w')
 	rosterKey    = prefix.Byte('R')
 )
 
@@ -65,6 +73,7 @@ type Machine struct {
 	sessions  map[realm.Session]*pb.TimelineSession
 	nonces    map[uint64]realm.Session
 	cluster   *placement.Map
+	secret    []byte
 	fenced    []*pb.Event
 	restores  map[uint64]*pb.Restore
 	schedules []*pb.Schedule // Replaced, never changed.
@@ -81,6 +90,8 @@ func (m *Machine) Load(state pebble.Reader) error {
 		m.sessions[id], m.nonces[session.Nonce] = session, id
 	}
 	m.cluster, m.roster = saved.Map(state, mapKeys), kv.Get[pb.Cluster](state, rosterKey)
+	m.secret = nil
+	kv.Read(state, secretKey, func(secret []byte) { m.secret = bytes.Clone(secret) })
 	m.loadRestores(state)
 	m.loadSchedules(state)
 	return nil
@@ -115,9 +126,13 @@ func (m *Machine) Apply(state *pebble.Batch, _ uint64, encoded []byte) any {
 	case *pb.TimelineCommand_End:
 		return u.end(what.End)
 	case *pb.TimelineCommand_Create:
-		return u.once(what.Create.Ticket, func() *pb.SnapshotOutcome { return u.createSnapshot(what.Create.Snapshot) })
+		return u.once(what.Create.Ticket, func() *pb.SnapshotOutcome {
+			return u.recorded(pb.Deed_CREATE, what.Create.Ticket, u.createSnapshot(what.Create.Snapshot))
+		})
 	case *pb.TimelineCommand_Delete:
-		return u.once(what.Delete.Ticket, func() *pb.SnapshotOutcome { return u.deleteSnapshot(what.Delete) })
+		return u.once(what.Delete.Ticket, func() *pb.SnapshotOutcome {
+			return u.recorded(pb.Deed_DELETE, what.Delete.Ticket, u.deleteSnapshot(what.Delete))
+		})
 	case *pb.TimelineCommand_Restore:
 		return u.once(what.Restore.Ticket, func() *pb.SnapshotOutcome { return u.beginRestore(what.Restore) })
 	case *pb.TimelineCommand_RestoreStep:
@@ -136,6 +151,11 @@ func (m *Machine) Apply(state *pebble.Batch, _ uint64, encoded []byte) any {
 		}
 	case *pb.TimelineCommand_Roster:
 		return u.setRoster(what.Roster)
+	case *pb.TimelineCommand_Secret:
+		if m.secret == nil {
+			m.secret = what.Secret
+			kv.Set(state, secretKey, what.Secret)
+		}
 	case *pb.TimelineCommand_Forget:
 		for ; m.totals.Forgotten < what.Forget; m.totals.Forgotten++ {
 			kv.Delete(state, eventKeys.Uint(m.totals.Forgotten+1))
@@ -153,8 +173,11 @@ func (u update) emit(event *pb.Event) {
 	kv.Put(u.state, eventKeys.Uint(event.Position), event)
 }
 
-func (u update) open(request *pb.OpenSessionRequest) *pb.OpenSessionReply {
+func (u update) open(request *pb.OpenSessionRequest) any {
 	id, repeat := u.nonces[request.Nonce]
+	if repeat && u.sessions[id].Session.Holder.GetSerial() != u.caller.GetSerial() {
+		return wire.ErrNotYours
+	}
 	if !repeat {
 		id = realm.Session(u.next())
 		u.emit(&pb.Event{What: &pb.Event_Opened{Opened: &pb.Empty{}}})

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -45,6 +46,9 @@ func (l *leader) catalog(ctx context.Context, request *pb.CatalogRequest) (*pb.C
 				return
 			}
 			snapshot := kv.Decode[pb.Snapshot](value)
+			if !inside(state, wire.Caller(ctx), snapshot.Dir) {
+				continue
+			}
 			if current == nil || current.Snapshots[0].Dir != snapshot.Dir {
 				current = &pb.CatalogReply_Realm{Path: pathOf(state, snapshot.Dir)}
 				reply.Realms = append(reply.Realms, current)

@@ -64,21 +64,25 @@ func (u update) overlap(a, b *pb.Restore) bool {
 		a.Target.Dir == b.Target.Dir && bytes.Equal(a.Target.Name, b.Target.Name)
 }
 
-func (u update) snapshotExists(snapshot *pb.Snapshot) bool {
+// stored returns the snapshot with the same directory and sequence, or nil.
+func (u update) stored(snapshot *pb.Snapshot) *pb.Snapshot {
 	for _, value := range kv.Under(u.state, snapshotKeys.Uint(snapshot.Dir)) {
-		if kv.Decode[pb.Snapshot](value).Sequence == snapshot.Sequence {
-			return true
+		if found := kv.Decode[pb.Snapshot](value); found.Sequence == snapshot.Sequence {
+			return found
 		}
 	}
-	return false
+	return nil
 }
 
 // beginRestore freezes the target, and then takes the undo snapshot, which so has
 // all that was ever committed there.
 func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 	job := request.Restore
+	from := u.stored(job.Snapshot)
 	switch {
-	case !u.snapshotExists(job.Snapshot) || readDir(u.state, job.Target.Dir) == nil:
+	case u.outside(job.Target.Dir):
+		return refusal(syscall.EACCES)
+	case from == nil || readDir(u.state, job.Target.Dir) == nil:
 		return refusal(syscall.ENOENT)
 	case u.totals.Restores == realm.MaxRestores:
 		return refusal(syscall.ENOSPC)
@@ -87,7 +91,7 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 	}
 	if undo := job.Undo; undo != nil {
 		// It goes beside the snapshot, where people look, and keeps no subdirectory from being removed.
-		if undo.Dir = job.Snapshot.Dir; !u.under(job.Target.Dir, undo.Dir) {
+		if undo.Dir = job.Snapshot.Dir; !u.under(job.Target.Dir, undo.Dir) || u.outside(undo.Dir) {
 			undo.Dir = job.Target.Dir
 		}
 		if u.delaysSnapshotOf(undo.Dir) {
@@ -101,6 +105,7 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 	u.totals.Restores++
 	u.totals.Frozen = u.next()
 	job.Number, job.Stage, job.Ticket, job.Time, job.Applied = u.totals.Restores, pb.Restore_BUILDING, request.Ticket, u.time, 0
+	job.Deed = u.recordRestore(job, from)
 	u.emit(&pb.Event{What: &pb.Event_Restoring{Restoring: &pb.Restoring{Restore: job}}})
 	if job.Undo != nil {
 		u.createSnapshot(job.Undo)
@@ -159,6 +164,9 @@ func (u update) editTree(edit *pb.TreeEdit) *pb.Decision_Move {
 func (u update) endRestore(job *pb.Restore, errno uint32) {
 	delete(u.restores, job.Number)
 	kv.Delete(u.state, restoreKeys.Uint(job.Number))
+	if errno != 0 {
+		u.recordRefusal(job, errno)
+	}
 	shards := readDir(u.state, job.Target.Dir).GetShards()
 	if undo := job.Undo; undo != nil {
 		if shards = union(shards, readDir(u.state, undo.Dir).GetShards()); errno != 0 {

@@ -55,7 +55,7 @@ func (l *leader) seed(request *pb.FollowRequest) (*pb.Events, error) {
 	if err := cursor.Error(); err != nil {
 		return nil, err // Or a part of the state would pass for all of it.
 	}
-	return &pb.Events{Seed: page}, nil
+	return &pb.Events{Seed: page, Secret: l.secret}, nil
 }
 
 // sow adds a record to a page, unless it is of a kind that shards do not need.

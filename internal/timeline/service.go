@@ -48,7 +48,7 @@ type Service struct {
 func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	s := &Service{config: config, router: router, log: log}
 	handle(s, wire.OpenSession, (*leader).openSession)
-	handle(s, wire.EndSession, (*leader).endSession)
+	handle(s, wire.EndSession, (*leader).leave)
 	handle(s, wire.Heartbeat, (*leader).heartbeat)
 	handle(s, wire.Sessions, (*leader).listSessions)
 	handle(s, wire.Reset, (*leader).reset)
@@ -69,6 +69,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.Schedules, (*leader).schedules)
 	handle(s, wire.Catalog, (*leader).catalog)
 	handle(s, wire.SaveTimes, (*leader).saveTimes)
+	handle(s, wire.Deeds, (*leader).deeds)
 	handle(s, wire.Spread, (*leader).spread)
 	return s
 }
@@ -92,6 +93,9 @@ func handle[Q, R any](s *Service, method wire.Method[Q, R], answer func(*leader,
 		l := s.leader.Load()
 		if l == nil {
 			return nil, wire.Unavailable("the timeline's leader is taking over")
+		}
+		if err := l.guardTicket(ctx, request); err != nil {
+			return nil, err
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -119,6 +123,7 @@ func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotR
 	if errno := realm.CheckSnapshotName(request.Snapshot.GetName()); errno != 0 {
 		return nil, wire.Refused(errno)
 	}
+	request.Snapshot = asked(request.Snapshot)
 	if wait := time.Duration(request.FlushNanoseconds); wait > 0 {
 		if err := l.flush(ctx, request, min(wait, maxFlush)); err != nil {
 			return nil, err
@@ -162,7 +167,9 @@ func (l *leader) flush(ctx context.Context, request *pb.CreateSnapshotRequest, w
 	var dir *pb.TimelineDir
 	var position uint64
 	l.group.View(func(state pebble.Reader) {
-		dir, position = readDir(state, request.Snapshot.Dir), l.machine.totals.Position
+		if inside(state, wire.Caller(ctx), request.Snapshot.Dir) {
+			dir, position = readDir(state, request.Snapshot.Dir), l.machine.totals.Position
+		}
 	})
 	bounded, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -211,6 +218,9 @@ func (l *leader) follow(ctx context.Context, request *pb.FollowRequest) (*pb.Eve
 		reply = &pb.Events{}
 		err   error
 	)
+	if request.Applied == 0 {
+		reply.Secret = l.secret
+	}
 	_ = l.group.Await(poll, func(state pebble.Reader) bool { // Without news, the reply is empty.
 		totals := l.machine.totals
 		if request.Applied < totals.Forgotten || request.Applied > totals.Position {

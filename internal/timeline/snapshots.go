@@ -38,6 +38,9 @@ func (u update) once(ticket *pb.Ticket, do func() *pb.SnapshotOutcome) any {
 }
 
 func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
+	if u.outside(snapshot.Dir) {
+		return refusal(syscall.EACCES)
+	}
 	dir := readDir(u.state, snapshot.Dir)
 	if dir == nil {
 		return &pb.SnapshotOutcome{Errno: uint32(syscall.ENOENT)}
@@ -58,6 +61,9 @@ func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
 }
 
 func (u update) deleteSnapshot(request *pb.DeleteSnapshotRequest) *pb.SnapshotOutcome {
+	if u.outside(request.Dir) {
+		return refusal(syscall.EACCES)
+	}
 	key := snapshotKeys.Uint(request.Dir).Bytes(request.Name)
 	snapshot := kv.Get[pb.Snapshot](u.state, key)
 	if snapshot == nil {

@@ -63,3 +63,6 @@ func Trusted(holder credential.Holder) bool {
 func Denied(errno syscall.Errno, format string, args ...any) error {
 	return &Error{Code: pb.Failure_REFUSED, Errno: errno, Message: fmt.Sprintf(format, args...)}
 }
+
+// ErrNotYours answers a call in a session that the caller did not open.
+var ErrNotYours = Denied(syscall.EACCES, "the session is another client's")

@@ -12,6 +12,7 @@ var (
 	Schedules = Method[pb.Empty, pb.SchedulesReply]{ID: 31, Who: Everyone}
 	Catalog   = Method[pb.CatalogRequest, pb.CatalogReply]{ID: 32, Who: Observers}
 	SaveTimes = Method[pb.Empty, pb.SaveTimes]{ID: 33, Who: Observers}
+	Deeds     = Method[pb.DeedsRequest, pb.DeedsReply]{ID: 34, Who: Observers}
 
 	// Served by a shard's leader.
 	Exclusive = Method[pb.ExclusiveRequest, pb.ExclusiveReply]{ID: 59, Who: Everyone}

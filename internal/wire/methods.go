@@ -131,6 +131,11 @@ func Crosses(step *pb.Step) bool {
 	return false
 }
 
+// DigestOf returns the digest in a version's name.
+func DigestOf(v *pb.Version) realm.Digest {
+	return realm.Digest{High: v.GetDigestHigh(), Low: v.GetDigestLow()}
+}
+
 // ChecksumBlock is how many bytes one checksum covers.
 const ChecksumBlock = 64 << 10
 

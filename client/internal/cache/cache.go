@@ -6,6 +6,8 @@ package cache
 import (
 	"container/list"
 	"sync"
+
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // entryCost stands for the bookkeeping, so that tiny files are bounded too.
@@ -14,6 +16,7 @@ const entryCost = 512
 // Key names a range of a version.
 type Key struct {
 	Session, Number uint64
+	Digest          realm.Digest
 	Offset, Length  int
 }
 

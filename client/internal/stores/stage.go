@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/client/internal/oplog"
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -44,6 +46,7 @@ const (
 // Numbers gives out the version numbers of one session.
 type Numbers struct {
 	Session realm.Session
+	Pass    []byte // The session's. It is also the permit for its own versions.
 	last    atomic.Uint64
 }
 
@@ -87,7 +90,7 @@ func (s *Staged) Record() *pb.Staged {
 
 // Stage makes a new version durable on two stores. It keeps trying, each time
 // under a new number, and fails only if the context ends, the session is fenced,
-// a store cannot make sense of the write, the base is gone, or there has been no
+// a store refuses the write, the base is gone, or there has been no
 // room for RoomPatience.
 func (p *Pool) Stage(ctx context.Context, numbers *Numbers, w Write) (*Staged, error) {
 	patience := minPatience + 4*p.typical(&p.writeTime)
@@ -137,7 +140,7 @@ func (s *shortage) lasts(err error) bool {
 var errStuck = errors.New("too few stores answered in time")
 
 func final(err error) bool {
-	return wire.Is(err, pb.Failure_FENCED) || wire.Is(err, pb.Failure_MALFORMED)
+	return wire.Is(err, pb.Failure_FENCED) || wire.Is(err, pb.Failure_MALFORMED) || wire.Is(err, pb.Failure_REFUSED)
 }
 
 // attempt chooses a group and sends the write there. If it has to read the base,
@@ -165,7 +168,7 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience
 	request, bulk := plan.encode()
 	request.MapPosition = uint64(v.Position)
 	request.Version = &pb.Version{
-		Group: group.Id, Shard: uint32(w.Shard), Session: uint64(numbers.Session), Number: numbers.last.Add(1),
+		Group: group.Id, Shard: uint32(w.Shard), Session: uint64(numbers.Session), Number: numbers.last.Add(1), Permit: numbers.Pass,
 	}
 	staged := &Staged{
 		Object: &pb.Object{Index: w.Index, Version: request.Version, Length: request.Length, Sequence: w.Context.GetSequence()},
@@ -306,7 +309,12 @@ func (s *sending) call(ctx context.Context, store uint32, address string) error 
 	if err == nil {
 		s.staged.mu.Lock()
 		defer s.staged.mu.Unlock()
-		s.staged.holders = append(s.staged.holders, &pb.Staged_Holder{Store: store, Incarnation: reply.Incarnation})
+		if len(s.staged.holders) == 0 && reply.Receipt != nil { // All stores complete the name alike.
+			named := proto.CloneOf(s.request.Version)
+			named.DigestHigh, named.DigestLow = reply.DigestHigh, reply.DigestLow
+			s.staged.Object.Version = named
+		}
+		s.staged.holders = append(s.staged.holders, &pb.Staged_Holder{Store: store, Incarnation: reply.Incarnation, Receipt: reply.Receipt})
 	}
 	return err
 }

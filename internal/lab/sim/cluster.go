@@ -18,6 +18,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -30,6 +31,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/meta"
@@ -55,6 +57,9 @@ type Options struct {
 	CacheBytes, DirtyBytes int64
 	// KeepLogBytes is passed to each meta. With little, a short absence needs a state transfer.
 	KeepLogBytes uint64
+	// Clients, if it has a role, is the credential of each client, under the node's
+	// name. Otherwise clients are trusted, as they are without TLS.
+	Clients credential.Holder
 	// Log receives the logs of all nodes. Nil discards them.
 	Log io.Writer
 	// Syncing runs in the middle of each sync of a server's disk. It must not
@@ -178,6 +183,10 @@ func (c *Cluster) Connect(node string) *client.Client {
 
 // Dial starts a client on the named node. Net can pause it or cut it off.
 func (c *Cluster) Dial(ctx context.Context, node string) (*client.Client, error) {
+	if holder := c.options.Clients; holder.Role != 0 {
+		holder.Name, holder.Serial = node, uint64(crc32.ChecksumIEEE([]byte(node)))
+		c.Net.SetHolder(node, holder)
+	}
 	connected, err := client.Connect(ctx, client.Config{
 		Metas: Names(c.Metas), Network: c.Net.Node(node), Name: node, Log: c.logger(node),
 		CacheBytes: c.options.CacheBytes, DirtyBytes: c.options.DirtyBytes,

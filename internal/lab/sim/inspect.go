@@ -125,13 +125,14 @@ func (c *Cluster) NoRestores(ctx context.Context) error {
 type version struct {
 	Group, Shard    uint32
 	Session, Number uint64
+	Digest          realm.Digest
 }
 
 type versions map[version]bool
 
 func (s versions) add(list ...*pb.Version) {
 	for _, v := range list {
-		s[version{v.Group, v.Shard, v.Session, v.Number}] = true
+		s[version{v.Group, v.Shard, v.Session, v.Number, wire.DigestOf(v)}] = true
 	}
 }
 

@@ -22,7 +22,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -80,8 +82,14 @@ func forSeeds(t *testing.T, few uint64, test func(*trial) error) {
 // boot starts the trial's cluster.
 func (t *trial) boot(options Options) {
 	options.Seed = t.seed
+	if t.seed%2 == 1 { // These clients must prove what they may do.
+		options.Clients = credential.Holder{Role: credential.Administrator}
+	}
 	if *verbose {
 		options.Log = os.Stdout
+	}
+	if t.seed%4 == 3 { // And these have each inode checked, so any refusal is a bug.
+		options.Clients.Subtrees = []realm.Ino{realm.Root}
 	}
 	t.Cluster = Start(t.t, options)
 	t.Net.SetHook(func(call simnet.Call) simnet.Fate {

@@ -58,6 +58,17 @@ func (r Reader) Parents(dir realm.Ino, span realm.Span) iter.Seq2[realm.Ino, rea
 	}
 }
 
+// Parent returns a directory's parent, now or in a snapshot, or 0.
+func (r Reader) Parent(dir realm.Ino, at realm.Position) realm.Ino {
+	if l := r.link(dir); at == realm.Live || l.TreeLink != nil && l.born < at {
+		return realm.Ino(l.GetParent())
+	}
+	return realm.Ino(decode[pb.TreeLink](r.at(linkKind, idOf(dir), at)).GetParent())
+}
+
+// NameOf returns a directory's present name, which the caller must not change.
+func (r Reader) NameOf(dir realm.Ino) []byte { return r.link(dir).GetName() }
+
 // Follows reports whether every edge of a trail is in the present tree.
 func (r Reader) Follows(trail []*pb.Edge) bool {
 	return !slices.ContainsFunc(trail, func(edge *pb.Edge) bool {

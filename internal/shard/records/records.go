@@ -18,7 +18,8 @@
 //	F snapshot               how many are filed under it
 //	n snapshot               pb.Snapshot, while it is live
 //	d snapshot               deleted: the last key that trimming has dealt with
-//	v group session number   how many records name the data version
+//	v group session number digest
+//	                         how many records name the data version
 //	a dir born name          empty: a version of the entry, written in a directory that a snapshot held
 //	L snapshot               empty: an inode with several links has been filed under it
 package records
@@ -296,7 +297,8 @@ func (r Reader) Objects(ino realm.Ino, first, end uint64, at realm.Position) ite
 }
 
 func (r *Records) versionKey(version *pb.Version) kv.Key {
-	return r.prefix.Byte(versionKeys).Uint(uint64(version.GetGroup())).Uint(version.GetSession()).Uint(version.GetNumber())
+	return r.prefix.Byte(versionKeys).Uint(uint64(version.GetGroup())).Uint(version.GetSession()).Uint(version.GetNumber()).
+		Uint(version.GetDigestHigh()).Uint(version.GetDigestLow())
 }
 
 // Names reports whether some record names a data version.
@@ -307,9 +309,14 @@ func (r Reader) Names(version *pb.Version) bool {
 // Named yields the data versions of a group that records name, after the given one.
 func (r Reader) Named(group uint32, after *pb.Version) iter.Seq[*pb.Version] {
 	return func(yield func(*pb.Version) bool) {
-		from := r.versionKey(&pb.Version{Group: group, Session: after.GetSession(), Number: after.GetNumber()}).Next()
+		from := r.versionKey(&pb.Version{
+			Group: group, Session: after.GetSession(), Number: after.GetNumber(), DigestHigh: after.GetDigestHigh(), DigestLow: after.GetDigestLow(),
+		}).Next()
 		for key := range kv.Range(r.state, from, r.prefix.Byte(versionKeys).Uint(uint64(group)+1)) {
-			if !yield(&pb.Version{Group: group, Shard: uint32(r.shard), Session: key.UintAt(len(key) - 16), Number: key.LastUint()}) {
+			name := key[len(key)-32:]
+			if !yield(&pb.Version{
+				Group: group, Shard: uint32(r.shard), Session: name.UintAt(0), Number: name.UintAt(8), DigestHigh: name.UintAt(16), DigestLow: name.UintAt(24),
+			}) {
 				return
 			}
 		}

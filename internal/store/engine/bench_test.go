@@ -47,7 +47,7 @@ func benchmarkWrite(b *testing.B, size uint32, writers int) {
 					b.Error(err)
 				}
 				took[w.ID.Number-1] = time.Since(start)
-				r.Drop([]ID{{1, 1, 1, w.ID.Number - uint64(128<<20/size)}})
+				r.Drop([]ID{{Group: 1, Shard: 1, Session: 1, Number: w.ID.Number - uint64(128<<20/size)}})
 			}
 		})
 	}

@@ -82,7 +82,7 @@ func (r *rig) idle(d time.Duration) {
 // prepare returns a write of random bytes, and what its version should hold.
 func (r *rig) prepare(base ID, keep, length uint32, ranges ...Range) (*Write, []byte) {
 	r.count++
-	w := &Write{ID: ID{1, 1, 1, r.count}, Base: base, Keep: keep, Length: length, Ranges: ranges}
+	w := &Write{ID: ID{Group: 1, Shard: 1, Session: 1, Number: r.count}, Base: base, Keep: keep, Length: length, Ranges: ranges}
 	want := make([]byte, length)
 	copy(want[:keep], r.model[base])
 	source := rand.NewChaCha8([32]byte{byte(r.count), byte(r.count >> 8), byte(r.count >> 16)})
@@ -310,7 +310,7 @@ func TestPatchingKeepsAnObjectCompact(t *testing.T) {
 
 func TestWriteNeedsItsBaseOnlyIfItShows(t *testing.T) {
 	r := newRig(t, vfs.NewMem(), "", 0)
-	absent := ID{1, 1, 9, 9}
+	absent := ID{Group: 1, Shard: 1, Session: 9, Number: 9}
 	if _, err := r.try(absent, 100, 100, Range{0, 50}, Range{51, 49}); !errors.Is(err, ErrAbsent) {
 		t.Fatalf("got %v", err)
 	}

@@ -15,11 +15,11 @@ import (
 // touches a page of another, and a reader can find its way again after damage:
 //
 //	batch    | record | record | ... | zeros to the end of the page |
-//	record   | checksum (4) | header length (4) | moved | contents | id (24) | layout | blocks |
+//	record   | checksum (4) | header length (4) | moved | contents | id (40) | layout | blocks |
 //	contents | blob length | present blocks | CRC-32C (4) of each present block |
 //	layout   | length | realm | sequence | marks | count | count x extent |
 //	extent   | offset | length | blob, or 0 for the record's own | offset in the blob | blob length |
-//	id       | group (4) | shard (4) | session (8) | number (8) |
+//	id       | group (4) | shard (4) | session (8) | number (8) | digest (16) |
 //
 // Fields with no size are varints, and the others big-endian. The checksum covers
 // the salt, the record's place, and the header after the checksum. `moved` is 0
@@ -28,18 +28,18 @@ import (
 //
 // The index, whose entries pebble checksums:
 //
-//	'b' blob (8)              | place | header length | id (24) | contents | users of each present block |
+//	'b' blob (8)              | place | header length | id (40) | contents | users of each present block |
 //	'h'                       | place from which to replay | versions |
 //	'm' segment (4) blob (8)  empty: compaction moved this blob into this segment
 //	's' segment (4)           | live data bytes | live header bytes | end of the last blob |
-//	'v' id (24)               layout
-const Format = 1
+//	'v' id (40)               layout
+const Format = 2
 
 const (
 	pageSize     = 4096
 	recordPrefix = 8
-	maxHeader    = 256 + maxExtents*(3+3+10+3+3)
-	idLength     = 24
+	maxHeader    = 272 + maxExtents*(3+3+10+3+3)
+	idLength     = 40
 )
 
 var (
@@ -58,7 +58,7 @@ type record struct {
 
 // encode returns the header, with room for the checksum that sign fills in.
 func (r *record) encode() []byte {
-	b := appendVarints(make([]byte, recordPrefix, 160), uint64(r.moved))
+	b := appendVarints(make([]byte, recordPrefix, 176), uint64(r.moved))
 	b = appendID(r.appendTo(b), r.id)
 	if r.layout != nil {
 		b = r.layout.appendTo(b)
@@ -102,7 +102,8 @@ func appendVarints(b []byte, values ...uint64) []byte {
 
 func appendID(b []byte, id ID) []byte {
 	b = bigEndian.AppendUint32(bigEndian.AppendUint32(b, id.Group), id.Shard)
-	return bigEndian.AppendUint64(bigEndian.AppendUint64(b, id.Session), id.Number)
+	b = bigEndian.AppendUint64(bigEndian.AppendUint64(b, id.Session), id.Number)
+	return bigEndian.AppendUint64(bigEndian.AppendUint64(b, id.Digest.High), id.Digest.Low)
 }
 
 func (c *contents) appendTo(b []byte) []byte {
@@ -130,7 +131,7 @@ func decodeLayout(b []byte) (*layout, error) {
 }
 
 func (b *blob) encode() []byte {
-	out := appendVarints(make([]byte, 0, 128), uint64(b.at), uint64(b.header))
+	out := appendVarints(make([]byte, 0, 144), uint64(b.at), uint64(b.header))
 	out = b.appendTo(appendID(out, b.origin))
 	for i, users := range b.users {
 		if b.present.has(i) {
@@ -242,7 +243,8 @@ func (d *decoder) upTo(limit uint32) uint32 {
 
 func (d *decoder) id() ID {
 	b := d.bytes(idLength)
-	return ID{bigEndian.Uint32(b), bigEndian.Uint32(b[4:]), bigEndian.Uint64(b[8:]), bigEndian.Uint64(b[16:])}
+	digest := realm.Digest{High: bigEndian.Uint64(b[24:]), Low: bigEndian.Uint64(b[32:])}
+	return ID{bigEndian.Uint32(b), bigEndian.Uint32(b[4:]), bigEndian.Uint64(b[8:]), bigEndian.Uint64(b[16:]), digest}
 }
 
 func (d *decoder) contents() contents {

@@ -13,7 +13,7 @@ import (
 func sampleRecord() (*record, []byte) {
 	data := []byte("hello")
 	r := &record{
-		id: ID{1, 2, 3, 4}, contents: contents{length: 5, present: 1},
+		id: ID{1, 2, 3, 4, realm.Digest{High: 5, Low: 6}}, contents: contents{length: 5, present: 1},
 		layout: &layout{length: 20, context: Context{7, 8}, extents: []extent{{Range{3, 5}, ownBlob, 0, 5}}},
 	}
 	copy(r.sums[:], wire.Checksums(data))

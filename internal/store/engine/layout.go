@@ -22,6 +22,7 @@ const (
 type ID struct {
 	Group, Shard    uint32
 	Session, Number uint64
+	Digest          realm.Digest
 }
 
 // Context is the snapshot context under which a version was written.

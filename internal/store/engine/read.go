@@ -256,7 +256,9 @@ type Held struct {
 }
 
 // LastOf returns the greatest ID that a group can have.
-func LastOf(group uint32) ID { return ID{group, math.MaxUint32, math.MaxUint64, math.MaxUint64} }
+func LastOf(group uint32) ID {
+	return ID{group, math.MaxUint32, math.MaxUint64, math.MaxUint64, realm.Digest{High: math.MaxUint64, Low: math.MaxUint64}}
+}
 
 // List returns the first versions in (after, last], ordered by ID's fields.
 func (e *Engine) List(after, last ID, limit int) ([]Held, error) {

@@ -23,6 +23,70 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Deed_Action int32
+
+const (
+	Deed_CREATE          Deed_Action = 0
+	Deed_DELETE          Deed_Action = 1
+	Deed_HOLD            Deed_Action = 2
+	Deed_RELEASE         Deed_Action = 3
+	Deed_ROLLBACK        Deed_Action = 4
+	Deed_CLONE           Deed_Action = 5
+	Deed_ADD_SCHEDULE    Deed_Action = 6
+	Deed_REMOVE_SCHEDULE Deed_Action = 7
+)
+
+// Enum value maps for Deed_Action.
+var (
+	Deed_Action_name = map[int32]string{
+		0: "CREATE",
+		1: "DELETE",
+		2: "HOLD",
+		3: "RELEASE",
+		4: "ROLLBACK",
+		5: "CLONE",
+		6: "ADD_SCHEDULE",
+		7: "REMOVE_SCHEDULE",
+	}
+	Deed_Action_value = map[string]int32{
+		"CREATE":          0,
+		"DELETE":          1,
+		"HOLD":            2,
+		"RELEASE":         3,
+		"ROLLBACK":        4,
+		"CLONE":           5,
+		"ADD_SCHEDULE":    6,
+		"REMOVE_SCHEDULE": 7,
+	}
+)
+
+func (x Deed_Action) Enum() *Deed_Action {
+	p := new(Deed_Action)
+	*p = x
+	return p
+}
+
+func (x Deed_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Deed_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_keeping_proto_enumTypes[0].Descriptor()
+}
+
+func (Deed_Action) Type() protoreflect.EnumType {
+	return &file_keeping_proto_enumTypes[0]
+}
+
+func (x Deed_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Deed_Action.Descriptor instead.
+func (Deed_Action) EnumDescriptor() ([]byte, []int) {
+	return file_keeping_proto_rawDescGZIP(), []int{10, 0}
+}
+
 // Schedule snapshots the directories that match a pattern (see package schedule).
 type Schedule struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -708,6 +772,243 @@ func (x *SaveTimes) GetAll() *SaveTimes_Window {
 	return nil
 }
 
+// Deed is one line of the record of who did what to snapshots.
+type Deed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"` // By the clock of the timeline's leader.
+	Action        Deed_Action            `protobuf:"varint,3,opt,name=action,proto3,enum=realmfs.Deed_Action" json:"action,omitempty"`
+	Dir           uint64                 `protobuf:"varint,4,opt,name=dir,proto3" json:"dir,omitempty"`
+	Path          []byte                 `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"` // Of that directory, or of the name in it that was restored.
+	Snapshot      []byte                 `protobuf:"bytes,6,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Undo          []byte                 `protobuf:"bytes,7,opt,name=undo,proto3" json:"undo,omitempty"`     // The snapshot that a rollback took first.
+	Source        []byte                 `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"` // The path that a clone copied.
+	Errno         uint32                 `protobuf:"varint,9,opt,name=errno,proto3" json:"errno,omitempty"`  // Of a rollback or a clone that was refused after it had begun.
+	Schedule      string                 `protobuf:"bytes,10,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	Credential    *Holder                `protobuf:"bytes,11,opt,name=credential,proto3" json:"credential,omitempty"` // Without its limits. Unset for the work of a schedule.
+	User          *uint32                `protobuf:"varint,12,opt,name=user,proto3,oneof" json:"user,omitempty"`
+	Client        string                 `protobuf:"bytes,13,opt,name=client,proto3" json:"client,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deed) Reset() {
+	*x = Deed{}
+	mi := &file_keeping_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deed) ProtoMessage() {}
+
+func (x *Deed) ProtoReflect() protoreflect.Message {
+	mi := &file_keeping_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deed.ProtoReflect.Descriptor instead.
+func (*Deed) Descriptor() ([]byte, []int) {
+	return file_keeping_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Deed) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Deed) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Deed) GetAction() Deed_Action {
+	if x != nil {
+		return x.Action
+	}
+	return Deed_CREATE
+}
+
+func (x *Deed) GetDir() uint64 {
+	if x != nil {
+		return x.Dir
+	}
+	return 0
+}
+
+func (x *Deed) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Deed) GetSnapshot() []byte {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *Deed) GetUndo() []byte {
+	if x != nil {
+		return x.Undo
+	}
+	return nil
+}
+
+func (x *Deed) GetSource() []byte {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Deed) GetErrno() uint32 {
+	if x != nil {
+		return x.Errno
+	}
+	return 0
+}
+
+func (x *Deed) GetSchedule() string {
+	if x != nil {
+		return x.Schedule
+	}
+	return ""
+}
+
+func (x *Deed) GetCredential() *Holder {
+	if x != nil {
+		return x.Credential
+	}
+	return nil
+}
+
+func (x *Deed) GetUser() uint32 {
+	if x != nil && x.User != nil {
+		return *x.User
+	}
+	return 0
+}
+
+func (x *Deed) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
+}
+
+type DeedsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"` // A deed's number.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeedsRequest) Reset() {
+	*x = DeedsRequest{}
+	mi := &file_keeping_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeedsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeedsRequest) ProtoMessage() {}
+
+func (x *DeedsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keeping_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeedsRequest.ProtoReflect.Descriptor instead.
+func (*DeedsRequest) Descriptor() ([]byte, []int) {
+	return file_keeping_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DeedsRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+type DeedsReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Deeds         []*Deed                `protobuf:"bytes,1,rep,name=deeds,proto3" json:"deeds,omitempty"`
+	Next          uint64                 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"` // 0 at the end.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeedsReply) Reset() {
+	*x = DeedsReply{}
+	mi := &file_keeping_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeedsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeedsReply) ProtoMessage() {}
+
+func (x *DeedsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_keeping_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeedsReply.ProtoReflect.Descriptor instead.
+func (*DeedsReply) Descriptor() ([]byte, []int) {
+	return file_keeping_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DeedsReply) GetDeeds() []*Deed {
+	if x != nil {
+		return x.Deeds
+	}
+	return nil
+}
+
+func (x *DeedsReply) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 type KeepRequest_SetHold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
@@ -719,7 +1020,7 @@ type KeepRequest_SetHold struct {
 
 func (x *KeepRequest_SetHold) Reset() {
 	*x = KeepRequest_SetHold{}
-	mi := &file_keeping_proto_msgTypes[10]
+	mi := &file_keeping_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +1032,7 @@ func (x *KeepRequest_SetHold) String() string {
 func (*KeepRequest_SetHold) ProtoMessage() {}
 
 func (x *KeepRequest_SetHold) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[10]
+	mi := &file_keeping_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +1079,7 @@ type CatalogReply_Realm struct {
 
 func (x *CatalogReply_Realm) Reset() {
 	*x = CatalogReply_Realm{}
-	mi := &file_keeping_proto_msgTypes[11]
+	mi := &file_keeping_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +1091,7 @@ func (x *CatalogReply_Realm) String() string {
 func (*CatalogReply_Realm) ProtoMessage() {}
 
 func (x *CatalogReply_Realm) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[11]
+	mi := &file_keeping_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +1135,7 @@ type ExclusiveReply_Share struct {
 
 func (x *ExclusiveReply_Share) Reset() {
 	*x = ExclusiveReply_Share{}
-	mi := &file_keeping_proto_msgTypes[12]
+	mi := &file_keeping_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +1147,7 @@ func (x *ExclusiveReply_Share) String() string {
 func (*ExclusiveReply_Share) ProtoMessage() {}
 
 func (x *ExclusiveReply_Share) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[12]
+	mi := &file_keeping_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1203,7 @@ type SaveTimes_Window struct {
 
 func (x *SaveTimes_Window) Reset() {
 	*x = SaveTimes_Window{}
-	mi := &file_keeping_proto_msgTypes[13]
+	mi := &file_keeping_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1215,7 @@ func (x *SaveTimes_Window) String() string {
 func (*SaveTimes_Window) ProtoMessage() {}
 
 func (x *SaveTimes_Window) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[13]
+	mi := &file_keeping_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1327,42 @@ const file_keeping_proto_rawDesc = "" +
 	"\x03end\x18\x01 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05saves\x18\x02 \x01(\x04R\x05saves\x12'\n" +
 	"\x0fp50_nanoseconds\x18\x03 \x01(\x03R\x0ep50Nanoseconds\x12'\n" +
-	"\x0fp99_nanoseconds\x18\x04 \x01(\x03R\x0ep99NanosecondsB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x0fp99_nanoseconds\x18\x04 \x01(\x03R\x0ep99Nanoseconds\"\xe4\x03\n" +
+	"\x04Deed\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12,\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x14.realmfs.Deed.ActionR\x06action\x12\x10\n" +
+	"\x03dir\x18\x04 \x01(\x04R\x03dir\x12\x12\n" +
+	"\x04path\x18\x05 \x01(\fR\x04path\x12\x1a\n" +
+	"\bsnapshot\x18\x06 \x01(\fR\bsnapshot\x12\x12\n" +
+	"\x04undo\x18\a \x01(\fR\x04undo\x12\x16\n" +
+	"\x06source\x18\b \x01(\fR\x06source\x12\x14\n" +
+	"\x05errno\x18\t \x01(\rR\x05errno\x12\x1a\n" +
+	"\bschedule\x18\n" +
+	" \x01(\tR\bschedule\x12/\n" +
+	"\n" +
+	"credential\x18\v \x01(\v2\x0f.realmfs.HolderR\n" +
+	"credential\x12\x17\n" +
+	"\x04user\x18\f \x01(\rH\x00R\x04user\x88\x01\x01\x12\x16\n" +
+	"\x06client\x18\r \x01(\tR\x06client\"w\n" +
+	"\x06Action\x12\n" +
+	"\n" +
+	"\x06CREATE\x10\x00\x12\n" +
+	"\n" +
+	"\x06DELETE\x10\x01\x12\b\n" +
+	"\x04HOLD\x10\x02\x12\v\n" +
+	"\aRELEASE\x10\x03\x12\f\n" +
+	"\bROLLBACK\x10\x04\x12\t\n" +
+	"\x05CLONE\x10\x05\x12\x10\n" +
+	"\fADD_SCHEDULE\x10\x06\x12\x13\n" +
+	"\x0fREMOVE_SCHEDULE\x10\aB\a\n" +
+	"\x05_user\"\"\n" +
+	"\fDeedsRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\"E\n" +
+	"\n" +
+	"DeedsReply\x12#\n" +
+	"\x05deeds\x18\x01 \x03(\v2\r.realmfs.DeedR\x05deeds\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04nextB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_keeping_proto_rawDescOnce sync.Once
@@ -1040,48 +1376,57 @@ func file_keeping_proto_rawDescGZIP() []byte {
 	return file_keeping_proto_rawDescData
 }
 
-var file_keeping_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_keeping_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_keeping_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_keeping_proto_goTypes = []any{
-	(*Schedule)(nil),             // 0: realmfs.Schedule
-	(*KeepRequest)(nil),          // 1: realmfs.KeepRequest
-	(*KeepReply)(nil),            // 2: realmfs.KeepReply
-	(*SchedulesReply)(nil),       // 3: realmfs.SchedulesReply
-	(*Chore)(nil),                // 4: realmfs.Chore
-	(*CatalogRequest)(nil),       // 5: realmfs.CatalogRequest
-	(*CatalogReply)(nil),         // 6: realmfs.CatalogReply
-	(*ExclusiveRequest)(nil),     // 7: realmfs.ExclusiveRequest
-	(*ExclusiveReply)(nil),       // 8: realmfs.ExclusiveReply
-	(*SaveTimes)(nil),            // 9: realmfs.SaveTimes
-	(*KeepRequest_SetHold)(nil),  // 10: realmfs.KeepRequest.SetHold
-	(*CatalogReply_Realm)(nil),   // 11: realmfs.CatalogReply.Realm
-	(*ExclusiveReply_Share)(nil), // 12: realmfs.ExclusiveReply.Share
-	(*SaveTimes_Window)(nil),     // 13: realmfs.SaveTimes.Window
-	(*Ticket)(nil),               // 14: realmfs.Ticket
-	(*Snapshot)(nil),             // 15: realmfs.Snapshot
-	(*Header)(nil),               // 16: realmfs.Header
-	(*Hold)(nil),                 // 17: realmfs.Hold
-	(*Version)(nil),              // 18: realmfs.Version
+	(Deed_Action)(0),             // 0: realmfs.Deed.Action
+	(*Schedule)(nil),             // 1: realmfs.Schedule
+	(*KeepRequest)(nil),          // 2: realmfs.KeepRequest
+	(*KeepReply)(nil),            // 3: realmfs.KeepReply
+	(*SchedulesReply)(nil),       // 4: realmfs.SchedulesReply
+	(*Chore)(nil),                // 5: realmfs.Chore
+	(*CatalogRequest)(nil),       // 6: realmfs.CatalogRequest
+	(*CatalogReply)(nil),         // 7: realmfs.CatalogReply
+	(*ExclusiveRequest)(nil),     // 8: realmfs.ExclusiveRequest
+	(*ExclusiveReply)(nil),       // 9: realmfs.ExclusiveReply
+	(*SaveTimes)(nil),            // 10: realmfs.SaveTimes
+	(*Deed)(nil),                 // 11: realmfs.Deed
+	(*DeedsRequest)(nil),         // 12: realmfs.DeedsRequest
+	(*DeedsReply)(nil),           // 13: realmfs.DeedsReply
+	(*KeepRequest_SetHold)(nil),  // 14: realmfs.KeepRequest.SetHold
+	(*CatalogReply_Realm)(nil),   // 15: realmfs.CatalogReply.Realm
+	(*ExclusiveReply_Share)(nil), // 16: realmfs.ExclusiveReply.Share
+	(*SaveTimes_Window)(nil),     // 17: realmfs.SaveTimes.Window
+	(*Ticket)(nil),               // 18: realmfs.Ticket
+	(*Snapshot)(nil),             // 19: realmfs.Snapshot
+	(*Header)(nil),               // 20: realmfs.Header
+	(*Holder)(nil),               // 21: realmfs.Holder
+	(*Hold)(nil),                 // 22: realmfs.Hold
+	(*Version)(nil),              // 23: realmfs.Version
 }
 var file_keeping_proto_depIdxs = []int32{
-	14, // 0: realmfs.KeepRequest.ticket:type_name -> realmfs.Ticket
-	10, // 1: realmfs.KeepRequest.hold:type_name -> realmfs.KeepRequest.SetHold
-	0,  // 2: realmfs.KeepRequest.add:type_name -> realmfs.Schedule
-	15, // 3: realmfs.KeepReply.snapshot:type_name -> realmfs.Snapshot
-	0,  // 4: realmfs.KeepReply.schedule:type_name -> realmfs.Schedule
-	0,  // 5: realmfs.SchedulesReply.schedules:type_name -> realmfs.Schedule
-	11, // 6: realmfs.CatalogReply.realms:type_name -> realmfs.CatalogReply.Realm
-	16, // 7: realmfs.ExclusiveRequest.header:type_name -> realmfs.Header
-	12, // 8: realmfs.ExclusiveReply.shares:type_name -> realmfs.ExclusiveReply.Share
-	13, // 9: realmfs.SaveTimes.windows:type_name -> realmfs.SaveTimes.Window
-	13, // 10: realmfs.SaveTimes.all:type_name -> realmfs.SaveTimes.Window
-	17, // 11: realmfs.KeepRequest.SetHold.hold:type_name -> realmfs.Hold
-	15, // 12: realmfs.CatalogReply.Realm.snapshots:type_name -> realmfs.Snapshot
-	18, // 13: realmfs.ExclusiveReply.Share.version:type_name -> realmfs.Version
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	18, // 0: realmfs.KeepRequest.ticket:type_name -> realmfs.Ticket
+	14, // 1: realmfs.KeepRequest.hold:type_name -> realmfs.KeepRequest.SetHold
+	1,  // 2: realmfs.KeepRequest.add:type_name -> realmfs.Schedule
+	19, // 3: realmfs.KeepReply.snapshot:type_name -> realmfs.Snapshot
+	1,  // 4: realmfs.KeepReply.schedule:type_name -> realmfs.Schedule
+	1,  // 5: realmfs.SchedulesReply.schedules:type_name -> realmfs.Schedule
+	15, // 6: realmfs.CatalogReply.realms:type_name -> realmfs.CatalogReply.Realm
+	20, // 7: realmfs.ExclusiveRequest.header:type_name -> realmfs.Header
+	16, // 8: realmfs.ExclusiveReply.shares:type_name -> realmfs.ExclusiveReply.Share
+	17, // 9: realmfs.SaveTimes.windows:type_name -> realmfs.SaveTimes.Window
+	17, // 10: realmfs.SaveTimes.all:type_name -> realmfs.SaveTimes.Window
+	0,  // 11: realmfs.Deed.action:type_name -> realmfs.Deed.Action
+	21, // 12: realmfs.Deed.credential:type_name -> realmfs.Holder
+	11, // 13: realmfs.DeedsReply.deeds:type_name -> realmfs.Deed
+	22, // 14: realmfs.KeepRequest.SetHold.hold:type_name -> realmfs.Hold
+	19, // 15: realmfs.CatalogReply.Realm.snapshots:type_name -> realmfs.Snapshot
+	23, // 16: realmfs.ExclusiveReply.Share.version:type_name -> realmfs.Version
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_keeping_proto_init() }
@@ -1097,18 +1442,20 @@ func file_keeping_proto_init() {
 		(*KeepRequest_Add)(nil),
 		(*KeepRequest_Remove)(nil),
 	}
+	file_keeping_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keeping_proto_rawDesc), len(file_keeping_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   14,
+			NumEnums:      1,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_keeping_proto_goTypes,
 		DependencyIndexes: file_keeping_proto_depIdxs,
+		EnumInfos:         file_keeping_proto_enumTypes,
 		MessageInfos:      file_keeping_proto_msgTypes,
 	}.Build()
 	File_keeping_proto = out.File

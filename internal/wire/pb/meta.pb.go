@@ -763,6 +763,7 @@ type Events struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	Seed          *Seed                  `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	Secret        []byte                 `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"` // The cluster's, for a shard that has applied nothing.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +808,13 @@ func (x *Events) GetEvents() []*Event {
 func (x *Events) GetSeed() *Seed {
 	if x != nil {
 		return x.Seed
+	}
+	return nil
+}
+
+func (x *Events) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
 	}
 	return nil
 }
@@ -1021,6 +1029,7 @@ type TimelineCommand struct {
 	//	*TimelineCommand_RestoreStep
 	//	*TimelineCommand_Keep
 	//	*TimelineCommand_Chore
+	//	*TimelineCommand_Secret
 	//	*TimelineCommand_Roster
 	What          isTimelineCommand_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
@@ -1186,6 +1195,15 @@ func (x *TimelineCommand) GetChore() *Chore {
 	return nil
 }
 
+func (x *TimelineCommand) GetSecret() []byte {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_Secret); ok {
+			return x.Secret
+		}
+	}
+	return nil
+}
+
 func (x *TimelineCommand) GetRoster() *Cluster {
 	if x != nil {
 		if x, ok := x.What.(*TimelineCommand_Roster); ok {
@@ -1247,6 +1265,10 @@ type TimelineCommand_Chore struct {
 	Chore *Chore `protobuf:"bytes,51,opt,name=chore,proto3,oneof"`
 }
 
+type TimelineCommand_Secret struct {
+	Secret []byte `protobuf:"bytes,71,opt,name=secret,proto3,oneof"` // Ignored unless it is the first.
+}
+
 type TimelineCommand_Roster struct {
 	Roster *Cluster `protobuf:"bytes,30,opt,name=roster,proto3,oneof"` // Ignored unless its version is higher.
 }
@@ -1275,6 +1297,8 @@ func (*TimelineCommand_Keep) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Chore) isTimelineCommand_What() {}
 
+func (*TimelineCommand_Secret) isTimelineCommand_What() {}
+
 func (*TimelineCommand_Roster) isTimelineCommand_What() {}
 
 type TimelineTotals struct {
@@ -1286,6 +1310,7 @@ type TimelineTotals struct {
 	Reshuffled    uint64                 `protobuf:"varint,5,opt,name=reshuffled,proto3" json:"reshuffled,omitempty"` // The last change of members or incarnations.
 	Schedules     uint64                 `protobuf:"varint,50,opt,name=schedules,proto3" json:"schedules,omitempty"`  // The last id given out.
 	Restores      uint64                 `protobuf:"varint,40,opt,name=restores,proto3" json:"restores,omitempty"`
+	Deeds         uint64                 `protobuf:"varint,75,opt,name=deeds,proto3" json:"deeds,omitempty"`   // The last number given out.
 	Frozen        uint64                 `protobuf:"varint,41,opt,name=frozen,proto3" json:"frozen,omitempty"` // When the last of those began.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1366,6 +1391,13 @@ func (x *TimelineTotals) GetSchedules() uint64 {
 func (x *TimelineTotals) GetRestores() uint64 {
 	if x != nil {
 		return x.Restores
+	}
+	return 0
+}
+
+func (x *TimelineTotals) GetDeeds() uint64 {
+	if x != nil {
+		return x.Deeds
 	}
 	return 0
 }
@@ -1575,7 +1607,8 @@ func (x *SnapshotOutcome) GetSchedule() *Schedule {
 }
 
 type ShardCommand struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Limits *Holder                `protobuf:"bytes,75,opt,name=limits,proto3" json:"limits,omitempty"` // Of a commit's caller, if it has any.
 	// Types that are valid to be assigned to What:
 	//
 	//	*ShardCommand_Advance
@@ -1620,6 +1653,13 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ShardCommand) GetLimits() *Holder {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
 }
 
 func (x *ShardCommand) GetWhat() isShardCommand_What {
@@ -2922,10 +2962,11 @@ const file_meta_proto_rawDesc = "" +
 	"\rFollowRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12*\n" +
-	"\x06seeded\x18\x03 \x01(\v2\x12.realmfs.Seed.MarkR\x06seeded\"S\n" +
+	"\x06seeded\x18\x03 \x01(\v2\x12.realmfs.Seed.MarkR\x06seeded\"k\n" +
 	"\x06Events\x12&\n" +
 	"\x06events\x18\x01 \x03(\v2\x0e.realmfs.EventR\x06events\x12!\n" +
-	"\x04seed\x18\x02 \x01(\v2\r.realmfs.SeedR\x04seed\"\x85\x03\n" +
+	"\x04seed\x18\x02 \x01(\v2\r.realmfs.SeedR\x04seed\x12\x16\n" +
+	"\x06secret\x18F \x01(\fR\x06secret\"\x85\x03\n" +
 	"\x04Seed\x12&\n" +
 	"\x04from\x18\x01 \x01(\v2\x12.realmfs.Seed.MarkR\x04from\x12\"\n" +
 	"\x02to\x18\x02 \x01(\v2\x12.realmfs.Seed.MarkR\x02to\x12*\n" +
@@ -2944,7 +2985,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
 	"\fFlushRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\x95\x06\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xaf\x06\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
 	"\x06caller\x18F \x01(\v2\x0f.realmfs.HolderR\x06caller\x121\n" +
@@ -2959,12 +3000,13 @@ const file_meta_proto_rawDesc = "" +
 	"\arestore\x18( \x01(\v2\x17.realmfs.RestoreRequestH\x00R\arestore\x129\n" +
 	"\frestore_step\x18) \x01(\v2\x14.realmfs.RestoreStepH\x00R\vrestoreStep\x12*\n" +
 	"\x04keep\x182 \x01(\v2\x14.realmfs.KeepRequestH\x00R\x04keep\x12&\n" +
-	"\x05chore\x183 \x01(\v2\x0e.realmfs.ChoreH\x00R\x05chore\x12*\n" +
+	"\x05chore\x183 \x01(\v2\x0e.realmfs.ChoreH\x00R\x05chore\x12\x18\n" +
+	"\x06secret\x18G \x01(\fH\x00R\x06secret\x12*\n" +
 	"\x06roster\x18\x1e \x01(\v2\x10.realmfs.ClusterH\x00R\x06roster\x1aH\n" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
 	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06changeB\x06\n" +
-	"\x04what\"\xf2\x01\n" +
+	"\x04what\"\x88\x02\n" +
 	"\x0eTimelineTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
@@ -2974,7 +3016,8 @@ const file_meta_proto_rawDesc = "" +
 	"reshuffled\x18\x05 \x01(\x04R\n" +
 	"reshuffled\x12\x1c\n" +
 	"\tschedules\x182 \x01(\x04R\tschedules\x12\x1a\n" +
-	"\brestores\x18( \x01(\x04R\brestores\x12\x16\n" +
+	"\brestores\x18( \x01(\x04R\brestores\x12\x14\n" +
+	"\x05deeds\x18K \x01(\x04R\x05deeds\x12\x16\n" +
 	"\x06frozen\x18) \x01(\x04R\x06frozen\"\xa4\x01\n" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
@@ -2990,8 +3033,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
-	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xef\x06\n" +
-	"\fShardCommand\x12+\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\x98\a\n" +
+	"\fShardCommand\x12'\n" +
+	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
 	"\x06commit\x18\x02 \x01(\v2\x16.realmfs.CommitRequestH\x00R\x06commit\x12-\n" +
 	"\aprepare\x18\x03 \x01(\v2\x11.realmfs.PreparedH\x00R\aprepare\x129\n" +
@@ -3180,33 +3224,34 @@ var file_meta_proto_depIdxs = []int32{
 	37, // 44: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	11, // 45: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
 	56, // 46: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	9,  // 47: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	57, // 48: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	5,  // 49: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	32, // 50: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	34, // 51: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	38, // 52: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
-	35, // 53: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	58, // 54: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	59, // 55: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	29, // 56: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	60, // 57: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	11, // 58: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	2,  // 59: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	61, // 60: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	62, // 61: realmfs.Locks.locks:type_name -> realmfs.Lock
-	41, // 62: realmfs.Remains.inode:type_name -> realmfs.Inode
-	44, // 63: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	63, // 64: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	2,  // 65: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	39, // 66: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	33, // 67: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	36, // 68: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	44, // 47: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	9,  // 48: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	57, // 49: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	5,  // 50: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	32, // 51: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	34, // 52: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	38, // 53: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
+	35, // 54: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	58, // 55: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	59, // 56: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	29, // 57: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	60, // 58: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	11, // 59: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	2,  // 60: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	61, // 61: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	62, // 62: realmfs.Locks.locks:type_name -> realmfs.Lock
+	41, // 63: realmfs.Remains.inode:type_name -> realmfs.Inode
+	44, // 64: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	63, // 65: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	2,  // 66: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	39, // 67: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	33, // 68: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	36, // 69: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3242,6 +3287,7 @@ func file_meta_proto_init() {
 		(*TimelineCommand_RestoreStep)(nil),
 		(*TimelineCommand_Keep)(nil),
 		(*TimelineCommand_Chore)(nil),
+		(*TimelineCommand_Secret)(nil),
 		(*TimelineCommand_Roster)(nil),
 	}
 	file_meta_proto_msgTypes[18].OneofWrappers = []any{

@@ -345,7 +345,8 @@ type Restore struct {
 	NextObject uint64 `protobuf:"varint,11,opt,name=next_object,json=nextObject,proto3" json:"next_object,omitempty"`
 	// It changes the link count of a file that has a name elsewhere, so during the
 	// switch snapshots of every directory wait.
-	Wide          bool `protobuf:"varint,12,opt,name=wide,proto3" json:"wide,omitempty"`
+	Wide          bool   `protobuf:"varint,12,opt,name=wide,proto3" json:"wide,omitempty"`
+	Deed          uint64 `protobuf:"varint,13,opt,name=deed,proto3" json:"deed,omitempty"` // Its number in the record.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +463,13 @@ func (x *Restore) GetWide() bool {
 		return x.Wide
 	}
 	return false
+}
+
+func (x *Restore) GetDeed() uint64 {
+	if x != nil {
+		return x.Deed
+	}
+	return 0
 }
 
 // The answer comes within wire.LongPoll. While it is `pending`, the client asks
@@ -1227,7 +1235,7 @@ const file_restore_proto_rawDesc = "" +
 	"\x04Pair\x12 \n" +
 	"\x03was\x18\x01 \x01(\v2\x0e.realmfs.EntryR\x03was\x12 \n" +
 	"\x03now\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x03now\x12\x14\n" +
-	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xcd\x03\n" +
+	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xe1\x03\n" +
 	"\aRestore\x12-\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12&\n" +
 	"\x06source\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x06source\x12&\n" +
@@ -1242,7 +1250,8 @@ const file_restore_proto_rawDesc = "" +
 	" \x01(\x04R\aapplied\x12\x1f\n" +
 	"\vnext_object\x18\v \x01(\x04R\n" +
 	"nextObject\x12\x12\n" +
-	"\x04wide\x18\f \x01(\bR\x04wide\".\n" +
+	"\x04wide\x18\f \x01(\bR\x04wide\x12\x12\n" +
+	"\x04deed\x18\r \x01(\x04R\x04deed\".\n" +
 	"\x05Stage\x12\f\n" +
 	"\bBUILDING\x10\x00\x12\r\n" +
 	"\tSWITCHING\x10\x01\x12\b\n" +

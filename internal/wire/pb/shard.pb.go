@@ -132,6 +132,7 @@ type Header struct {
 	// If not 0, the live inodes in the reply are pinned for the session: they
 	// stay readable after their last link goes. See AttendRequest.
 	Pin           uint64 `protobuf:"varint,4,opt,name=pin,proto3" json:"pin,omitempty"`
+	Pass          []byte `protobuf:"bytes,5,opt,name=pass,proto3" json:"pass,omitempty"` // Of the session.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +193,13 @@ func (x *Header) GetPin() uint64 {
 		return x.Pin
 	}
 	return 0
+}
+
+func (x *Header) GetPass() []byte {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
 }
 
 // Reads of the live tree (snapshot 0) are linearizable. A read in a deleted
@@ -653,6 +661,7 @@ type SnapshotsRequest struct {
 	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
 	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"` // If set, only those with this name.
 	Trail         []*Edge                `protobuf:"bytes,4,rep,name=trail,proto3" json:"trail,omitempty"`
+	For           *Holder                `protobuf:"bytes,70,opt,name=for,proto3" json:"for,omitempty"` // From a server: answer as to this caller.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +720,13 @@ func (x *SnapshotsRequest) GetName() []byte {
 func (x *SnapshotsRequest) GetTrail() []*Edge {
 	if x != nil {
 		return x.Trail
+	}
+	return nil
+}
+
+func (x *SnapshotsRequest) GetFor() *Holder {
+	if x != nil {
+		return x.For
 	}
 	return nil
 }
@@ -3029,6 +3045,7 @@ type Staged_Holder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Receipt       []byte                 `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3077,16 +3094,24 @@ func (x *Staged_Holder) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *Staged_Holder) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
 var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\arealmfs\x1a\vtypes.proto\"f\n" +
+	"\vshard.proto\x12\arealmfs\x1a\vtypes.proto\"z\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12\x10\n" +
-	"\x03pin\x18\x04 \x01(\x04R\x03pin\"\x94\x01\n" +
+	"\x03pin\x18\x04 \x01(\x04R\x03pin\x12\x12\n" +
+	"\x04pass\x18\x05 \x01(\fR\x04pass\"\x94\x01\n" +
 	"\rLookupRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12$\n" +
@@ -3121,12 +3146,13 @@ const file_shard_proto_rawDesc = "" +
 	"\aentries\x18\x02 \x03(\v2\x0e.realmfs.EntryR\aentries\x12&\n" +
 	"\x06inodes\x18\x03 \x03(\v2\x0e.realmfs.InodeR\x06inodes\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12 \n" +
-	"\x03dir\x18\x05 \x01(\v2\x0e.realmfs.InodeR\x03dir\"\x86\x01\n" +
+	"\x03dir\x18\x05 \x01(\v2\x0e.realmfs.InodeR\x03dir\"\xa9\x01\n" +
 	"\x10SnapshotsRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12#\n" +
-	"\x05trail\x18\x04 \x03(\v2\r.realmfs.EdgeR\x05trail\"]\n" +
+	"\x05trail\x18\x04 \x03(\v2\r.realmfs.EdgeR\x05trail\x12!\n" +
+	"\x03for\x18F \x01(\v2\x0f.realmfs.HolderR\x03for\"]\n" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\"{\n" +
@@ -3216,13 +3242,14 @@ const file_shard_proto_rawDesc = "" +
 	"\aobjects\x18\x04 \x03(\v2\x0f.realmfs.StagedR\aobjects\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12\x14\n" +
 	"\x05mtime\x18\x06 \x01(\x03R\x05mtimeB\x06\n" +
-	"\x04_cut\"\xa5\x01\n" +
+	"\x04_cut\"\xbf\x01\n" +
 	"\x06Staged\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.realmfs.ObjectR\x06object\x120\n" +
-	"\aholders\x18\x02 \x03(\v2\x16.realmfs.Staged.HolderR\aholders\x1a@\n" +
+	"\aholders\x18\x02 \x03(\v2\x16.realmfs.Staged.HolderR\aholders\x1aZ\n" +
 	"\x06Holder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xa6\x01\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
+	"\areceipt\x18\x03 \x01(\fR\areceipt\"\xa6\x01\n" +
 	"\x04Make\x12$\n" +
 	"\x05place\x18\x01 \x01(\v2\x0e.realmfs.PlaceR\x05place\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -3387,10 +3414,11 @@ var file_shard_proto_goTypes = []any{
 	(*Inode)(nil),                  // 45: realmfs.Inode
 	(*Object)(nil),                 // 46: realmfs.Object
 	(*Edge)(nil),                   // 47: realmfs.Edge
-	(*Snapshot)(nil),               // 48: realmfs.Snapshot
-	(*Context)(nil),                // 49: realmfs.Context
-	(*Xattr)(nil),                  // 50: realmfs.Xattr
-	(*Version)(nil),                // 51: realmfs.Version
+	(*Holder)(nil),                 // 48: realmfs.Holder
+	(*Snapshot)(nil),               // 49: realmfs.Snapshot
+	(*Context)(nil),                // 50: realmfs.Context
+	(*Xattr)(nil),                  // 51: realmfs.Xattr
+	(*Version)(nil),                // 52: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	2,  // 0: realmfs.LookupRequest.header:type_name -> realmfs.Header
@@ -3409,56 +3437,57 @@ var file_shard_proto_depIdxs = []int32{
 	45, // 13: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	2,  // 14: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
 	47, // 15: realmfs.SnapshotsRequest.trail:type_name -> realmfs.Edge
-	48, // 16: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
-	2,  // 17: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	45, // 18: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	46, // 19: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	49, // 20: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	2,  // 21: realmfs.AttendRequest.header:type_name -> realmfs.Header
-	2,  // 22: realmfs.FinishedRequest.header:type_name -> realmfs.Header
-	15, // 23: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
-	41, // 24: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
-	2,  // 25: realmfs.CommitRequest.header:type_name -> realmfs.Header
-	20, // 26: realmfs.CommitRequest.steps:type_name -> realmfs.Step
-	21, // 27: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	22, // 28: realmfs.Step.changes:type_name -> realmfs.Changes
-	25, // 29: realmfs.Step.make:type_name -> realmfs.Make
-	26, // 30: realmfs.Step.link:type_name -> realmfs.Link
-	27, // 31: realmfs.Step.remove:type_name -> realmfs.Remove
-	28, // 32: realmfs.Step.rename:type_name -> realmfs.Rename
-	29, // 33: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	30, // 34: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	32, // 35: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	45, // 36: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	49, // 37: realmfs.Outcome.context:type_name -> realmfs.Context
-	31, // 38: realmfs.Outcome.conflict:type_name -> realmfs.Lock
-	23, // 39: realmfs.Changes.files:type_name -> realmfs.FileChange
-	12, // 40: realmfs.Changes.claims:type_name -> realmfs.Claims
-	24, // 41: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	46, // 42: realmfs.Staged.object:type_name -> realmfs.Object
-	42, // 43: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	43, // 44: realmfs.Make.place:type_name -> realmfs.Place
-	43, // 45: realmfs.Link.place:type_name -> realmfs.Place
-	43, // 46: realmfs.Remove.place:type_name -> realmfs.Place
-	43, // 47: realmfs.Rename.from:type_name -> realmfs.Place
-	43, // 48: realmfs.Rename.to:type_name -> realmfs.Place
-	50, // 49: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,  // 50: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	31, // 51: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,  // 52: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	51, // 53: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,  // 54: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	2,  // 55: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	51, // 56: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	51, // 57: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 58: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 59: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	49, // 60: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	48, // 16: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	49, // 17: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	2,  // 18: realmfs.AcquireRequest.header:type_name -> realmfs.Header
+	45, // 19: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	46, // 20: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	50, // 21: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	2,  // 22: realmfs.AttendRequest.header:type_name -> realmfs.Header
+	2,  // 23: realmfs.FinishedRequest.header:type_name -> realmfs.Header
+	15, // 24: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
+	41, // 25: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	2,  // 26: realmfs.CommitRequest.header:type_name -> realmfs.Header
+	20, // 27: realmfs.CommitRequest.steps:type_name -> realmfs.Step
+	21, // 28: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
+	22, // 29: realmfs.Step.changes:type_name -> realmfs.Changes
+	25, // 30: realmfs.Step.make:type_name -> realmfs.Make
+	26, // 31: realmfs.Step.link:type_name -> realmfs.Link
+	27, // 32: realmfs.Step.remove:type_name -> realmfs.Remove
+	28, // 33: realmfs.Step.rename:type_name -> realmfs.Rename
+	29, // 34: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	30, // 35: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	32, // 36: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	45, // 37: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	50, // 38: realmfs.Outcome.context:type_name -> realmfs.Context
+	31, // 39: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	23, // 40: realmfs.Changes.files:type_name -> realmfs.FileChange
+	12, // 41: realmfs.Changes.claims:type_name -> realmfs.Claims
+	24, // 42: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	46, // 43: realmfs.Staged.object:type_name -> realmfs.Object
+	42, // 44: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	43, // 45: realmfs.Make.place:type_name -> realmfs.Place
+	43, // 46: realmfs.Link.place:type_name -> realmfs.Place
+	43, // 47: realmfs.Remove.place:type_name -> realmfs.Place
+	43, // 48: realmfs.Rename.from:type_name -> realmfs.Place
+	43, // 49: realmfs.Rename.to:type_name -> realmfs.Place
+	51, // 50: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,  // 51: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	31, // 52: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,  // 53: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	52, // 54: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,  // 55: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	2,  // 56: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	52, // 57: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	52, // 58: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	2,  // 59: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 60: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	50, // 61: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }

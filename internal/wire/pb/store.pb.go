@@ -132,7 +132,10 @@ type WriteReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Full          bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"` // As in StoreStatus. A fast writer cannot wait for the map to say so.
+	Full          bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`                                // As in StoreStatus. A fast writer cannot wait for the map to say so.
+	DigestHigh    uint64                 `protobuf:"fixed64,4,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"` // These complete the version's name.
+	DigestLow     uint64                 `protobuf:"fixed64,5,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
+	Receipt       []byte                 `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +189,27 @@ func (x *WriteReply) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *WriteReply) GetDigestHigh() uint64 {
+	if x != nil {
+		return x.DigestHigh
+	}
+	return 0
+}
+
+func (x *WriteReply) GetDigestLow() uint64 {
+	if x != nil {
+		return x.DigestLow
+	}
+	return 0
+}
+
+func (x *WriteReply) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
 }
 
 // Read answers with exactly that version, or fails with LACKS. The bulk is
@@ -747,12 +771,17 @@ const file_store_proto_rawDesc = "" +
 	"\fmap_position\x18\b \x01(\x04R\vmapPosition\x1a8\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\rR\x06length\"X\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\"\xb2\x01\n" +
 	"\n" +
 	"WriteReply\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
-	"\x04full\x18\x03 \x01(\bR\x04full\"i\n" +
+	"\x04full\x18\x03 \x01(\bR\x04full\x12\x1f\n" +
+	"\vdigest_high\x18\x04 \x01(\x06R\n" +
+	"digestHigh\x12\x1d\n" +
+	"\n" +
+	"digest_low\x18\x05 \x01(\x06R\tdigestLow\x12\x18\n" +
+	"\areceipt\x18\x06 \x01(\fR\areceipt\"i\n" +
 	"\vReadRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +

@@ -126,7 +126,9 @@ func (x *OpenSessionRequest) GetNonce() uint64 {
 
 type OpenSessionReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"` // Also a position that the client has now heard of.
+	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`                   // Also a position that the client has now heard of.
+	Pass          []byte                 `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`                          // To show with every use of the session. See package warrant.
+	ReadOnly      bool                   `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"` // Of the credential, so that the client can refuse early.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,10 +170,25 @@ func (x *OpenSessionReply) GetSession() uint64 {
 	return 0
 }
 
+func (x *OpenSessionReply) GetPass() []byte {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *OpenSessionReply) GetReadOnly() bool {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return false
+}
+
 type EndSessionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"` // Empty when a client leaves; otherwise why it is fenced.
+	Pass          []byte                 `protobuf:"bytes,3,opt,name=pass,proto3" json:"pass,omitempty"`     // An administrator needs none.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +235,13 @@ func (x *EndSessionRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *EndSessionRequest) GetPass() []byte {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
 }
 
 type EndSessionReply struct {
@@ -274,6 +298,7 @@ type HeartbeatRequest struct {
 	// Set, with the ended session, by a client that refuses changes until its
 	// lost writes are reported. The answer is then not FENCED.
 	Stuck         bool   `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Pass          []byte `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
 	Saves         []byte `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"` // Since the last heartbeat, one byte each (see package latency).
 	RosterVersion uint64 `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -329,6 +354,13 @@ func (x *HeartbeatRequest) GetStuck() bool {
 		return x.Stuck
 	}
 	return false
+}
+
+func (x *HeartbeatRequest) GetPass() []byte {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
 }
 
 func (x *HeartbeatRequest) GetSaves() []byte {
@@ -524,6 +556,8 @@ type Ticket struct {
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	Oldest        uint64                 `protobuf:"varint,3,opt,name=oldest,proto3" json:"oldest,omitempty"` // The lowest number that it may still send.
+	Pass          []byte                 `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
+	User          *uint32                `protobuf:"varint,5,opt,name=user,proto3,oneof" json:"user,omitempty"` // Who asks, on the client's word.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +609,20 @@ func (x *Ticket) GetNumber() uint64 {
 func (x *Ticket) GetOldest() uint64 {
 	if x != nil {
 		return x.Oldest
+	}
+	return 0
+}
+
+func (x *Ticket) GetPass() []byte {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *Ticket) GetUser() uint32 {
+	if x != nil && x.User != nil {
+		return *x.User
 	}
 	return 0
 }
@@ -851,6 +899,7 @@ type JoinReply struct {
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"` // The whole map.
 	Roster        *Cluster               `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
+	Secret        []byte                 `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"` // The cluster's: see package warrant.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -909,6 +958,13 @@ func (x *JoinReply) GetMap() *MapChange {
 func (x *JoinReply) GetRoster() *Cluster {
 	if x != nil {
 		return x.Roster
+	}
+	return nil
+}
+
+func (x *JoinReply) GetSecret() []byte {
+	if x != nil {
+		return x.Secret
 	}
 	return nil
 }
@@ -1525,18 +1581,22 @@ const file_timeline_proto_rawDesc = "" +
 	"\x0etimeline.proto\x12\arealmfs\x1a\vstore.proto\x1a\vtypes.proto\"B\n" +
 	"\x12OpenSessionRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\",\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"]\n" +
 	"\x10OpenSessionReply\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"E\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
+	"\x04pass\x18\x02 \x01(\fR\x04pass\x12\x1b\n" +
+	"\tread_only\x18\x03 \x01(\bR\breadOnly\"Y\n" +
 	"\x11EndSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"-\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
+	"\x04pass\x18\x03 \x01(\fR\x04pass\"-\n" +
 	"\x0fEndSessionReply\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xa2\x01\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xb6\x01\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x14\n" +
-	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12\x14\n" +
+	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12\x12\n" +
+	"\x04pass\x18\x04 \x01(\fR\x04pass\x12\x14\n" +
 	"\x05saves\x182 \x01(\fR\x05saves\x12%\n" +
 	"\x0eroster_version\x18\n" +
 	" \x01(\x04R\rrosterVersion\"\xd8\x01\n" +
@@ -1556,11 +1616,14 @@ const file_timeline_proto_rawDesc = "" +
 	"\x0esilent_seconds\x18\x02 \x01(\rR\rsilentSeconds\x12\x14\n" +
 	"\x05stuck\x18\x03 \x01(\bR\x05stuck\"(\n" +
 	"\fResetRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x04R\asession\"R\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\"\x88\x01\n" +
 	"\x06Ticket\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
-	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"\x9c\x01\n" +
+	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12\x12\n" +
+	"\x04pass\x18\x04 \x01(\fR\x04pass\x12\x17\n" +
+	"\x04user\x18\x05 \x01(\rH\x00R\x04user\x88\x01\x01B\a\n" +
+	"\x05_user\"\x9c\x01\n" +
 	"\x15CreateSnapshotRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12+\n" +
@@ -1579,12 +1642,13 @@ const file_timeline_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06domain\x18\x03 \x01(\tR\x06domain\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x1a\n" +
-	"\bcapacity\x18\x14 \x01(\x04R\bcapacity\"\x8d\x01\n" +
+	"\bcapacity\x18\x14 \x01(\x04R\bcapacity\"\xa5\x01\n" +
 	"\tJoinReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12$\n" +
 	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12(\n" +
-	"\x06roster\x18\x04 \x01(\v2\x10.realmfs.ClusterR\x06roster\"\xaa\x01\n" +
+	"\x06roster\x18\x04 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
+	"\x06secret\x18F \x01(\fR\x06secret\"\xaa\x01\n" +
 	"\rReportRequest\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.realmfs.StoreStatusR\x06status\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12!\n" +
@@ -1709,6 +1773,7 @@ func file_timeline_proto_init() {
 	}
 	file_store_proto_init()
 	file_types_proto_init()
+	file_timeline_proto_msgTypes[8].OneofWrappers = []any{}
 	file_timeline_proto_msgTypes[19].OneofWrappers = []any{
 		(*ArrangeRequest_Shard)(nil),
 		(*ArrangeRequest_Drain)(nil),

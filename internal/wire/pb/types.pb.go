@@ -250,11 +250,16 @@ func (x *Context) GetSequence() uint64 {
 // Version names the immutable contents of one object. A session numbers its
 // versions from 1 and never gives one number to different bytes.
 type Version struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"` // The replica group that holds it.
-	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"` // The shard on whose word it is kept or released.
-	Session       uint64                 `protobuf:"varint,3,opt,name=session,proto3" json:"session,omitempty"`
-	Number        uint64                 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"` // The replica group that holds it.
+	Shard   uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"` // The shard on whose word it is kept or released.
+	Session uint64                 `protobuf:"varint,3,opt,name=session,proto3" json:"session,omitempty"`
+	Number  uint64                 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	// The stores complete the name with a digest of the contents, unless the writer
+	// is trusted. See package warrant.
+	DigestHigh    uint64 `protobuf:"fixed64,5,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
+	DigestLow     uint64 `protobuf:"fixed64,6,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
+	Permit        []byte `protobuf:"bytes,7,opt,name=permit,proto3" json:"permit,omitempty"` // No part of the name, and never stored: the proof for stores.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,6 +320,27 @@ func (x *Version) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *Version) GetDigestHigh() uint64 {
+	if x != nil {
+		return x.DigestHigh
+	}
+	return 0
+}
+
+func (x *Version) GetDigestLow() uint64 {
+	if x != nil {
+		return x.DigestLow
+	}
+	return 0
+}
+
+func (x *Version) GetPermit() []byte {
+	if x != nil {
+		return x.Permit
+	}
+	return nil
 }
 
 // Object is one line of an object map. Bytes that no object covers are zeros.
@@ -470,7 +496,9 @@ type Inode struct {
 	// the lease, or the last name.
 	Voided uint64 `protobuf:"varint,41,opt,name=voided,proto3" json:"voided,omitempty"`
 	// The sessions that have given up the lease, and still have the file open for writing.
-	OpenIn        []uint64 `protobuf:"varint,70,rep,packed,name=open_in,json=openIn,proto3" json:"open_in,omitempty"`
+	OpenIn []uint64 `protobuf:"varint,70,rep,packed,name=open_in,json=openIn,proto3" json:"open_in,omitempty"`
+	// Of an orphan: the directories above its last link, which decide who may use it.
+	Ancestors     []uint64 `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +676,13 @@ func (x *Inode) GetVoided() uint64 {
 func (x *Inode) GetOpenIn() []uint64 {
 	if x != nil {
 		return x.OpenIn
+	}
+	return nil
+}
+
+func (x *Inode) GetAncestors() []uint64 {
+	if x != nil {
+		return x.Ancestors
 	}
 	return nil
 }
@@ -1639,12 +1674,17 @@ const file_types_proto_rawDesc = "" +
 	"\bNO_SPACE\x10\a\";\n" +
 	"\aContext\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\x04R\x05realm\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"g\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xbf\x01\n" +
 	"\aVersion\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x04R\x06number\"~\n" +
+	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x1f\n" +
+	"\vdigest_high\x18\x05 \x01(\x06R\n" +
+	"digestHigh\x12\x1d\n" +
+	"\n" +
+	"digest_low\x18\x06 \x01(\x06R\tdigestLow\x12\x16\n" +
+	"\x06permit\x18\a \x01(\fR\x06permit\"~\n" +
 	"\x06Object\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
 	"\aversion\x18\x02 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
@@ -1652,7 +1692,7 @@ const file_types_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x8e\x04\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xac\x04\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1677,7 +1717,8 @@ const file_types_proto_rawDesc = "" +
 	"\tallocated\x18\x12 \x01(\x04R\tallocated\x12\x12\n" +
 	"\x04name\x18( \x01(\fR\x04name\x12\x16\n" +
 	"\x06voided\x18) \x01(\x04R\x06voided\x12\x17\n" +
-	"\aopen_in\x18F \x03(\x04R\x06openIn\"A\n" +
+	"\aopen_in\x18F \x03(\x04R\x06openIn\x12\x1c\n" +
+	"\tancestors\x18K \x03(\x04R\tancestors\"A\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +

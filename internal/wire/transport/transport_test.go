@@ -137,7 +137,7 @@ func TestAPeerOfAnotherKindIsNamed(t *testing.T) {
 	n := New()
 	defer n.Close()
 	for says, want := range map[string]string{
-		magic + "\x02":    "version 2",
+		magic + "\x63":    "version 99",
 		"SSH-2.0-OpenSSH": "not a realmfs node",
 		greeting + string(header{kind: kindReply, bulk: wire.MaxBulk + 1}.encode(nil)): "over the limits",
 	} {

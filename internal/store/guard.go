@@ -1,0 +1,40 @@
+package store
+
+import (
+	"context"
+	"syscall"
+
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A store knows nothing of files or subtrees. It goes by the proofs that come with
+// a request (see package warrant), and gets the key for them when it joins.
+
+func (s *store) guardRead(ctx context.Context, version *pb.Version) error {
+	caller := wire.Caller(ctx)
+	if wire.Trusted(caller) {
+		return nil
+	}
+	if err := s.awaitJoin(ctx); err != nil {
+		return err
+	}
+	if !s.key.Permits(caller.Serial, version) {
+		return wire.Denied(syscall.EACCES, "no shard has let this credential read the version")
+	}
+	return nil
+}
+
+func (s *store) guardWrite(ctx context.Context, request *pb.WriteRequest) error {
+	caller := wire.Caller(ctx)
+	if err := s.awaitJoin(ctx); err != nil || wire.Trusted(caller) {
+		return err
+	}
+	if version := request.Version; !s.key.Owns(caller.Serial, version.GetSession(), version.GetPermit()) {
+		return wire.ErrNotYours
+	}
+	if request.Base != nil {
+		return s.guardRead(ctx, request.Base)
+	}
+	return nil
+}

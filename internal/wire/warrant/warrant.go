@@ -1,0 +1,133 @@
+// Package warrant makes and checks the proofs that a client carries from one server
+// to another, so that servers need not ask each other what it may do:
+//
+//	pass     timeline -> all    this credential opened this session
+//	permit   shard -> store     this credential may read this version
+//	receipt  store -> shard     this store holds this version, of this length
+//
+// Each is an HMAC-SHA-256 of a kind and some numbers, cut to 16 bytes, under a secret
+// that the timeline draws once and gives to servers only. None expires: a version
+// never changes, and the end of a session or an incarnation is checked apart.
+package warrant
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"sync"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const size = 16
+
+// kind keeps one proof from passing for another.
+type kind byte
+
+const (
+	passKind kind = iota + 1
+	permitKind
+	receiptKind
+	digestKind
+	hashKind
+)
+
+// NewSecret draws a cluster's secret.
+func NewSecret() []byte {
+	secret := make([]byte, sha256.Size)
+	rand.Read(secret)
+	return secret
+}
+
+// Key is a secret, ready for use. It is safe for concurrent use.
+type Key struct {
+	macs sync.Pool
+	gcm  cipher.AEAD
+}
+
+// NewKey prepares a secret.
+func NewKey(secret []byte) *Key {
+	k := &Key{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, secret) }}}
+	// Neither fails with a key of this size.
+	block, _ := aes.NewCipher(k.sign(message{byte(hashKind)}))
+	k.gcm, _ = cipher.NewGCM(block)
+	return k
+}
+
+// message is what gets signed. All its numbers have eight bytes.
+type message []byte
+
+func begin(what kind) message { return append(make(message, 0, 192), byte(what)) }
+
+func (m message) numbers(numbers ...uint64) message {
+	for _, n := range numbers {
+		m = binary.BigEndian.AppendUint64(m, n)
+	}
+	return m
+}
+
+func (m message) version(v *pb.Version) message {
+	return m.numbers(uint64(v.GetGroup()), uint64(v.GetShard()), v.GetSession(), v.GetNumber(), v.GetDigestHigh(), v.GetDigestLow())
+}
+
+func (k *Key) sign(m message) []byte {
+	mac := k.macs.Get().(hash.Hash)
+	defer k.macs.Put(mac)
+	mac.Reset()
+	mac.Write(m)
+	return mac.Sum(nil)[:size]
+}
+
+// Pass is given only to the process that opened the session, so that others with
+// the same credential lack it.
+func (k *Key) Pass(serial, session uint64) []byte {
+	return k.sign(begin(passKind).numbers(serial, session))
+}
+
+// Owns reports whether a pass is that of a session, for this credential.
+func (k *Key) Owns(serial, session uint64, pass []byte) bool {
+	return hmac.Equal(pass, k.Pass(serial, session))
+}
+
+// Permit lets one credential read a version, and build on it.
+func (k *Key) Permit(serial uint64, v *pb.Version) []byte {
+	return k.sign(begin(permitKind).numbers(serial).version(v))
+}
+
+// Permits checks the proof that comes with a version. The pass of the session that
+// wrote it is as good as a permit.
+func (k *Key) Permits(serial uint64, v *pb.Version) bool {
+	return hmac.Equal(v.GetPermit(), k.Permit(serial, v)) || k.Owns(serial, v.GetSession(), v.GetPermit())
+}
+
+// Receipt is a store's word that it holds an object's version durably.
+func (k *Key) Receipt(store uint32, incarnation uint64, object *pb.Object) []byte {
+	return k.sign(begin(receiptKind).numbers(uint64(store), incarnation, uint64(object.GetLength()), object.GetSequence()).version(object.GetVersion()))
+}
+
+// Confirms checks a holder's receipt.
+func (k *Key) Confirms(holder *pb.Staged_Holder, object *pb.Object) bool {
+	return hmac.Equal(holder.Receipt, k.Receipt(holder.Store, holder.Incarnation, object))
+}
+
+// Digest covers all that decides a new version's contents, its base's digest
+// included. It becomes part of the version's name, so a client that sends two stores
+// different bytes has made two versions.
+//
+// The bytes go through GCM's hash, which is several times faster than SHA-256. That
+// hash resists collisions only while nobody sees its output, so it is signed and
+// never sent. For the same reason the nonce may be fixed.
+func (k *Key) Digest(write *pb.WriteRequest, data []byte) realm.Digest {
+	m := begin(digestKind).version(write.Version).version(write.Base).
+		numbers(uint64(write.Keep), uint64(write.Length), write.Context.GetRealm(), write.Context.GetSequence())
+	for _, extent := range write.Extents {
+		m = m.numbers(uint64(extent.Offset)<<32 | uint64(extent.Length))
+	}
+	sum := k.sign(k.gcm.Seal(m, make([]byte, k.gcm.NonceSize()), nil, data))
+	return realm.Digest{High: binary.BigEndian.Uint64(sum), Low: binary.BigEndian.Uint64(sum[8:])}
+}
