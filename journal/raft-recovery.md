@@ -86,3 +86,11 @@ that it notices, and cannot notice an old disk.
 We took out one rule at a time. Two removals went unnoticed at first: acknowledging before the
 sync, which 16 random schedules missed, and a candidate that keeps its votes, whose test passed
 for the wrong reason. Each now has a test that fails without the rule.
+
+## Rot that is met while serving
+
+A machine that reads a bad block panics, since it may not skip a command. The meta then stayed down until somebody
+started it. Catching the panic was the obvious way, but it can come from any handler or from the applier, with the
+group's lock held and memory half changed, and each would need its own proof of being safe to abandon. So the process
+records the damage and executes its own program again, before the read returns. That is a crash and a start, which
+every fault test already covers. `TestMetaThatReadsRotRecoversByItself` spoils the tables of a running leader.

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -48,6 +51,7 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 				config.Network, config.FS, config.Dir, config.Log = network, vfs.Default, flags.data, log
 				config.Listen, config.Advertise, config.Metas = flags.listen, flags.advertise, flags.metas
 				config.HandOverLimit = meta.DefaultHandOverLimit
+				config.Restart = restarter(log)
 				defer steerGarbage(cmd.Context(), metaGarbage)()
 				err := meta.Run(cmd.Context(), config)
 				if errors.Is(err, meta.ErrRemoved) {
@@ -64,4 +68,24 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 	cmd.Flags().BoolVar(&config.Join, "join", false, "join a running cluster as a spare; --metas are then any of its nodes")
 	cmd.Flags().DurationVar(&config.ReplaceAfter, "replace-after", meta.DefaultReplaceAfter, "give a spare the seat of a node that is silent for this long")
 	return cmd
+}
+
+// restartedVariable is in the environment of a process that has begun itself anew.
+const restartedVariable = "REALMFS_RESTARTED"
+
+// restarter returns what replaces this process with a new run of its command. To the
+// cluster that is a crash and a start; to whoever runs it, nothing has happened.
+func restarter(log *slog.Logger) func(reason error) {
+	began, again := time.Now(), os.Getenv(restartedVariable) != ""
+	return func(reason error) {
+		if again && time.Since(began) < meta.RefillAtMostEvery {
+			return // A disk that fails again at once is an operator's business.
+		}
+		log.Error("starting anew, to recover from the other meta nodes", "reason", reason)
+		program, err := os.Executable()
+		if err = errors.Join(err, os.Setenv(restartedVariable, "1")); err == nil {
+			err = syscall.Exec(program, os.Args, os.Environ())
+		}
+		log.Error("cannot start anew", "error", err)
+	}
 }

@@ -1,7 +1,7 @@
 // Package kv is how the replicated state machines read and write Pebble: ordered
 // keys, protobuf values, and no error returns. A machine that skipped a command
 // because its disk failed would part from its peers, so any error here stops the
-// process, which then recovers from the others.
+// process. After rot it begins anew, and recovers from the others.
 package kv
 
 import (

@@ -31,8 +31,8 @@ const DefaultReplaceAfter = 5 * time.Minute
 // DefaultHandOverLimit leaves time for a second try at each group.
 const DefaultHandOverLimit = 2 * time.Second
 
-// refillAtMostEvery limits how often a node sets damaged data aside without stopping.
-const refillAtMostEvery = time.Minute
+// RefillAtMostEvery limits how often a node sets damaged data aside without stopping.
+const RefillAtMostEvery = time.Minute
 
 // Config describes one meta node. All the founders of a cluster have the same
 // Metas, Shards and Seats.
@@ -52,8 +52,9 @@ type Config struct {
 	// HandOverLimit is how long the node may go on, once the context has ended, to
 	// pass the groups that it leads to others.
 	HandOverLimit time.Duration
-	// KeepLogBytes is that of replica.Config.
+	// KeepLogBytes and Restart are those of replica.Config.
 	KeepLogBytes uint64
+	Restart      func(reason error)
 	Log          *slog.Logger
 }
 
@@ -72,7 +73,7 @@ func Run(ctx context.Context, config Config) error {
 		n := &node{Config: config, listed: listed}
 		err := n.serve(ctx, founding)
 		// A disk that fails again at once is an operator's business.
-		if errors.Is(err, replica.ErrDamaged) && n.host != nil && time.Since(refilled) > refillAtMostEvery {
+		if errors.Is(err, replica.ErrDamaged) && n.host != nil && time.Since(refilled) > RefillAtMostEvery {
 			refilled = time.Now()
 		} else if !errors.Is(err, replica.ErrReseated) {
 			return err
@@ -113,7 +114,7 @@ func (n *node) serve(ctx context.Context, founding *pb.Cluster) (err error) {
 	shards := shard.Serve(n.router, n.outage, n.Log)
 	n.host, err = replica.Open(replica.Config{
 		Node: endpoint, FS: n.FS, Dir: n.Dir, Self: n.Advertise, Founding: founding, Latest: n.router.Refresh,
-		KeepLogBytes: n.KeepLogBytes, Log: n.Log,
+		KeepLogBytes: n.KeepLogBytes, Restart: n.Restart, Log: n.Log,
 		Machine: func(group *replica.Group) replica.Machine {
 			if group.ID() == realm.Timeline {
 				return line.Attach(group)

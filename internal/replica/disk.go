@@ -36,7 +36,10 @@ type disk struct {
 	identity     atomic.Pointer[pb.MetaIdentity] // Replaced, never changed.
 	identityTurn chan struct{}                   // Holds a token while nobody changes it.
 	condemned    atomic.Bool
-	recorded     chan struct{} // Closed once the directory says that it is condemned.
+	recorded     chan struct{} // Closed once the directory says that it is condemned, or that has failed.
+	unrecorded   error         // Why it has.
+
+	restart atomic.Pointer[func(error)] // Config.Restart, once the host is open.
 }
 
 func openDisk(life context.Context, config Config, fail func(error)) (*disk, error) {
@@ -104,7 +107,7 @@ func (d *disk) options(log *slog.Logger) *pebble.Options {
 		L0StopWritesThreshold:       64,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				_ = d.condemn(fmt.Sprintf("%s is corrupt: %v", info.Path, info.Details))
+				d.meetRot(fmt.Sprintf("%s is corrupt: %v", info.Path, info.Details))
 			},
 			// Pebble would try again, and a failed sync must not turn into a success.
 			BackgroundError: func(err error) {

@@ -83,6 +83,9 @@ type Config struct {
 	// KeepLogBytes is how much applied log a group keeps for members that lag,
 	// to spare them a state transfer. The default is 4 MiB.
 	KeepLogBytes uint64
+	// Restart, if set, is called when a read has met rot and the disk says so. It should
+	// begin the process anew. If it returns, a machine that made the read panics.
+	Restart func(reason error)
 
 	tableBytes uint64 // In place of maxTableBytes, so that a test can fill several.
 }
@@ -170,6 +173,9 @@ func Open(config Config) (*Host, error) {
 		return nil, errors.Join(fmt.Errorf("opening %s: %w", config.Dir, err), lock.Close())
 	}
 	h.disk.lock = lock
+	if config.Restart != nil {
+		h.disk.restart.Store(&config.Restart)
+	}
 	if id := h.Roster().Id; id != 0 {
 		h.announce(id)
 	}

@@ -175,16 +175,31 @@ func (d *disk) changeIdentity(change func(*pb.MetaIdentity) error) error {
 
 // condemn stops the host, and makes its next start an empty one.
 func (d *disk) condemn(reason string) error {
-	err := damaged("%s", reason)
+	err := d.recordDamage(reason)
+	d.fail(err)
+	return err
+}
+
+// meetRot is condemn for one who has read rot, and is about to panic with locks held
+// that nobody could release. Only a new process can follow that.
+func (d *disk) meetRot(reason string) {
+	err := d.recordDamage(reason)
+	if restart := d.restart.Load(); restart != nil && errors.Is(err, ErrDamaged) {
+		(*restart)(err)
+	}
+	d.fail(err)
+}
+
+// recordDamage returns ErrDamaged once the directory says so, whoever wrote that.
+func (d *disk) recordDamage(reason string) error {
 	if !d.condemned.Swap(true) {
-		if failure := d.writeFile(damagedFile, []byte(reason)); failure != nil {
-			err = fmt.Errorf("%s, and that cannot be recorded: %w", reason, failure)
-		}
-		d.fail(err)
+		d.unrecorded = d.writeFile(damagedFile, []byte(reason))
 		close(d.recorded)
 	}
-	<-d.recorded // The caller may be about to panic.
-	return err
+	if <-d.recorded; d.unrecorded != nil {
+		return fmt.Errorf("%s, and that cannot be recorded: %w", reason, d.unrecorded)
+	}
+	return damaged("%s", reason)
 }
 
 func setAside(config Config, reason error) error {

@@ -1,0 +1,76 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/lab/local"
+)
+
+func TestMetaThatReadsRotRecoversByItself(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Stores: 3, Shards: 1})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	defer cancel()
+	names := make([]string, 1000)
+	for i := range names {
+		names[i] = "/" + rand.Text()
+	}
+	eachName := func(do func(tree *client.FS, name string) error) {
+		c, err := client.Connect(ctx, client.Config{Metas: cluster.MetaAddresses()})
+		check(t, err)
+		var calls errgroup.Group
+		calls.SetLimit(32)
+		for _, name := range names {
+			calls.Go(func() error { return do(c.FS(), name) })
+		}
+		check(t, calls.Wait())
+		check(t, c.Close(ctx))
+	}
+	eachName(func(tree *client.FS, name string) error { return tree.Mkdir(ctx, name, 0o755) })
+
+	// A restart leaves its state in tables, and few of their blocks in memory.
+	victim := local.Node{Kind: local.Meta, Index: 1} // The shard's preferred leader.
+	check(t, cluster.Stop(victim))
+	check(t, cluster.Start(victim))
+	awaitHealth(t, "--dir", cluster.Dir)
+	pid, _ := cluster.Process(victim)
+	tables, err := filepath.Glob(cluster.DataDir(victim) + "/raft/state/*.sst")
+	check(t, err)
+	for _, table := range tables {
+		spoil(t, table)
+	}
+
+	labtest.Eventually(t, patience, func() error { // It reads the names once it leads again.
+		eachName(func(tree *client.FS, name string) error { _, err := tree.Stat(ctx, name); return err })
+		_, err := os.Stat(cluster.DataDir(victim) + "/damaged-1")
+		return err
+	})
+	awaitHealth(t, "--dir", cluster.Dir)
+	if now, _ := cluster.Process(victim); now != pid {
+		t.Errorf("it was process %d, and is %d", pid, now)
+	}
+	// The others cannot do without it now.
+	check(t, cluster.Kill(meta0))
+	eachName(func(tree *client.FS, name string) error { return tree.Rmdir(ctx, name) })
+}
+
+// spoil overwrites the first half of a file.
+func spoil(t *testing.T, path string) {
+	t.Helper()
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	check(t, err)
+	defer file.Close()
+	info, err := file.Stat()
+	check(t, err)
+	_, err = file.WriteAt(bytes.Repeat([]byte{'?'}, int(info.Size()/2)), 0)
+	check(t, err)
+}
