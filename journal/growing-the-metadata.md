@@ -83,3 +83,7 @@ machine share. In some 900 simulated pauses of an idle leader, another led after
 and 0.99 s at worst; with every tick it was 0.56 s and 0.90 s. A snapshot that had to wait for a
 shard's paused leader took 0.90 s in the median either way, and at worst 1.30 s against 1.21 s. Sleeping until a client comes
 would save more, but would start the election only when that client had lost patience. We did not build it.
+
+Each of a meta's two Pebbles also wakes every 100 ms to grant compactions. Without that, three idle metas used 0.74
+to 1.0% of a core, beside 1.17 to 1.36% with it (20 s, one run). That still misses the aim, and Pebble offers the
+switch only for its own tests, so it stays on.
