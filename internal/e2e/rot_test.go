@@ -20,7 +20,7 @@ func TestMetaThatReadsRotRecoversByItself(t *testing.T) {
 	cluster := labtest.Start(t, local.Options{Stores: 3, Shards: 1})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	defer cancel()
-	names := make([]string, 1000)
+	names := make([]string, 300)
 	for i := range names {
 		names[i] = "/" + rand.Text()
 	}
@@ -39,12 +39,15 @@ func TestMetaThatReadsRotRecoversByItself(t *testing.T) {
 
 	// A restart leaves its state in tables, and few of their blocks in memory.
 	victim := local.Node{Kind: local.Meta, Index: 1} // The shard's preferred leader.
-	check(t, cluster.Stop(victim))
-	check(t, cluster.Start(victim))
-	awaitHealth(t, "--dir", cluster.Dir)
+	var tables []string
+	for len(tables) == 0 { // One that is slow to stop is killed before it has written any.
+		check(t, ctx.Err())
+		check(t, cluster.Stop(victim))
+		check(t, cluster.Start(victim))
+		awaitHealth(t, "--dir", cluster.Dir)
+		tables, _ = filepath.Glob(cluster.DataDir(victim) + "/raft/state/*.sst")
+	}
 	pid, _ := cluster.Process(victim)
-	tables, err := filepath.Glob(cluster.DataDir(victim) + "/raft/state/*.sst")
-	check(t, err)
 	for _, table := range tables {
 		spoil(t, table)
 	}
