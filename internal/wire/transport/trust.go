@@ -66,13 +66,14 @@ type trust struct {
 }
 
 // config leaves checking certificates to us, since a role counts and no host's name.
-// Each end still proves that it has its certificate's key. Nothing is resumed: a
-// resumption would spare only the signatures (journal/tls.md).
+// Each end still proves that it has its certificate's key. On a large farm a save
+// often waits for a new connection, so the key exchange is a cheap one; resuming
+// sessions would gain little more (journal/tls.md).
 func (t *trust) config() *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{t.own.Certificate},
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
-		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		CurvePreferences: []tls.CurveID{tls.X25519}, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}
 }
 
