@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/realmfs/realmfs/internal/replica"
+	"github.com/realmfs/realmfs/internal/meta"
 	"github.com/realmfs/realmfs/internal/store/engine"
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
@@ -35,11 +35,11 @@ node refuses a peer or a disk with any other format, and says so.`,
 			if asJSON {
 				return printJSON(cmd, map[string]any{
 					"version": release(), "go": runtime.Version(),
-					"wire_format": transport.Version, "meta_format": replica.Format, "store_format": engine.Format,
+					"wire_format": transport.Version, "meta_format": meta.Format, "store_format": engine.Format,
 				})
 			}
 			cmd.Printf("realmfs %s, built with %s for %s\n", release(), runtime.Version(), runtime.GOARCH)
-			cmd.Printf("formats: wire %d, meta disk %d, store disk %d\n", transport.Version, replica.Format, engine.Format)
+			cmd.Printf("formats: wire %d, meta disk %d, store disk %d\n", transport.Version, meta.Format, engine.Format)
 			return nil
 		},
 	}

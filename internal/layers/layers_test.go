@@ -44,6 +44,7 @@ var mayImport = map[string][]string{
 	"internal/mount":   {"client", "internal/control"},
 	"internal/console": {"client", "internal/admin", "internal/frames"},
 	"internal/admin":   {"internal/replica"},
+	"internal/monitor": {"client", "internal/replica"},
 
 	"internal/lab": {
 		"client", "internal/admin", "internal/control", "internal/lab/history",
@@ -53,7 +54,7 @@ var mayImport = map[string][]string{
 	"internal/lab/history": nil,
 	"internal/cli": {
 		"client", "internal/admin", "internal/control", "internal/lab", "internal/lab/history",
-		"internal/console", "internal/frames", "internal/meta", "internal/mount", "internal/store", "internal/wire/transport",
+		"internal/console", "internal/frames", "internal/meta", "internal/monitor", "internal/mount", "internal/store", "internal/wire/transport",
 	},
 	"cmd":   {"internal/cli"},
 	"tools": nil,

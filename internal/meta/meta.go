@@ -25,6 +25,9 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
+// Format is the version of all that a meta node stores.
+const Format = replica.Format
+
 // DefaultReplaceAfter leaves a machine the time to reboot.
 const DefaultReplaceAfter = 5 * time.Minute
 

@@ -91,7 +91,7 @@ func FuzzIdentity(f *testing.F) {
 	addSeed(f, &pb.MetaIdentity{Roster: &pb.Cluster{Version: 3}})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		_, _ = decodeIdentity(body)
-		data := append(binary.BigEndian.AppendUint32(nil, formatVersion), body...)
+		data := append(binary.BigEndian.AppendUint32(nil, Format), body...)
 		data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 		if id, err := decodeIdentity(data); err == nil && id.Roster.Version != 0 && roster.Check(id.Roster) != nil {
 			t.Errorf("accepted %v", id)

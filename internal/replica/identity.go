@@ -35,7 +35,7 @@ import (
 //
 //	| version (4) | pb.MetaIdentity | CRC-32 of all before it (4) |
 const (
-	formatVersion = 4
+	Format = 4
 
 	dataDir      = "raft"
 	identityFile = "identity"
@@ -54,7 +54,7 @@ func damaged(format string, args ...any) error {
 }
 
 func encodeIdentity(id *pb.MetaIdentity) ([]byte, error) {
-	data, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint32(nil, formatVersion), id)
+	data, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint32(nil, Format), id)
 	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data)), err
 }
 
@@ -63,9 +63,9 @@ func decodeIdentity(data []byte) (*pb.MetaIdentity, error) {
 	if end < 4 || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) {
 		return nil, damaged("the identity file fails its checksum")
 	}
-	if version := binary.BigEndian.Uint32(data); version != formatVersion {
+	if version := binary.BigEndian.Uint32(data); version != Format {
 		return nil, fmt.Errorf("it has format version %d, and this program knows only version %d: run the release that wrote it",
-			version, formatVersion)
+			version, Format)
 	}
 	id := &pb.MetaIdentity{}
 	if proto.Unmarshal(data[4:end], id) != nil || id.Roster == nil || id.Roster.Version != 0 && roster.Check(id.Roster) != nil {

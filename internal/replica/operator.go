@@ -135,6 +135,3 @@ func (h *Host) meetEra(era *pb.Era) error {
 		return nil
 	})
 }
-
-// Format is the version of all that a meta node stores.
-const Format = formatVersion

@@ -27,7 +27,7 @@ import (
 //	frame     | kind (1) | lane (1) | method (2) | call (8) | cluster (8) | n (4) | m (4) | message (n) | bulk (m) |
 const (
 	magic      = "realmfs"
-	version    = 2
+	Version    = 2
 	withTLS    = 0x80
 	headerSize = 28
 )
@@ -127,8 +127,8 @@ func readGreeting(reader io.Reader, ours byte) error {
 	if string(greeting[:len(magic)]) != magic {
 		return fmt.Errorf("%w: the other end is not a realmfs node", errProtocol)
 	}
-	if theirs := greeting[len(magic)] &^ withTLS; theirs != version {
-		return fmt.Errorf("%w: the other end speaks version %d of the realmfs protocol, and this one version %d", errProtocol, theirs, version)
+	if theirs := greeting[len(magic)] &^ withTLS; theirs != Version {
+		return fmt.Errorf("%w: the other end speaks version %d of the realmfs protocol, and this one version %d", errProtocol, theirs, Version)
 	}
 	if theirs := greeting[len(magic)] & withTLS; theirs < ours {
 		return errPlain
@@ -151,7 +151,7 @@ type conn struct {
 func newConn(established net.Conn) *conn {
 	socket := newSocket(established)
 	c := &conn{socket: socket, reader: bufio.NewReaderSize(socket, readBuffer), turn: make(chan struct{}, 1)}
-	if _, err := socket.Write(append([]byte(magic), version)); err != nil {
+	if _, err := socket.Write(append([]byte(magic), Version)); err != nil {
 		socket.Close()
 	}
 	return c

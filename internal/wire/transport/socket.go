@@ -67,6 +67,3 @@ func (s socket) offer(p []byte) (rest []byte) {
 	})
 	return p[n:]
 }
-
-// Version is that of the protocol. Both ends must have the same.
-const Version = version

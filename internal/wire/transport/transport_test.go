@@ -131,7 +131,7 @@ func impostor(t *testing.T, says string) (address string, accepted <-chan net.Co
 	return listener.Addr().String(), sockets
 }
 
-const greeting = magic + string(rune(version))
+const greeting = magic + string(rune(Version))
 
 func TestAPeerOfAnotherKindIsNamed(t *testing.T) {
 	n := New()
