@@ -64,6 +64,7 @@ type Client struct {
 	staging chan struct{} // One token for each object that is being staged.
 
 	position atomic.Uint64 // The furthest that any server has told of (R3).
+	limited  atomic.Bool   // The cluster has had a quota.
 	holding  atomic.Int32  // len(holds), for Returned.
 
 	// mu guards the fields below, and every session, inode, change and File. The
@@ -205,7 +206,10 @@ func (c *Client) Session() uint64 {
 }
 
 // Space is the room for file data, after replication.
-type Space struct{ FreeBytes, CapacityBytes uint64 }
+type Space struct {
+	FreeBytes, CapacityBytes uint64
+	FreeFiles, CapacityFiles uint64 // 0 unless a quota limits them.
+}
 
 // StatFS returns the cluster's space as of the last heartbeat.
 func (c *Client) StatFS(context.Context) (Space, error) {

@@ -46,6 +46,8 @@ func (c *Client) dispatch(s *session) {
 			}
 			if err != nil {
 				c.lose(s, err)
+			} else if !s.ended {
+				c.learnLimits(s, batch, reply)
 			}
 			c.dispatch(s)
 		})

@@ -39,8 +39,10 @@ type inode struct {
 	doubted uint64
 
 	handles, writers int
-	unfinished       bool   // It has been made or changed since it last had no writers.
-	mark             uint64 // The number of the mark that it has at its shard, or 0.
+	unfinished       bool     // It has been made or changed since it last had no writers.
+	mark             uint64   // The number of the mark that it has at its shard, or 0.
+	quotas           []uint64 // Those that limit its bytes, as of its lease or its last commit.
+	asking           bool     // For those.
 	lease            lease
 	context          *pb.Context // The newest heard of.
 	changes          []*change   // Uncommitted, oldest first. Only while the lease is ours.

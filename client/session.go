@@ -49,6 +49,8 @@ type session struct {
 	finished map[realm.Shard][]*pb.Mark
 	told     signal
 
+	room map[uint64]int64 // In bytes, by the directory of a quota.
+
 	attending  map[realm.Shard]bool
 	lastTicket uint64
 	tickets    map[uint64]bool // In flight.
@@ -75,6 +77,7 @@ func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 	}
 	s := &session{
 		id: realm.Session(reply.Session), pass: reply.Pass, readOnly: reply.ReadOnly, abandoned: map[realm.Shard]uint64{},
+		room:      map[uint64]int64{},
 		attending: map[realm.Shard]bool{}, tickets: map[uint64]bool{}, finished: map[realm.Shard][]*pb.Mark{},
 	}
 	s.versions.Session, s.versions.Pass = s.id, s.pass
@@ -184,6 +187,9 @@ func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*
 		c.heard(change.Position)
 	}
 	c.stores.Update(reply.Map)
+	if reply.Limited {
+		c.limited.Store(true)
+	}
 	c.router.SetCrowd(reply.Sessions)
 	c.router.Learn(reply.Roster)
 	c.mu.Lock()

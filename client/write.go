@@ -33,6 +33,13 @@ type Write struct {
 	Caller uint64
 }
 
+func (w *Write) sizeAfter(size uint64) uint64 {
+	if w.Append || len(w.Data) == 0 {
+		return size + uint64(len(w.Data))
+	}
+	return max(size, uint64(w.Offset)+uint64(len(w.Data)))
+}
+
 // hold keeps the log from being cut inside a write().
 type hold struct {
 	caller uint64
@@ -96,7 +103,7 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		h.busy = true
 	}
 	f.giveWay(ctx, len(w.Data))
-	s, err := f.prepare(ctx, w.More)
+	s, err := f.prepareToGrow(ctx, w.More, w.sizeAfter)
 	if offset = uint64(w.Offset); w.Append {
 		offset = n.size()
 	}
@@ -122,6 +129,7 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 
 // record puts a write in the log, and stages the objects that it fills.
 func (c *Client) record(s *session, f *File, offset uint64, data []byte, pieces [][]byte) {
+	defer s.spend(f.inode, f.inode.size())
 	ch := c.change(s, f)
 	if pieces == nil {
 		pieces = [][]byte{ch.Copy(data)}
@@ -198,10 +206,11 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.endHold(f)
-	s, err := f.prepare(ctx, false)
+	s, err := f.prepareToGrow(ctx, false, func(uint64) uint64 { return size })
 	if err == nil && (mayShorten || size > f.inode.size()) {
-		ch := c.change(s, f)
+		was, ch := f.inode.size(), c.change(s, f)
 		ch.Truncate(size)
+		s.spend(f.inode, was)
 		for index := range ch.jobs {
 			if patch := ch.Patches[index]; patch == nil || !patch.Sent {
 				c.dropJob(s, ch, index)

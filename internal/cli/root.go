@@ -74,7 +74,7 @@ func newRoot() *cobra.Command {
 
 	add(groupNode, "The processes of a cluster:", newInit(), newMeta(), newStore(), newMount())
 
-	add(groupAdmin, "Looking after a cluster:", newStatus(), newFsck(), newClients(), newAudit(), newCredential(), newShards(), newMetas(), newStores(), newForceRecovery())
+	add(groupAdmin, "Looking after a cluster:", newStatus(), newFsck(), newQuota(), newClients(), newAudit(), newCredential(), newShards(), newMetas(), newStores(), newForceRecovery())
 
 	add(groupLab, "Measuring and testing:", newBench(), newFarm(), newTorture())
 

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// KeepIoctl carries the messages about holds, schedules, space and frames.
+	// KeepIoctl carries the messages about holds, schedules, quotas, space and frames.
 	KeepIoctl = Ioctl | 0x40
 
 	// So much fits in a message.
@@ -39,6 +39,8 @@ type keepMessage struct {
 	Pattern   []byte
 	// Entries has, for each: | flags | length of the name | name |
 	Entries []byte
+	Quota   client.Quota // The limits to set, or in Dir where to go on.
+	Quotas  []quota
 	More    bool
 }
 
@@ -91,6 +93,9 @@ type Keeper interface {
 	Schedules() ([]client.Schedule, error)
 	Exclusive(sequences []uint64) ([]uint64, error)
 	List(after string, limit int) (client.Page, error)
+	SetQuota(bytes, files uint64) error
+	Quotas() ([]client.Quota, error)
+	QuotasBelow(after uint64) (quotas []client.Quota, more bool, err error)
 }
 
 // ServeKeeper answers one message.
@@ -117,6 +122,8 @@ func ServeKeeper(message, answer []byte, dir Keeper) (err error) {
 		}
 	case opExclusive:
 		out.Numbers, err = dir.Exclusive(in.Numbers)
+	case opSetQuota, opQuotas, opQuotasBelow:
+		err = serveQuotas(in, &out, dir)
 	case opEntries:
 		var page client.Page
 		page, err = dir.List(string(in.Name), maxEntries)

@@ -219,12 +219,12 @@ func (r *request) dropPrivileges() error {
 func (f *fileSystem) StatFs(interrupt <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	space, err := f.client.StatFS(r.ctx)
+	space, err := f.client.SpaceAt(r.ctx, r.node.id)
 	const block = 4096
 	free := space.FreeBytes / block
-	// Inodes have no limit, which zero counts say by custom.
+	// Without a quota, inodes have no limit, which zero counts say by custom.
 	*out = fuse.StatfsOut{
-		Blocks: space.CapacityBytes / block, Bfree: free, Bavail: free,
+		Blocks: space.CapacityBytes / block, Bfree: free, Bavail: free, Files: space.CapacityFiles, Ffree: space.FreeFiles,
 		Bsize: block, Frsize: block, NameLen: realm.MaxName,
 	}
 	return r.status(err)

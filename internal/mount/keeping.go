@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"os"
 	"slices"
 	"syscall"
 
@@ -65,6 +66,21 @@ func (k keeper) Schedules() ([]client.Schedule, error) { return k.client.Schedul
 
 func (k keeper) Exclusive(sequences []uint64) ([]uint64, error) {
 	return k.client.Exclusive(k.ctx, sequences)
+}
+
+// SetQuota is for root, and for the user of a mount that serves nobody else. The
+// timeline also demands that the mount has an administrator's credential.
+func (k keeper) SetQuota(bytes, files uint64) error {
+	if !k.isRootOr(uint32(os.Geteuid())) {
+		return syscall.EPERM
+	}
+	return k.client.SetQuota(k.ctx, k.here(), bytes, files)
+}
+
+func (k keeper) Quotas() ([]client.Quota, error) { return k.client.Quotas(k.ctx, k.node.id) }
+
+func (k keeper) QuotasBelow(after uint64) ([]client.Quota, bool, error) {
+	return k.client.QuotasBelow(k.ctx, k.node.id, after)
 }
 
 // List asks for what stat would.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 
 	"google.golang.org/protobuf/proto"
@@ -170,7 +171,8 @@ func (u *update) unprepare(id realm.Session) {
 // snapshot sees all of the operation or none of it.
 func (u *update) decided(decision *pb.Decision) {
 	for _, move := range decision.Moves {
-		u.Move(move)
+		// A directory that is made or removed is empty, and the decision names the shards below any other.
+		u.moveDir(move, decision.Made == nil && move.Parent != 0 && slices.Contains(decision.Shards, uint32(u.id)))
 	}
 	id := realm.Session(decision.Attempt.Session)
 	session, held := u.sessions[id], u.prepared[id]

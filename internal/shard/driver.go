@@ -22,6 +22,9 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	if err := l.guardHolders(ctx, request); err != nil {
 		return nil, err
 	}
+	if l.machine.meter.Any() {
+		l.screen(ctx, request.Steps)
+	}
 	var (
 		done    *answer
 		err     error
@@ -50,7 +53,12 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 		}
 	}
 	reply := &pb.CommitReply{Outcomes: done.outcomes}
-	l.group.View(func(pebble.Reader) { reply.Position = l.machine.totals.Position })
+	l.group.View(func(state pebble.Reader) {
+		if reply.Position, reply.Limited = l.machine.totals.Position, l.machine.meter.Any(); reply.Limited {
+			reply.Limits = l.outcomeLimits(l.machine.records.Read(state), done.outcomes)
+			l.reviewUsage()
+		}
+	})
 	for _, outcome := range done.outcomes {
 		for _, inode := range outcome.Inodes {
 			if inode.Writer == request.Header.Session {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/shard/quota"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/warrant"
@@ -43,6 +44,7 @@ type leader struct {
 	guests   *guests
 	courier  courier
 	closed   closedFiles
+	accounts accounts
 
 	preparedTicks map[*pb.Prepared]int // Only abortStalled uses this.
 	firstOrphan   kv.Key               // None comes before it. Only reap uses this.
@@ -56,6 +58,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		Service: s, ctx: ctx, term: term, firstOrphan: s.machine.keys.orphans,
 		courier: courier{sent: map[queueID]uint64{}, removed: map[queueID]uint64{}, busy: map[queueID]bool{}},
 	}
+	l.accounts.book, l.accounts.wake = quota.NewBook(term), make(chan struct{}, 1)
 	s.group.View(func(pebble.Reader) {
 		l.position.Store(s.machine.totals.Position)
 		l.guests = newGuests(s.machine)
@@ -66,9 +69,10 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	l.tasks.Go(l.trim)
 	l.tasks.Go(func() { l.guests.tellPushed(ctx) })
 	// These are apart because each may wait for other nodes.
-	l.tasks.Go(func() { l.everyTick(l.noteIndex, l.sendNotices) })
+	l.tasks.Go(func() { l.everyTick(l.noteIndex, l.shareUsage, l.sendNotices) })
 	l.tasks.Go(func() { l.everyTick(l.abortStalled, l.tendGuests) })
 	l.tasks.Go(func() { l.everyTick(l.removeMarks) })
+	l.tasks.Go(l.keepCounting)
 	l.everyTick(l.reap)
 	l.tasks.Wait()
 }
@@ -124,6 +128,7 @@ func (l *leader) follow() {
 		l.group.View(func(state pebble.Reader) {
 			l.position.Store(l.machine.totals.Position)
 			l.pushContexts(state, news.Events)
+			l.reviewUsage()
 			l.guests.announce(l.machine.totals.Voided)
 		})
 	}

@@ -22,6 +22,7 @@
 //	q store releases index     pb.Notices that the store has not yet confirmed
 //	j number                   pb.Restore: a rollback or a clone that is under way
 //	W                          the cluster's secret (see package warrant)
+//	Q dir                      pb.Quota: its limits
 //	m ...                      the cluster map (see package saved)
 package shard
 
@@ -37,6 +38,7 @@ import (
 	"github.com/realmfs/realmfs/internal/placement/saved"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/replica"
+	"github.com/realmfs/realmfs/internal/shard/quota"
 	"github.com/realmfs/realmfs/internal/shard/records"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -50,7 +52,7 @@ const trimBudget = 32
 type keys struct {
 	records, totals, sessions, prepared, leases, marks, locks, lockers, orphans, queues, cluster, restores kv.Key
 
-	secret kv.Key
+	secret, quotas kv.Key
 }
 
 // Machine is a shard's replicated state.
@@ -68,6 +70,7 @@ type Machine struct {
 	cluster  *placement.Map
 	restores map[uint64]*pb.Restore
 	secret   []byte
+	meter    quota.Meter
 }
 
 // lease is a copy of what a leased inode says, so that a snapshot can find its
@@ -83,7 +86,7 @@ func NewMachine(id realm.Shard) *Machine {
 	return &Machine{id: id, keys: keys{
 		records: p.Byte('r'), totals: p.Byte('c'), sessions: p.Byte('s'), prepared: p.Byte('p'), leases: p.Byte('l'),
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
-		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'),
+		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'),
 	}}
 }
 
@@ -109,6 +112,7 @@ func (m *Machine) load(state pebble.Reader) {
 	m.loadMarks(state)
 	m.loadQueues(state)
 	m.loadRestores(state)
+	m.loadQuotas(state)
 	m.cluster = saved.Map(state, m.keys.cluster)
 }
 
@@ -134,6 +138,7 @@ func (m *Machine) Apply(state *pebble.Batch, index uint64, encoded []byte) any {
 	m.totals.Index = index
 	u := &update{Machine: m, Writer: m.records.Write(state, realm.Position(m.totals.Position)), state: state}
 	defer u.finish()
+	u.watchInodes()
 	command := kv.Decode[pb.ShardCommand](encoded)
 	for _, mark := range command.Finished {
 		u.unmark(realm.Session(mark.Session), realm.Ino(mark.Ino), mark.Number)
@@ -191,6 +196,8 @@ func (u *update) advance(events []*pb.Event) {
 			u.CreateSnapshot(what.Created)
 		case *pb.Event_Deleted:
 			u.DeleteSnapshot(realm.Position(what.Deleted))
+		case *pb.Event_Quota:
+			u.setQuota(what.Quota)
 		case *pb.Event_Held:
 			u.AmendSnapshot(what.Held)
 		case *pb.Event_Opened:

@@ -240,6 +240,9 @@ func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *
 			ContextClones: m.totals.ContextClones, LateClones: m.totals.LateClones,
 			Leases: uint64(len(m.leases)), Undecided: uint64(len(m.prepared)),
 		}
+		for _, marked := range m.marks {
+			status.Leases += uint64(len(marked))
+		}
 		for id, q := range m.queues {
 			if id.releases {
 				status.TrimBacklog += q.versions

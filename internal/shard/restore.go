@@ -32,7 +32,7 @@ func (m *Machine) loadRestores(state pebble.Reader) {
 // which is no loss: nothing of it can be in a frozen tree.
 func (u *update) restoring(news *pb.Restoring) {
 	for _, move := range news.Moves {
-		u.Move(move)
+		u.moveDir(move, true)
 	}
 	job := news.Restore
 	if job == nil {

@@ -33,6 +33,9 @@ func (u *update) seed(page *pb.Seed) {
 	for _, session := range page.Sessions {
 		kv.Put(u.state, u.keys.sessions.Uint(session.Id), &pb.ShardSession{Decided: session.Decided})
 	}
+	for _, quota := range page.Quotas {
+		kv.Put(u.state, u.keys.quotas.Uint(quota.Dir), quota)
+	}
 	for _, record := range page.Map {
 		saved.Change(u.state, u.keys.cluster, record)
 	}

@@ -59,6 +59,8 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.Named, (*leader).named)
 	handle(d, wire.ShardStatus, (*leader).status)
 	handle(d, wire.Exclusive, (*leader).exclusive)
+	handle(d, wire.Quotas, (*leader).quotas)
+	handle(d, wire.Usage, (*leader).usage)
 	handle(d, wire.Audit, (*leader).audit)
 	handle(d, wire.Edits, (*leader).edits)
 	handle(d, wire.ChangedInodes, (*leader).changedInodes)

@@ -78,7 +78,7 @@ func (u update) reshape(decision *pb.Decision) {
 		// not answered until they know of the move.
 		decision.Shards = union(decision.Shards, dir.Shards)
 		if dir.Parent, dir.Name = move.Parent, move.Name; dir.Parent == 0 {
-			kv.Delete(u.state, dirKeys.Uint(move.Dir))
+			u.removeDir(move.Dir)
 			continue
 		}
 		kv.Put(u.state, dirKeys.Uint(move.Dir), dir)
@@ -87,6 +87,11 @@ func (u update) reshape(decision *pb.Decision) {
 	for _, reach := range decision.Reaches {
 		u.extend(reach.Dir, []uint32{reach.Shard})
 	}
+}
+
+func (u update) removeDir(dir uint64) {
+	kv.Delete(u.state, dirKeys.Uint(dir))
+	u.dropQuota(dir)
 }
 
 func (u update) placeUnder(parent uint64) realm.Shard {

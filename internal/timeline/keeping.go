@@ -121,7 +121,11 @@ func (l *leader) keep(ctx context.Context, request *pb.KeepRequest) (*pb.KeepRep
 		}
 		add.Path = nil
 	}
-	outcome, err := propose[pb.SnapshotOutcome](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Keep{Keep: request}})
+	return l.commitKept(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Keep{Keep: request}})
+}
+
+func (l *leader) commitKept(ctx context.Context, command *pb.TimelineCommand) (*pb.KeepReply, error) {
+	outcome, err := propose[pb.SnapshotOutcome](ctx, l, command)
 	if err != nil {
 		return nil, err
 	}

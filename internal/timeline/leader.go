@@ -234,6 +234,7 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 		defer l.mu.Unlock()
 		reply = &pb.HeartbeatReply{
 			Map:       l.machine.cluster.Since(realm.Position(request.MapPosition)),
+			Limited:   l.machine.totals.Quotas > 0,
 			FreeBytes: l.free, CapacityBytes: l.capacity, Sessions: uint32(len(l.machine.sessions)), Roster: l.machine.rosterAfter(request.RosterVersion),
 		}
 		l.saves.Add(time.Now(), request.Saves)

@@ -23,6 +23,7 @@
 //	a shelf              how many deeds it has ever had
 //	a shelf place        a deed's number
 //	w                    the cluster's secret (see package warrant)
+//	Q dir                pb.Quota
 //	R                    pb.Cluster: the roster of meta nodes
 package timeline
 
@@ -56,6 +57,7 @@ var (
 	deedKeys     = prefix.Byte('A')
 	shelfKeys    = prefix.Byte('a')
 	secretKey    = prefix.Byte('w')
+	quotaKeys    = prefix.Byte('Q')
 	rosterKey    = prefix.Byte('R')
 )
 
@@ -139,6 +141,8 @@ func (m *Machine) Apply(state *pebble.Batch, _ uint64, encoded []byte) any {
 		u.stepRestore(what.RestoreStep)
 	case *pb.TimelineCommand_Keep:
 		return u.once(what.Keep.Ticket, func() *pb.SnapshotOutcome { return u.keep(what.Keep) })
+	case *pb.TimelineCommand_Quota:
+		return u.once(what.Quota.Ticket, func() *pb.SnapshotOutcome { return u.setQuota(what.Quota.Quota) })
 	case *pb.TimelineCommand_Chore:
 		return u.chore(what.Chore)
 	case *pb.TimelineCommand_Decide:

@@ -146,7 +146,7 @@ func (u update) editTree(edit *pb.TreeEdit) *pb.Decision_Move {
 		u.extend(edit.Dir, []uint32{edit.Shard})
 		return nil
 	case pb.TreeEdit_REMOVE:
-		kv.Delete(u.state, dirKeys.Uint(edit.Dir))
+		u.removeDir(edit.Dir)
 		return &pb.Decision_Move{Dir: edit.Dir}
 	case pb.TreeEdit_MOVE:
 		dir = cmp.Or(readDir(u.state, edit.Dir), dir)

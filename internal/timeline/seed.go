@@ -69,6 +69,8 @@ func sow(page *pb.Seed, key kv.Key, value []byte) bool {
 		page.Snapshots = append(page.Snapshots, kv.Decode[pb.Snapshot](value))
 	case bytes.HasPrefix(key, sessionKeys):
 		page.Sessions = append(page.Sessions, &pb.Seed_Session{Id: key.LastUint(), Decided: kv.Decode[pb.TimelineSession](value).Decided})
+	case bytes.HasPrefix(key, quotaKeys):
+		page.Quotas = append(page.Quotas, kv.Decode[pb.Quota](value))
 	case bytes.HasPrefix(key, mapKeys):
 		page.Map = append(page.Map, kv.Decode[pb.MapChange](value))
 	default:

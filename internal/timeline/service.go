@@ -66,6 +66,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.ArrangeStores, (*leader).arrangeStores)
 	handle(s, wire.Restore, (*leader).restore)
 	handle(s, wire.Keep, (*leader).keep)
+	handle(s, wire.SetQuota, (*leader).setQuota)
 	handle(s, wire.Schedules, (*leader).schedules)
 	handle(s, wire.Catalog, (*leader).catalog)
 	handle(s, wire.SaveTimes, (*leader).saveTimes)

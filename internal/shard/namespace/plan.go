@@ -45,20 +45,27 @@ func (p *Plan) Local() bool { return len(p.Parts) == 1 && len(p.Moves) == 0 }
 func For(step *pb.Step, view View) (*Plan, error) {
 	plan := &Plan{Parts: map[realm.Shard]*pb.Part{}, time: step.Time}
 	plan.part(wire.Home(step))
+	var err error
 	switch op := step.Op.(type) {
 	case *pb.Step_Changes:
 		plan.changes(op.Changes)
 		return plan, nil
 	case *pb.Step_Make:
-		return plan, plan.make(op.Make, view)
+		err = plan.make(op.Make, view)
 	case *pb.Step_Link:
-		return plan, plan.link(op.Link, view)
+		err = plan.link(op.Link, view)
 	case *pb.Step_Remove:
-		return plan, plan.remove(op.Remove, view)
+		err = plan.remove(op.Remove, view)
 	case *pb.Step_Rename:
-		return plan, plan.rename(op.Rename, view)
+		err = plan.rename(op.Rename, view)
+	default:
+		return nil, wire.Refused(syscall.EINVAL)
 	}
-	return nil, wire.Refused(syscall.EINVAL)
+	// It comes last, since an open with O_CREAT must still learn that its file exists.
+	if err == nil && step.OverQuota {
+		err = wire.Refused(syscall.EDQUOT)
+	}
+	return plan, err
 }
 
 func (p *Plan) part(shard realm.Shard) *pb.Part {

@@ -85,6 +85,16 @@ func (r Reader) Under(dir, ancestor realm.Ino) bool {
 	return dir != 0
 }
 
+// Path returns where a directory is now.
+func (r Reader) Path(dir realm.Ino) []byte {
+	var names [][]byte
+	for l := r.link(dir); l.TreeLink != nil; l = r.link(realm.Ino(l.Parent)) {
+		names = append(names, l.Name)
+	}
+	slices.Reverse(names)
+	return append([]byte("/"), bytes.Join(names, []byte("/"))...)
+}
+
 // Holders returns the live snapshots that hold a directory, oldest first.
 func (r Reader) Holders(dir realm.Ino) []*pb.Snapshot {
 	sequences := r.table.Holders(r, dir, realm.Span{Died: realm.Forever})

@@ -260,6 +260,17 @@ func (r Reader) Inode(ino realm.Ino, at realm.Position) *pb.Inode {
 	return decode[pb.Inode](r.at(inodeKind, idOf(ino), at))
 }
 
+// Inodes yields all live inodes.
+func (r Reader) Inodes() iter.Seq[*pb.Inode] {
+	return func(yield func(*pb.Inode) bool) {
+		for _, v := range kv.Under(r.state, r.liveKey(inodeKind, nil)) {
+			if !yield(decode[pb.Inode](v)) {
+				return
+			}
+		}
+	}
+}
+
 // Entry returns what a name in a directory leads to, or nil.
 func (r Reader) Entry(dir realm.Ino, name []byte, at realm.Position) *pb.Entry {
 	entry := decode[pb.Entry](r.at(entryKind, idOf(dir).Bytes(name), at))

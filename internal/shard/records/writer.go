@@ -20,6 +20,8 @@ type Writer struct {
 	Now realm.Position
 	// Released collects the data versions that no record names any more.
 	Released []*pb.Version
+	// Watch, if set, sees each inode before it is stored, with its last state or nil.
+	Watch func(was, now *pb.Inode)
 
 	recounted []realm.Position
 }
@@ -99,6 +101,11 @@ func (w *Writer) Edit(ino realm.Ino) *pb.Inode {
 
 // Put stores an inode, new or from Edit.
 func (w *Writer) Put(inode *pb.Inode) {
+	if w.Watch != nil && inode.Revision == 0 {
+		w.Watch(nil, inode)
+	} else if w.Watch != nil {
+		w.Watch(w.Inode(realm.Ino(inode.Ino), realm.Live), inode)
+	}
 	inode.Revision++
 	w.put(inodeKind, idOf(realm.Ino(inode.Ino)), inode)
 }

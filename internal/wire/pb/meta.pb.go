@@ -38,6 +38,7 @@ type Event struct {
 	//	*Event_Decision
 	//	*Event_Map
 	//	*Event_Restoring
+	//	*Event_Quota
 	//	*Event_Held
 	What          isEvent_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
@@ -158,6 +159,15 @@ func (x *Event) GetRestoring() *Restoring {
 	return nil
 }
 
+func (x *Event) GetQuota() *Quota {
+	if x != nil {
+		if x, ok := x.What.(*Event_Quota); ok {
+			return x.Quota
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetHeld() *Snapshot {
 	if x != nil {
 		if x, ok := x.What.(*Event_Held); ok {
@@ -199,6 +209,10 @@ type Event_Restoring struct {
 	Restoring *Restoring `protobuf:"bytes,40,opt,name=restoring,proto3,oneof"`
 }
 
+type Event_Quota struct {
+	Quota *Quota `protobuf:"bytes,80,opt,name=quota,proto3,oneof"` // Without limits, it is removed.
+}
+
 type Event_Held struct {
 	Held *Snapshot `protobuf:"bytes,50,opt,name=held,proto3,oneof"` // Its hold was set or released.
 }
@@ -216,6 +230,8 @@ func (*Event_Decision) isEvent_What() {}
 func (*Event_Map) isEvent_What() {}
 
 func (*Event_Restoring) isEvent_What() {}
+
+func (*Event_Quota) isEvent_What() {}
 
 func (*Event_Held) isEvent_What() {}
 
@@ -829,6 +845,7 @@ type Seed struct {
 	Snapshots     []*Snapshot            `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Sessions      []*Seed_Session        `protobuf:"bytes,5,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	Map           []*MapChange           `protobuf:"bytes,6,rep,name=map,proto3" json:"map,omitempty"`
+	Quotas        []*Quota               `protobuf:"bytes,80,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -901,6 +918,13 @@ func (x *Seed) GetSessions() []*Seed_Session {
 func (x *Seed) GetMap() []*MapChange {
 	if x != nil {
 		return x.Map
+	}
+	return nil
+}
+
+func (x *Seed) GetQuotas() []*Quota {
+	if x != nil {
+		return x.Quotas
 	}
 	return nil
 }
@@ -1030,6 +1054,7 @@ type TimelineCommand struct {
 	//	*TimelineCommand_Keep
 	//	*TimelineCommand_Chore
 	//	*TimelineCommand_Secret
+	//	*TimelineCommand_Quota
 	//	*TimelineCommand_Roster
 	What          isTimelineCommand_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
@@ -1204,6 +1229,15 @@ func (x *TimelineCommand) GetSecret() []byte {
 	return nil
 }
 
+func (x *TimelineCommand) GetQuota() *SetQuotaRequest {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_Quota); ok {
+			return x.Quota
+		}
+	}
+	return nil
+}
+
 func (x *TimelineCommand) GetRoster() *Cluster {
 	if x != nil {
 		if x, ok := x.What.(*TimelineCommand_Roster); ok {
@@ -1269,6 +1303,10 @@ type TimelineCommand_Secret struct {
 	Secret []byte `protobuf:"bytes,71,opt,name=secret,proto3,oneof"` // Ignored unless it is the first.
 }
 
+type TimelineCommand_Quota struct {
+	Quota *SetQuotaRequest `protobuf:"bytes,80,opt,name=quota,proto3,oneof"`
+}
+
 type TimelineCommand_Roster struct {
 	Roster *Cluster `protobuf:"bytes,30,opt,name=roster,proto3,oneof"` // Ignored unless its version is higher.
 }
@@ -1299,6 +1337,8 @@ func (*TimelineCommand_Chore) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Secret) isTimelineCommand_What() {}
 
+func (*TimelineCommand_Quota) isTimelineCommand_What() {}
+
 func (*TimelineCommand_Roster) isTimelineCommand_What() {}
 
 type TimelineTotals struct {
@@ -1312,6 +1352,7 @@ type TimelineTotals struct {
 	Restores      uint64                 `protobuf:"varint,40,opt,name=restores,proto3" json:"restores,omitempty"`
 	Deeds         uint64                 `protobuf:"varint,75,opt,name=deeds,proto3" json:"deeds,omitempty"`   // The last number given out.
 	Frozen        uint64                 `protobuf:"varint,41,opt,name=frozen,proto3" json:"frozen,omitempty"` // When the last of those began.
+	Quotas        uint64                 `protobuf:"varint,80,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1405,6 +1446,13 @@ func (x *TimelineTotals) GetDeeds() uint64 {
 func (x *TimelineTotals) GetFrozen() uint64 {
 	if x != nil {
 		return x.Frozen
+	}
+	return 0
+}
+
+func (x *TimelineTotals) GetQuotas() uint64 {
+	if x != nil {
+		return x.Quotas
 	}
 	return 0
 }
@@ -2896,7 +2944,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\arealmfs\x1a\rkeeping.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\x82\x03\n" +
+	"meta.proto\x12\arealmfs\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xaa\x03\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12-\n" +
@@ -2906,7 +2954,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x05ended\x18\x06 \x01(\x04H\x00R\x05ended\x12/\n" +
 	"\bdecision\x18\a \x01(\v2\x11.realmfs.DecisionH\x00R\bdecision\x12&\n" +
 	"\x03map\x18\b \x01(\v2\x12.realmfs.MapChangeH\x00R\x03map\x122\n" +
-	"\trestoring\x18( \x01(\v2\x12.realmfs.RestoringH\x00R\trestoring\x12'\n" +
+	"\trestoring\x18( \x01(\v2\x12.realmfs.RestoringH\x00R\trestoring\x12&\n" +
+	"\x05quota\x18P \x01(\v2\x0e.realmfs.QuotaH\x00R\x05quota\x12'\n" +
 	"\x04held\x182 \x01(\v2\x11.realmfs.SnapshotH\x00R\x04heldB\x06\n" +
 	"\x04what\"e\n" +
 	"\tRestoring\x12*\n" +
@@ -2966,14 +3015,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x06Events\x12&\n" +
 	"\x06events\x18\x01 \x03(\v2\x0e.realmfs.EventR\x06events\x12!\n" +
 	"\x04seed\x18\x02 \x01(\v2\r.realmfs.SeedR\x04seed\x12\x16\n" +
-	"\x06secret\x18F \x01(\fR\x06secret\"\x85\x03\n" +
+	"\x06secret\x18F \x01(\fR\x06secret\"\xad\x03\n" +
 	"\x04Seed\x12&\n" +
 	"\x04from\x18\x01 \x01(\v2\x12.realmfs.Seed.MarkR\x04from\x12\"\n" +
 	"\x02to\x18\x02 \x01(\v2\x12.realmfs.Seed.MarkR\x02to\x12*\n" +
 	"\x04dirs\x18\x03 \x03(\v2\x16.realmfs.Decision.MoveR\x04dirs\x12/\n" +
 	"\tsnapshots\x18\x04 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x121\n" +
 	"\bsessions\x18\x05 \x03(\v2\x15.realmfs.Seed.SessionR\bsessions\x12$\n" +
-	"\x03map\x18\x06 \x03(\v2\x12.realmfs.MapChangeR\x03map\x1a4\n" +
+	"\x03map\x18\x06 \x03(\v2\x12.realmfs.MapChangeR\x03map\x12&\n" +
+	"\x06quotas\x18P \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x1a4\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x1aE\n" +
@@ -2985,7 +3035,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
 	"\fFlushRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xaf\x06\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xe1\x06\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
 	"\x06caller\x18F \x01(\v2\x0f.realmfs.HolderR\x06caller\x121\n" +
@@ -3001,12 +3051,13 @@ const file_meta_proto_rawDesc = "" +
 	"\frestore_step\x18) \x01(\v2\x14.realmfs.RestoreStepH\x00R\vrestoreStep\x12*\n" +
 	"\x04keep\x182 \x01(\v2\x14.realmfs.KeepRequestH\x00R\x04keep\x12&\n" +
 	"\x05chore\x183 \x01(\v2\x0e.realmfs.ChoreH\x00R\x05chore\x12\x18\n" +
-	"\x06secret\x18G \x01(\fH\x00R\x06secret\x12*\n" +
+	"\x06secret\x18G \x01(\fH\x00R\x06secret\x120\n" +
+	"\x05quota\x18P \x01(\v2\x18.realmfs.SetQuotaRequestH\x00R\x05quota\x12*\n" +
 	"\x06roster\x18\x1e \x01(\v2\x10.realmfs.ClusterH\x00R\x06roster\x1aH\n" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
 	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06changeB\x06\n" +
-	"\x04what\"\x88\x02\n" +
+	"\x04what\"\xa0\x02\n" +
 	"\x0eTimelineTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
@@ -3018,7 +3069,8 @@ const file_meta_proto_rawDesc = "" +
 	"\tschedules\x182 \x01(\x04R\tschedules\x12\x1a\n" +
 	"\brestores\x18( \x01(\x04R\brestores\x12\x14\n" +
 	"\x05deeds\x18K \x01(\x04R\x05deeds\x12\x16\n" +
-	"\x06frozen\x18) \x01(\x04R\x06frozen\"\xa4\x01\n" +
+	"\x06frozen\x18) \x01(\x04R\x06frozen\x12\x16\n" +
+	"\x06quotas\x18P \x01(\x04R\x06quotas\"\xa4\x01\n" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
@@ -3151,30 +3203,32 @@ var file_meta_proto_goTypes = []any{
 	(*Snapshot)(nil),                       // 37: realmfs.Snapshot
 	(*Empty)(nil),                          // 38: realmfs.Empty
 	(*MapChange)(nil),                      // 39: realmfs.MapChange
-	(*Restore)(nil),                        // 40: realmfs.Restore
-	(*Inode)(nil),                          // 41: realmfs.Inode
-	(*Changes)(nil),                        // 42: realmfs.Changes
-	(*Header)(nil),                         // 43: realmfs.Header
-	(*Holder)(nil),                         // 44: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 45: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 46: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 47: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 48: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 49: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 50: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 51: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 52: realmfs.KeepRequest
-	(*Chore)(nil),                          // 53: realmfs.Chore
-	(*Cluster)(nil),                        // 54: realmfs.Cluster
-	(*Session)(nil),                        // 55: realmfs.Session
-	(*Schedule)(nil),                       // 56: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 57: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 58: realmfs.EditsRequest
-	(*Mark)(nil),                           // 59: realmfs.Mark
-	(*Outcome)(nil),                        // 60: realmfs.Outcome
-	(*Claims)(nil),                         // 61: realmfs.Claims
-	(*Lock)(nil),                           // 62: realmfs.Lock
-	(*Entry)(nil),                          // 63: realmfs.Entry
+	(*Quota)(nil),                          // 40: realmfs.Quota
+	(*Restore)(nil),                        // 41: realmfs.Restore
+	(*Inode)(nil),                          // 42: realmfs.Inode
+	(*Changes)(nil),                        // 43: realmfs.Changes
+	(*Header)(nil),                         // 44: realmfs.Header
+	(*Holder)(nil),                         // 45: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 46: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 47: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 48: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 49: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 50: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 51: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 52: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 53: realmfs.KeepRequest
+	(*Chore)(nil),                          // 54: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 55: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 56: realmfs.Cluster
+	(*Session)(nil),                        // 57: realmfs.Session
+	(*Schedule)(nil),                       // 58: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 59: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 60: realmfs.EditsRequest
+	(*Mark)(nil),                           // 61: realmfs.Mark
+	(*Outcome)(nil),                        // 62: realmfs.Outcome
+	(*Claims)(nil),                         // 63: realmfs.Claims
+	(*Lock)(nil),                           // 64: realmfs.Lock
+	(*Entry)(nil),                          // 65: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
 	37, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
@@ -3182,76 +3236,79 @@ var file_meta_proto_depIdxs = []int32{
 	3,  // 2: realmfs.Event.decision:type_name -> realmfs.Decision
 	39, // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	1,  // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	37, // 5: realmfs.Event.held:type_name -> realmfs.Snapshot
-	40, // 6: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	25, // 7: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	2,  // 8: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	25, // 9: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	41, // 10: realmfs.Decision.made:type_name -> realmfs.Inode
-	26, // 11: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	27, // 12: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	28, // 13: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	42, // 14: realmfs.Part.changes:type_name -> realmfs.Changes
-	2,  // 15: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	4,  // 16: realmfs.Prepared.part:type_name -> realmfs.Part
-	43, // 17: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	5,  // 18: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	29, // 19: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	0,  // 20: realmfs.Events.events:type_name -> realmfs.Event
-	10, // 21: realmfs.Events.seed:type_name -> realmfs.Seed
-	29, // 22: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	29, // 23: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	25, // 24: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	37, // 25: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	30, // 26: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	39, // 27: realmfs.Seed.map:type_name -> realmfs.MapChange
-	43, // 28: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	44, // 29: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	45, // 30: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	46, // 31: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	47, // 32: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	48, // 33: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	3,  // 34: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	49, // 35: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	31, // 36: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	50, // 37: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	51, // 38: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	52, // 39: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	53, // 40: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	54, // 41: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	55, // 42: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	2,  // 43: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	37, // 44: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	11, // 45: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	56, // 46: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	44, // 47: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	9,  // 48: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	57, // 49: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	5,  // 50: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	32, // 51: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	34, // 52: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	38, // 53: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
-	35, // 54: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	58, // 55: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	59, // 56: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	29, // 57: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	60, // 58: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	11, // 59: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	2,  // 60: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	61, // 61: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	62, // 62: realmfs.Locks.locks:type_name -> realmfs.Lock
-	41, // 63: realmfs.Remains.inode:type_name -> realmfs.Inode
-	44, // 64: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	63, // 65: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	2,  // 66: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	39, // 67: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	33, // 68: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	36, // 69: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	40, // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	37, // 6: realmfs.Event.held:type_name -> realmfs.Snapshot
+	41, // 7: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	25, // 8: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	2,  // 9: realmfs.Decision.attempt:type_name -> realmfs.Attempt
+	25, // 10: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	42, // 11: realmfs.Decision.made:type_name -> realmfs.Inode
+	26, // 12: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	27, // 13: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	28, // 14: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	43, // 15: realmfs.Part.changes:type_name -> realmfs.Changes
+	2,  // 16: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	4,  // 17: realmfs.Prepared.part:type_name -> realmfs.Part
+	44, // 18: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	5,  // 19: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	29, // 20: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	0,  // 21: realmfs.Events.events:type_name -> realmfs.Event
+	10, // 22: realmfs.Events.seed:type_name -> realmfs.Seed
+	29, // 23: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	29, // 24: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	25, // 25: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	37, // 26: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	30, // 27: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	39, // 28: realmfs.Seed.map:type_name -> realmfs.MapChange
+	40, // 29: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	44, // 30: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	45, // 31: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	46, // 32: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	47, // 33: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	48, // 34: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	49, // 35: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	3,  // 36: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	50, // 37: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	31, // 38: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	51, // 39: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	52, // 40: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	53, // 41: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	54, // 42: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	55, // 43: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	56, // 44: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	57, // 45: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	2,  // 46: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	37, // 47: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	11, // 48: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	58, // 49: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	45, // 50: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	9,  // 51: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	59, // 52: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	5,  // 53: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	32, // 54: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	34, // 55: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	38, // 56: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
+	35, // 57: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	60, // 58: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	61, // 59: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	29, // 60: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	62, // 61: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	11, // 62: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	2,  // 63: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	63, // 64: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	64, // 65: realmfs.Locks.locks:type_name -> realmfs.Lock
+	42, // 66: realmfs.Remains.inode:type_name -> realmfs.Inode
+	45, // 67: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	65, // 68: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	2,  // 69: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	39, // 70: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	33, // 71: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	36, // 72: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3260,6 +3317,7 @@ func file_meta_proto_init() {
 		return
 	}
 	file_keeping_proto_init()
+	file_quota_proto_init()
 	file_restore_proto_init()
 	file_shard_proto_init()
 	file_timeline_proto_init()
@@ -3272,6 +3330,7 @@ func file_meta_proto_init() {
 		(*Event_Decision)(nil),
 		(*Event_Map)(nil),
 		(*Event_Restoring)(nil),
+		(*Event_Quota)(nil),
 		(*Event_Held)(nil),
 	}
 	file_meta_proto_msgTypes[13].OneofWrappers = []any{
@@ -3288,6 +3347,7 @@ func file_meta_proto_init() {
 		(*TimelineCommand_Keep)(nil),
 		(*TimelineCommand_Chore)(nil),
 		(*TimelineCommand_Secret)(nil),
+		(*TimelineCommand_Quota)(nil),
 		(*TimelineCommand_Roster)(nil),
 	}
 	file_meta_proto_msgTypes[18].OneofWrappers = []any{

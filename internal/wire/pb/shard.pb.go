@@ -917,6 +917,7 @@ type AcquireReply struct {
 	Objects       []*Object              `protobuf:"bytes,3,rep,name=objects,proto3" json:"objects,omitempty"`
 	Context       *Context               `protobuf:"bytes,4,opt,name=context,proto3" json:"context,omitempty"`
 	Wanted        bool                   `protobuf:"varint,5,opt,name=wanted,proto3" json:"wanted,omitempty"` // Another session waits: write, then release.
+	Quotas        []*Quota               `protobuf:"bytes,80,rep,name=quotas,proto3" json:"quotas,omitempty"` // Those that limit its bytes.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,6 +985,13 @@ func (x *AcquireReply) GetWanted() bool {
 		return x.Wanted
 	}
 	return false
+}
+
+func (x *AcquireReply) GetQuotas() []*Quota {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
 }
 
 // A session keeps one Attend in flight to each shard on which it has a lease,
@@ -1372,9 +1380,12 @@ func (x *CommitRequest) GetLocal() bool {
 }
 
 type CommitReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Outcomes      []*Outcome             `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"` // Of a prefix of the steps.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Outcomes []*Outcome             `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"` // Of a prefix of the steps.
+	// If the cluster has any quota: those that limit the bytes of the outcomes' files.
+	Limited       bool                  `protobuf:"varint,80,opt,name=limited,proto3" json:"limited,omitempty"`
+	Limits        []*CommitReply_Limits `protobuf:"bytes,81,rep,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1423,6 +1434,20 @@ func (x *CommitReply) GetOutcomes() []*Outcome {
 	return nil
 }
 
+func (x *CommitReply) GetLimited() bool {
+	if x != nil {
+		return x.Limited
+	}
+	return false
+}
+
+func (x *CommitReply) GetLimits() []*CommitReply_Limits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
 // A step is atomic. A refused Changes ends the commit; other refusals do not.
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1438,6 +1463,7 @@ type Step struct {
 	//	*Step_SetXattr
 	//	*Step_SetLock
 	Op            isStep_Op `protobuf_oneof:"op"`
+	OverQuota     bool      `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"` // Set by the shard's leader: refuse it, if nothing else does.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1556,6 +1582,13 @@ func (x *Step) GetSetLock() *SetLock {
 		}
 	}
 	return nil
+}
+
+func (x *Step) GetOverQuota() bool {
+	if x != nil {
+		return x.OverQuota
+	}
+	return false
 }
 
 type isStep_Op interface {
@@ -2784,8 +2817,8 @@ type ShardStatus struct {
 	Uninformed    []uint32 `protobuf:"varint,5,rep,packed,name=uninformed,proto3" json:"uninformed,omitempty"`
 	ContextClones uint64   `protobuf:"varint,6,opt,name=context_clones,json=contextClones,proto3" json:"context_clones,omitempty"` // The write's context told the store to clone.
 	LateClones    uint64   `protobuf:"varint,7,opt,name=late_clones,json=lateClones,proto3" json:"late_clones,omitempty"`          // The context was late, and the shard kept the base.
-	Leases        uint64   `protobuf:"varint,8,opt,name=leases,proto3" json:"leases,omitempty"`
-	Undecided     uint64   `protobuf:"varint,9,opt,name=undecided,proto3" json:"undecided,omitempty"` // Operations across shards that hold locks here.
+	Leases        uint64   `protobuf:"varint,8,opt,name=leases,proto3" json:"leases,omitempty"`                                    // And marks.
+	Undecided     uint64   `protobuf:"varint,9,opt,name=undecided,proto3" json:"undecided,omitempty"`                              // Operations across shards that hold locks here.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3041,6 +3074,58 @@ func (x *AttendReply_NewContext) GetContext() *Context {
 	return nil
 }
 
+type CommitReply_Limits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Quotas        []*Quota               `protobuf:"bytes,2,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitReply_Limits) Reset() {
+	*x = CommitReply_Limits{}
+	mi := &file_shard_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitReply_Limits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitReply_Limits) ProtoMessage() {}
+
+func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitReply_Limits.ProtoReflect.Descriptor instead.
+func (*CommitReply_Limits) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{17, 0}
+}
+
+func (x *CommitReply_Limits) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *CommitReply_Limits) GetQuotas() []*Quota {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
 type Staged_Holder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -3052,7 +3137,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3149,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,13 +3248,14 @@ const file_shard_proto_rawDesc = "" +
 	"\x05claim\x18\x04 \x01(\x04R\x05claim\"6\n" +
 	"\x06Claims\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
-	"\apending\x18\x02 \x03(\x04R\apending\"\xbf\x01\n" +
+	"\apending\x18\x02 \x03(\x04R\apending\"\xe7\x01\n" +
 	"\fAcquireReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12)\n" +
 	"\aobjects\x18\x03 \x03(\v2\x0f.realmfs.ObjectR\aobjects\x12*\n" +
 	"\acontext\x18\x04 \x01(\v2\x10.realmfs.ContextR\acontext\x12\x16\n" +
-	"\x06wanted\x18\x05 \x01(\bR\x06wanted\"\xf1\x01\n" +
+	"\x06wanted\x18\x05 \x01(\bR\x06wanted\x12&\n" +
+	"\x06quotas\x18P \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xf1\x01\n" +
 	"\rAttendRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x12\n" +
 	"\x04open\x18\x02 \x03(\x04R\x04open\x12\x1f\n" +
@@ -3204,10 +3290,15 @@ const file_shard_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12#\n" +
 	"\x05steps\x18\x03 \x03(\v2\r.realmfs.StepR\x05steps\x12\x14\n" +
-	"\x05local\x18\x04 \x01(\bR\x05local\"W\n" +
+	"\x05local\x18\x04 \x01(\bR\x05local\"\xea\x01\n" +
 	"\vCommitReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12,\n" +
-	"\boutcomes\x18\x02 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\"\xfe\x02\n" +
+	"\boutcomes\x18\x02 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\x12\x18\n" +
+	"\alimited\x18P \x01(\bR\alimited\x123\n" +
+	"\x06limits\x18Q \x03(\v2\x1b.realmfs.CommitReply.LimitsR\x06limits\x1aB\n" +
+	"\x06Limits\x12\x10\n" +
+	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12&\n" +
+	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\x9d\x03\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12,\n" +
 	"\achanges\x18\x02 \x01(\v2\x10.realmfs.ChangesH\x00R\achanges\x12#\n" +
@@ -3217,7 +3308,9 @@ const file_shard_proto_rawDesc = "" +
 	"\x06rename\x18\x06 \x01(\v2\x0f.realmfs.RenameH\x00R\x06rename\x12-\n" +
 	"\bset_attr\x18\a \x01(\v2\x10.realmfs.SetAttrH\x00R\asetAttr\x120\n" +
 	"\tset_xattr\x18\b \x01(\v2\x11.realmfs.SetXattrH\x00R\bsetXattr\x12-\n" +
-	"\bset_lock\x18\t \x01(\v2\x10.realmfs.SetLockH\x00R\asetLockB\x04\n" +
+	"\bset_lock\x18\t \x01(\v2\x10.realmfs.SetLockH\x00R\asetLock\x12\x1d\n" +
+	"\n" +
+	"over_quota\x18P \x01(\bR\toverQuotaB\x04\n" +
 	"\x02op\"\x9e\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12&\n" +
@@ -3364,7 +3457,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                 // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),        // 1: realmfs.JudgeReply.Verdict
@@ -3408,86 +3501,91 @@ var file_shard_proto_goTypes = []any{
 	(*AuditRequest)(nil),           // 39: realmfs.AuditRequest
 	(*AuditReply)(nil),             // 40: realmfs.AuditReply
 	(*AttendReply_NewContext)(nil), // 41: realmfs.AttendReply.NewContext
-	(*Staged_Holder)(nil),          // 42: realmfs.Staged.Holder
-	(*Place)(nil),                  // 43: realmfs.Place
-	(*Entry)(nil),                  // 44: realmfs.Entry
-	(*Inode)(nil),                  // 45: realmfs.Inode
-	(*Object)(nil),                 // 46: realmfs.Object
-	(*Edge)(nil),                   // 47: realmfs.Edge
-	(*Holder)(nil),                 // 48: realmfs.Holder
-	(*Snapshot)(nil),               // 49: realmfs.Snapshot
-	(*Context)(nil),                // 50: realmfs.Context
-	(*Xattr)(nil),                  // 51: realmfs.Xattr
-	(*Version)(nil),                // 52: realmfs.Version
+	(*CommitReply_Limits)(nil),     // 42: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),          // 43: realmfs.Staged.Holder
+	(*Place)(nil),                  // 44: realmfs.Place
+	(*Entry)(nil),                  // 45: realmfs.Entry
+	(*Inode)(nil),                  // 46: realmfs.Inode
+	(*Object)(nil),                 // 47: realmfs.Object
+	(*Edge)(nil),                   // 48: realmfs.Edge
+	(*Holder)(nil),                 // 49: realmfs.Holder
+	(*Snapshot)(nil),               // 50: realmfs.Snapshot
+	(*Context)(nil),                // 51: realmfs.Context
+	(*Quota)(nil),                  // 52: realmfs.Quota
+	(*Xattr)(nil),                  // 53: realmfs.Xattr
+	(*Version)(nil),                // 54: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	2,  // 0: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	43, // 1: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	44, // 2: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	45, // 3: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	46, // 4: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	44, // 1: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	45, // 2: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	46, // 3: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	47, // 4: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	2,  // 5: realmfs.StatRequest.header:type_name -> realmfs.Header
-	47, // 6: realmfs.StatRequest.trail:type_name -> realmfs.Edge
-	45, // 7: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	46, // 8: realmfs.StatReply.objects:type_name -> realmfs.Object
+	48, // 6: realmfs.StatRequest.trail:type_name -> realmfs.Edge
+	46, // 7: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	47, // 8: realmfs.StatReply.objects:type_name -> realmfs.Object
 	2,  // 9: realmfs.ListRequest.header:type_name -> realmfs.Header
-	47, // 10: realmfs.ListRequest.trail:type_name -> realmfs.Edge
-	44, // 11: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	45, // 12: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	45, // 13: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	48, // 10: realmfs.ListRequest.trail:type_name -> realmfs.Edge
+	45, // 11: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	46, // 12: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	46, // 13: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	2,  // 14: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	47, // 15: realmfs.SnapshotsRequest.trail:type_name -> realmfs.Edge
-	48, // 16: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	49, // 17: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	48, // 15: realmfs.SnapshotsRequest.trail:type_name -> realmfs.Edge
+	49, // 16: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	50, // 17: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,  // 18: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	45, // 19: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	46, // 20: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	50, // 21: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	2,  // 22: realmfs.AttendRequest.header:type_name -> realmfs.Header
-	2,  // 23: realmfs.FinishedRequest.header:type_name -> realmfs.Header
-	15, // 24: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
-	41, // 25: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
-	2,  // 26: realmfs.CommitRequest.header:type_name -> realmfs.Header
-	20, // 27: realmfs.CommitRequest.steps:type_name -> realmfs.Step
-	21, // 28: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	22, // 29: realmfs.Step.changes:type_name -> realmfs.Changes
-	25, // 30: realmfs.Step.make:type_name -> realmfs.Make
-	26, // 31: realmfs.Step.link:type_name -> realmfs.Link
-	27, // 32: realmfs.Step.remove:type_name -> realmfs.Remove
-	28, // 33: realmfs.Step.rename:type_name -> realmfs.Rename
-	29, // 34: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	30, // 35: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	32, // 36: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	45, // 37: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	50, // 38: realmfs.Outcome.context:type_name -> realmfs.Context
-	31, // 39: realmfs.Outcome.conflict:type_name -> realmfs.Lock
-	23, // 40: realmfs.Changes.files:type_name -> realmfs.FileChange
-	12, // 41: realmfs.Changes.claims:type_name -> realmfs.Claims
-	24, // 42: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	46, // 43: realmfs.Staged.object:type_name -> realmfs.Object
-	42, // 44: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	43, // 45: realmfs.Make.place:type_name -> realmfs.Place
-	43, // 46: realmfs.Link.place:type_name -> realmfs.Place
-	43, // 47: realmfs.Remove.place:type_name -> realmfs.Place
-	43, // 48: realmfs.Rename.from:type_name -> realmfs.Place
-	43, // 49: realmfs.Rename.to:type_name -> realmfs.Place
-	51, // 50: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,  // 51: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	31, // 52: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,  // 53: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	52, // 54: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,  // 55: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	2,  // 56: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	52, // 57: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	52, // 58: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 59: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 60: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	50, // 61: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	46, // 19: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	47, // 20: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	51, // 21: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	52, // 22: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	2,  // 23: realmfs.AttendRequest.header:type_name -> realmfs.Header
+	2,  // 24: realmfs.FinishedRequest.header:type_name -> realmfs.Header
+	15, // 25: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
+	41, // 26: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	2,  // 27: realmfs.CommitRequest.header:type_name -> realmfs.Header
+	20, // 28: realmfs.CommitRequest.steps:type_name -> realmfs.Step
+	21, // 29: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
+	42, // 30: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	22, // 31: realmfs.Step.changes:type_name -> realmfs.Changes
+	25, // 32: realmfs.Step.make:type_name -> realmfs.Make
+	26, // 33: realmfs.Step.link:type_name -> realmfs.Link
+	27, // 34: realmfs.Step.remove:type_name -> realmfs.Remove
+	28, // 35: realmfs.Step.rename:type_name -> realmfs.Rename
+	29, // 36: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	30, // 37: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	32, // 38: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	46, // 39: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	51, // 40: realmfs.Outcome.context:type_name -> realmfs.Context
+	31, // 41: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	23, // 42: realmfs.Changes.files:type_name -> realmfs.FileChange
+	12, // 43: realmfs.Changes.claims:type_name -> realmfs.Claims
+	24, // 44: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	47, // 45: realmfs.Staged.object:type_name -> realmfs.Object
+	43, // 46: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	44, // 47: realmfs.Make.place:type_name -> realmfs.Place
+	44, // 48: realmfs.Link.place:type_name -> realmfs.Place
+	44, // 49: realmfs.Remove.place:type_name -> realmfs.Place
+	44, // 50: realmfs.Rename.from:type_name -> realmfs.Place
+	44, // 51: realmfs.Rename.to:type_name -> realmfs.Place
+	53, // 52: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,  // 53: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	31, // 54: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,  // 55: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	54, // 56: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,  // 57: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	2,  // 58: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	54, // 59: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	54, // 60: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	2,  // 61: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 62: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	51, // 63: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	52, // 64: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3514,7 +3612,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

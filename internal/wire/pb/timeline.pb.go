@@ -385,6 +385,7 @@ type HeartbeatReply struct {
 	Reset_        bool                   `protobuf:"varint,4,opt,name=reset,proto3" json:"reset,omitempty"`        // To a stuck client: an operator says to carry on.
 	Roster        *Cluster               `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"`      // If it is newer.
 	Sessions      uint32                 `protobuf:"varint,11,opt,name=sessions,proto3" json:"sessions,omitempty"` // The more there are, the less eagerly each should retry.
+	Limited       bool                   `protobuf:"varint,80,opt,name=limited,proto3" json:"limited,omitempty"`   // The cluster has a quota.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +460,13 @@ func (x *HeartbeatReply) GetSessions() uint32 {
 		return x.Sessions
 	}
 	return 0
+}
+
+func (x *HeartbeatReply) GetLimited() bool {
+	if x != nil {
+		return x.Limited
+	}
+	return false
 }
 
 type SessionsReply struct {
@@ -1599,7 +1607,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\x12\x14\n" +
 	"\x05saves\x182 \x01(\fR\x05saves\x12%\n" +
 	"\x0eroster_version\x18\n" +
-	" \x01(\x04R\rrosterVersion\"\xd8\x01\n" +
+	" \x01(\x04R\rrosterVersion\"\xf2\x01\n" +
 	"\x0eHeartbeatReply\x12$\n" +
 	"\x03map\x18\x01 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x1d\n" +
 	"\n" +
@@ -1608,7 +1616,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05reset\x18\x04 \x01(\bR\x05reset\x12(\n" +
 	"\x06roster\x18\n" +
 	" \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x1a\n" +
-	"\bsessions\x18\v \x01(\rR\bsessions\"\xbb\x01\n" +
+	"\bsessions\x18\v \x01(\rR\bsessions\x12\x18\n" +
+	"\alimited\x18P \x01(\bR\alimited\"\xbb\x01\n" +
 	"\rSessionsReply\x128\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1c.realmfs.SessionsReply.StateR\bsessions\x1ap\n" +
 	"\x05State\x12*\n" +

@@ -1,0 +1,214 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Quota limits what is below a directory: the sizes of regular files, and the number
+// of inodes of every type. A limit of 0 is none. Snapshots don't count.
+type Quota struct {
+	Dir                  uint64
+	Path                 string // From the root.
+	Bytes, Files         uint64
+	UsedBytes, UsedFiles uint64
+}
+
+func decodeQuotas(encoded []*pb.Quota) (quotas []Quota) {
+	for _, q := range encoded {
+		quotas = append(quotas, Quota{q.Dir, string(q.Path), q.Bytes, q.Files, q.UsedBytes, q.UsedFiles})
+	}
+	return quotas
+}
+
+// SetQuota replaces a directory's limits, and returns once what is there has been
+// counted. Two zeros remove the quota, or give ENODATA if there is none.
+func (c *Client) SetQuota(ctx context.Context, dir Ref, bytes, files uint64) error {
+	_, err := c.changeSnapshots(ctx, dir, "", func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+		_, err := ask(ctx, c, wire.SetQuota, realm.Timeline,
+			&pb.SetQuotaRequest{Ticket: ticket, Quota: &pb.Quota{Dir: dir.Node.Ino, Bytes: bytes, Files: files}})
+		return nil, err
+	})
+	if err != nil {
+		return err
+	}
+	c.limited.Store(true)
+	var shards errgroup.Group
+	for shard := range c.router.Cluster().Open { // So that each knows what the others hold.
+		shards.Go(func() error {
+			_, err := c.exactQuotas(ctx, realm.Shard(shard+1), &pb.QuotasRequest{Ino: dir.Node.Ino})
+			return err
+		})
+	}
+	return shards.Wait()
+}
+
+// Quotas returns a directory's own quota and those above it, innermost first, with all
+// that has been committed. It waits for shards that are away or counting.
+func (c *Client) Quotas(ctx context.Context, dir Node) ([]Quota, error) {
+	if err := c.checkLive(dir); err != nil {
+		return nil, err
+	}
+	reply, err := c.exactQuotas(ctx, dir.shard(), &pb.QuotasRequest{Ino: dir.Ino})
+	return decodeQuotas(reply.GetQuotas()), err
+}
+
+// QuotasBelow is Quotas for those at or below a directory, a page at a time. They
+// come in the order of Dir, after the given one.
+func (c *Client) QuotasBelow(ctx context.Context, dir Node, after uint64) (_ []Quota, more bool, _ error) {
+	if err := c.checkLive(dir); err != nil {
+		return nil, false, err
+	}
+	reply, err := c.exactQuotas(ctx, dir.shard(), &pb.QuotasRequest{Ino: dir.Ino, Below: true, After: after})
+	return decodeQuotas(reply.GetQuotas()), reply.GetMore(), err
+}
+
+func (c *Client) exactQuotas(ctx context.Context, shard realm.Shard, request *pb.QuotasRequest) (*pb.QuotasReply, error) {
+	request.Header, request.Fresh = c.header(shard, nil), true
+	for backoff := (wire.Backoff{}); ; _ = backoff.Wait(ctx) {
+		if reply, err := ask(ctx, c, wire.Quotas, shard, request); !reply.GetUnsure() {
+			return reply, err
+		}
+	}
+}
+
+// spacePatience keeps df from hanging while servers are down.
+const spacePatience = time.Second
+
+// SpaceAt is StatFS as the quotas on a node narrow it, if its shard answers in time.
+func (c *Client) SpaceAt(ctx context.Context, node Node) (Space, error) {
+	space, err := c.StatFS(ctx)
+	if err != nil || !c.limited.Load() || node.ReadOnly() {
+		return space, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, spacePatience)
+	defer cancel()
+	reply, _ := ask(ctx, c, wire.Quotas, node.shard(), &pb.QuotasRequest{Header: c.header(node.shard(), nil), Ino: node.Ino})
+	for _, q := range reply.GetQuotas() {
+		if q.Bytes > 0 {
+			space.CapacityBytes = min(space.CapacityBytes, q.Bytes)
+			space.FreeBytes = min(space.FreeBytes, q.Bytes-min(q.Bytes, q.UsedBytes))
+		}
+		if free := q.Files - min(q.Files, q.UsedFiles); q.Files > 0 && space.CapacityFiles == 0 {
+			space.CapacityFiles, space.FreeFiles = q.Files, free
+		} else if q.Files > 0 {
+			space.CapacityFiles, space.FreeFiles = min(space.CapacityFiles, q.Files), min(space.FreeFiles, free)
+		}
+	}
+	return space, nil
+}
+
+// A write is checked against the room that the shard last told of, with a lease or an
+// outcome, less what this client has added since. Only a refusal costs a question.
+
+// learnRoom takes the quotas that count a file.
+func (c *Client) learnRoom(s *session, n *inode, quotas []*pb.Quota) {
+	n.quotas = nil
+	for _, q := range quotas {
+		if q.Bytes > 0 {
+			n.quotas = append(n.quotas, q.Dir)
+			s.room[q.Dir] = int64(q.Bytes) - int64(q.UsedBytes) - s.growth(q.Dir)
+		}
+	}
+}
+
+// growth returns what the log will add to a quota.
+func (s *session) growth(dir uint64) (bytes int64) {
+	add := func(changes []*change) {
+		for _, ch := range changes {
+			if n := ch.inode; n.changes[0] == ch && slices.Contains(n.quotas, dir) {
+				bytes += int64(n.size()) - int64(n.record.Size)
+			}
+		}
+	}
+	for _, e := range s.queue {
+		add(e.changes)
+	}
+	add(s.open.changes)
+	return bytes
+}
+
+// learnLimits takes the news of quotas in the answer to a commit.
+func (c *Client) learnLimits(s *session, batch []*entry, reply *pb.CommitReply) {
+	if !reply.Limited {
+		clear(s.room)
+		return
+	}
+	c.limited.Store(true)
+	for _, limits := range reply.Limits {
+		if n := c.inodes[Node{Ino: limits.Ino}]; n != nil {
+			c.learnRoom(s, n, limits.Quotas)
+		}
+	}
+	// An outcome lacks the files of other shards.
+	for _, ch := range batch[0].changes {
+		if n := ch.inode; batch[0].over && ch.span.Shard != batch[0].shard && n.unfinished && !n.asking {
+			n.asking = c.spawn(func() {
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				_ = c.askRoom(s.ctx, s, n, false) // The next commit tries again.
+				n.asking = false
+			})
+		}
+	}
+}
+
+// askRoom gives up Client.mu while it waits.
+func (c *Client) askRoom(ctx context.Context, s *session, n *inode, fresh bool) error {
+	shard := n.node.shard()
+	c.mu.Unlock()
+	reply, err := ask(ctx, c, wire.Quotas, shard, &pb.QuotasRequest{Header: c.header(shard, s), Ino: n.node.Ino, Fresh: fresh})
+	c.mu.Lock()
+	if err == nil && !s.ended {
+		c.learnRoom(s, n, reply.Quotas)
+	}
+	return err
+}
+
+// prepareToGrow is prepare for a change that leaves the file with the given size.
+func (f *File) prepareToGrow(ctx context.Context, mayHold bool, size func(now uint64) uint64) (*session, error) {
+	c, n := f.client, f.inode
+	for asked := false; ; asked = true {
+		s, err := f.prepare(ctx, mayHold)
+		if err != nil || len(n.quotas) == 0 || s.fits(n, size(n.size())) {
+			return s, err
+		} else if asked {
+			return nil, syscall.EDQUOT
+		}
+		// A commit in flight could be counted twice, by the shard and as growth. The open
+		// stretch is left as it is, since a cut might split a write().
+		drained := &entry{done: make(chan struct{})}
+		s.queue = append(s.queue, drained)
+		s.passMarks()
+		if err := c.await(ctx, drained.done); err != nil {
+			return nil, err
+		}
+		if err := c.askRoom(ctx, s, n, true); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *session) fits(n *inode, size uint64) bool {
+	return size <= n.size() || size > realm.MaxFileSize || !slices.ContainsFunc(n.quotas, func(dir uint64) bool {
+		room, limited := s.room[dir]
+		return limited && int64(size-n.size()) > room
+	})
+}
+
+// spend follows a change to a file that had the given size.
+func (s *session) spend(n *inode, was uint64) {
+	for _, dir := range n.quotas {
+		if _, limited := s.room[dir]; limited {
+			s.room[dir] -= int64(n.size()) - int64(was)
+		}
+	}
+}

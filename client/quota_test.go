@@ -1,0 +1,237 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/lab/sim"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+func (w *world) limit(path string, bytes, files uint64) {
+	w.t.Helper()
+	w.ok(w.b.SetQuota(w.ctx, w.ref(path), bytes, files))
+}
+
+func (w *world) uses(path string, bytes, files int) {
+	w.t.Helper()
+	dir := w.ref(path).Node
+	quotas, err := w.b.Quotas(w.ctx, dir)
+	w.ok(err)
+	w.equal("the innermost quota", quotas[0].Dir, dir.Ino)
+	w.equal("bytes and files in "+path, []uint64{quotas[0].UsedBytes, quotas[0].UsedFiles}, []int{bytes, files})
+}
+
+func TestAQuotaRefusesAWriteBeforeAcceptingIt(t *testing.T) {
+	run(t, func(w *world) {
+		w.mkdir(w.a, "show")
+		w.limit("show", 3*mib, 0)
+		f, data := w.open(w.a, "show/f", create), noise(1, 3*mib)
+		w.write(f, 0, data[:2*mib])
+		w.fails(second(f.WriteAt(w.ctx, noise(2, mib+1), 2*mib)), syscall.EDQUOT)
+		w.write(f, 2*mib, data[2*mib:])
+		w.fails(second(f.Append(w.ctx, []byte("x"))), syscall.EDQUOT)
+		w.fails(f.Extend(w.ctx, 3*mib+1), syscall.EDQUOT)
+		w.fails(w.a.FS().WriteFile(w.ctx, "show/g", []byte("x")), syscall.EDQUOT)
+		w.write(f, 0, data[:100]) // It takes no more room.
+		w.ok(f.Close(w.ctx))
+		w.holds(w.b, "show/f", data)
+		w.equal("sessions lost", w.a.Counters().SessionsLost, 0)
+
+		w.fails(w.b.FS().WriteFile(w.ctx, "show/g", []byte("x")), syscall.EDQUOT)
+		w.save(w.b, "show/f", noise(3, 3*mib)) // Its truncation makes the room.
+		w.save(w.b, "outside", noise(4, mib))
+		w.limit("show", 0, 0)
+		w.save(w.a, "show/g", noise(5, mib))
+		w.fails(w.b.SetQuota(w.ctx, w.ref("show"), 0, 0), syscall.ENODATA)
+	})
+}
+
+func TestAQuotaOnFilesCountsEveryKindAndSparesWhatExists(t *testing.T) {
+	run(t, func(w *world) {
+		fs := w.a.FS()
+		w.mkdir(w.a, "show")
+		w.save(w.a, "outside", nil)
+		w.limit("show", 0, 3)
+		time.Sleep(time.Second)
+		w.mkdir(w.a, "show/dir") // It is on another shard, which says so at once.
+		w.ok(fs.Symlink(w.ctx, "f", "show/link"))
+		w.save(w.a, "show/f", nil)
+		w.fails(fs.WriteFile(w.ctx, "show/g", nil), syscall.EDQUOT)
+		w.fails(fs.Mkdir(w.ctx, "show/other", 0o755), syscall.EDQUOT)
+		w.fails(fs.Link(w.ctx, "outside", "show/g"), syscall.EDQUOT)
+		w.fails(fs.Rename(w.ctx, "outside", "show/g", 0), syscall.EDQUOT)
+		w.fails(second(w.b.FS().Open(w.ctx, "show/f", create|os.O_EXCL, 0o644)), syscall.EEXIST)
+		w.save(w.Connect("c"), "show/f", []byte("again"))
+		w.ok(fs.Link(w.ctx, "show/f", "show/dir/same"))
+		w.uses("show", 5, 3)
+		w.ok(fs.Rename(w.ctx, "outside", "show/link", 0))
+		w.ok(fs.Unlink(w.ctx, "show/link"))
+		w.save(w.b, "show/dir/g", nil)
+	})
+}
+
+func TestQuotasNestAndHoldAcrossShardsAndClients(t *testing.T) {
+	run(t, func(w *world) {
+		x, y := w.twoShards()
+		w.limit("/", 1000, 0)
+		w.limit(x, 700, 0)
+		w.fails(w.a.FS().WriteFile(w.ctx, x+"/f", noise(1, 701)), syscall.EDQUOT)
+		w.save(w.a, x+"/f", noise(1, 700))
+		time.Sleep(10 * time.Millisecond)
+		w.fails(w.b.FS().WriteFile(w.ctx, y+"/f", noise(2, 301)), syscall.EDQUOT)
+		space, err := w.b.SpaceAt(w.ctx, w.ref(y).Node)
+		w.ok(err)
+		w.equal("space", space, client.Space{FreeBytes: 300, CapacityBytes: 1000})
+		w.ok(w.a.FS().Unlink(w.ctx, x+"/f"))
+		w.save(w.b, y+"/f", noise(2, 1000)) // At once: old figures refuse nothing.
+		w.fails(w.a.FS().Rename(w.ctx, y+"/f", x+"/f", 0), syscall.EDQUOT)
+	})
+}
+
+func TestUsageFollowsRenamesLinksRollbacksAndClones(t *testing.T) {
+	run(t, func(w *world) {
+		fs := w.a.FS()
+		x, y := w.twoShards()
+		w.ok(fs.MkdirAll(w.ctx, y+"/shot/render", 0o755))
+		w.save(w.a, y+"/shot/render/f", noise(1, 100))
+		w.save(w.a, x+"/old", noise(2, 10))
+		w.limit(x, mib, 0)
+		w.limit(y, mib, 0)
+		w.limit(y+"/shot", mib, 0)
+		w.uses(x, 10, 1)
+		w.uses(y, 100, 3)
+		w.ok(fs.Rename(w.ctx, y+"/shot", x+"/shot", 0))
+		w.uses(x, 110, 4)
+		w.uses(x+"/shot", 100, 2)
+		w.uses(y, 0, 0)
+		w.ok(fs.Link(w.ctx, x+"/old", y+"/linked"))
+		w.ok(fs.Truncate(w.ctx, y+"/linked", 20))
+		w.uses(x, 120, 4)
+		w.uses(y, 20, 1)
+
+		w.mkdir(w.a, x+"/.snap/s")
+		w.ok(fs.RemoveAll(w.ctx, x+"/shot"))
+		w.uses(x, 20, 1)
+		snapshot, top := w.snapshotsOf(x)[0], client.Place{Dir: w.ref(x).Node}
+		w.ok(second(w.a.Rollback(w.ctx, top, snapshot, client.RestoreOptions{})))
+		w.uses(x, 120, 4)
+		w.ok(w.a.Clone(w.ctx, top, snapshot, client.Place{Dir: w.ref(y).Node, Name: "clone"}, client.RestoreOptions{}))
+		w.uses(y, 140, 6)
+		all, _, err := w.b.QuotasBelow(w.ctx, client.Root, 0)
+		w.ok(err)
+		w.equal("quotas, less that of the directory that was removed", len(all), 2)
+	})
+}
+
+func TestQuotasSurviveRestartsAndReachANewShard(t *testing.T) {
+	run(t, func(w *world) {
+		w.mkdir(w.a, "show")
+		w.limit("show", 100, 0)
+		w.save(w.a, "show/f", noise(1, 60))
+		for _, meta := range w.Metas {
+			meta.Kill()
+			meta.Start()
+		}
+		w.uses("show", 60, 1)
+		shards, _, err := admin.AddShard(w.ctx, w.Net.Node("operator"), sim.Names(w.Metas))
+		w.ok(err)
+		time.Sleep(5 * time.Second)
+		for i := range shards {
+			w.mkdir(w.a, fmt.Sprint("show/", i))
+			w.fails(w.a.FS().WriteFile(w.ctx, fmt.Sprint("show/", i, "/f"), noise(2, 41)), syscall.EDQUOT)
+		}
+	})
+}
+
+func TestASaveUnderAQuotaAsksNothingMore(t *testing.T) {
+	run(t, func(w *world) {
+		w.limit("/", 100*mib, 100)
+		intercept(w, wire.Quotas, func(*pb.QuotasRequest, simnet.Call) simnet.Fate {
+			t.Error("the client asked about quotas")
+			return simnet.Fate{}
+		})
+		w.equal("commits", w.cost(func() { w.save(w.a, "f", noise(1, 2*mib)) }).Commits, 2)
+	})
+}
+
+// Writes to two shards that alternate are committed by one, which has one of the files.
+func TestAQuotaReachesFilesThatWereOpenAlready(t *testing.T) {
+	run(t, func(w *world) {
+		x, y := w.twoShards()
+		log, frame := w.open(w.a, x+"/log", create), w.open(w.a, y+"/frame", create)
+		w.limit(y, 100, 0)
+		var err error
+		for round := 0; err == nil && round < 20; round++ {
+			w.ok(second(log.Append(w.ctx, []byte("begin"))))
+			_, err = frame.Append(w.ctx, noise(1, 10))
+			w.ok(second(log.Append(w.ctx, []byte("end"))))
+			w.ok(w.a.Sync(w.ctx))
+		}
+		w.fails(err, syscall.EDQUOT)
+		w.uses(y, 100, 1)
+	})
+}
+
+func TestWritersOnAllShardsGoOverByLittleAndLoseNothing(t *testing.T) {
+	run(t, func(w *world) {
+		const limit, frame, writers, every = 2000, 10, 6, 50 * time.Millisecond
+		w.limit("/", limit, 0)
+		saved := make([]int, writers)
+		var waits []func() error
+		for i := range writers {
+			w.mkdir(w.a, fmt.Sprint(i))
+			fs := w.Connect(fmt.Sprint("writer", i)).FS()
+			waits = append(waits, background(func() error {
+				for ; ; saved[i]++ {
+					if err := fs.WriteFile(w.ctx, fmt.Sprint(i, "/", saved[i]), noise(1, frame)); errors.Is(err, syscall.EDQUOT) {
+						return nil
+					} else if err != nil {
+						return err
+					}
+					time.Sleep(every)
+				}
+			}))
+		}
+		total := 0
+		for i, wait := range waits {
+			w.ok(wait())
+			total += saved[i]
+		}
+		w.uses("/", total*frame, total+2*writers)
+		if over := total*frame - limit; over < 0 || over > frame*writers {
+			t.Fatalf("they went over by %d bytes", over)
+		}
+	})
+}
+
+func TestOnlyAdministratorsSetQuotasAndSubtreesHideThem(t *testing.T) {
+	run(t, func(w *world) {
+		mine, theirs := w.twoShards()
+		w.limit("/", 100, 0)
+		w.limit(theirs, 50, 0)
+		w.Net.SetHolder("c", credential.Holder{
+			Name: "c", Serial: 7, Role: credential.Supervisor, Subtrees: []realm.Ino{realm.Ino(w.ref(mine).Node.Ino)},
+		})
+		w.Net.SetHolder("d", credential.Holder{Name: "d", Serial: 8, Role: credential.Supervisor})
+		w.fails(w.Connect("d").SetQuota(w.ctx, w.ref(theirs), 0, 0), syscall.EPERM)
+		c := w.Connect("c")
+		w.fails(c.SetQuota(w.ctx, w.ref(mine), 1000, 0), syscall.EPERM)
+		w.fails(second(c.Quotas(w.ctx, w.ref(theirs).Node)), syscall.ESTALE)
+		seen, _, err := c.QuotasBelow(w.ctx, client.Root, 0)
+		w.ok(err)
+		w.equal("quotas that it sees", seen, []client.Quota{{Dir: client.Root.Ino, Path: "/", Bytes: 100, UsedFiles: 2}})
+		w.fails(c.FS().WriteFile(w.ctx, mine+"/f", noise(1, 101)), syscall.EDQUOT)
+		w.save(c, mine+"/f", noise(1, 100))
+	})
+}

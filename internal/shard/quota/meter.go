@@ -1,0 +1,150 @@
+// Package quota works out how much of each quota is used. It does no I/O.
+//
+// An inode counts once for each quota above any of its names: as a file, and with
+// its size if it is a regular one. Each shard counts its own inodes, wherever their
+// names are. Its leader goes through them all when it starts, when a quota is made,
+// and when a directory moves in or out of one. In between, every replica's Meter adds
+// up the changes, and the leader's Book has the sum, with what the other shards say.
+//
+// Only the limits are stored. No count survives a crash, so none can stay wrong.
+package quota
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Usage is an amount of a quota, or a change to one. Sums wrap, so a total that is
+// in range is right, whatever the order of the changes.
+type Usage struct{ Bytes, Files int64 }
+
+// Plus returns the sum.
+func (u Usage) Plus(other Usage) Usage { return Usage{u.Bytes + other.Bytes, u.Files + other.Files} }
+
+// Minus returns the difference.
+func (u Usage) Minus(other Usage) Usage { return Usage{u.Bytes - other.Bytes, u.Files - other.Files} }
+
+// Of returns what an inode, which may be nil, adds to a quota that counts it.
+func Of(inode *pb.Inode) Usage {
+	switch {
+	case inode == nil:
+		return Usage{}
+	case inode.Mode&syscall.S_IFMT == syscall.S_IFREG:
+		return Usage{int64(inode.Size), 1}
+	}
+	return Usage{Files: 1}
+}
+
+// Tree is the tree of directories.
+type Tree interface {
+	// Parent returns 0 for the root, and for a directory that is in no tree.
+	Parent(dir realm.Ino, at realm.Position) realm.Ino
+}
+
+// Limits holds the quotas, by directory. They never change in place.
+type Limits map[uint64]*pb.Quota
+
+// Over returns the quotas that count what is in any of some directories, innermost first.
+func (l Limits) Over(tree Tree, dirs ...uint64) (over []uint64) {
+	for _, dir := range dirs {
+		for ; dir != 0 && !slices.Contains(over, dir); dir = uint64(tree.Parent(realm.Ino(dir), realm.Live)) {
+			if l[dir] != nil {
+				over = append(over, dir)
+			}
+		}
+	}
+	return over
+}
+
+// Count adds up inodes.
+func (l Limits) Count(tree Tree, inodes iter.Seq[*pb.Inode]) map[uint64]Usage {
+	totals := map[uint64]Usage{}
+	var parents, over []uint64
+	for inode := range inodes {
+		if !slices.Equal(inode.Parents, parents) { // Files that were made together mostly are together.
+			parents, over = inode.Parents, l.Over(tree, inode.Parents...)
+		}
+		for _, dir := range over {
+			totals[dir] = totals[dir].Plus(Of(inode))
+		}
+	}
+	return totals
+}
+
+// Meter is part of a shard's machine, and is guarded as that is. The zero value is ready.
+type Meter struct {
+	Limits  Limits
+	changes map[uint64]Usage // Since the machine was loaded.
+	latest  []uint64         // The quotas that counted the last inode to change.
+	epoch   uint64
+	any     atomic.Bool
+}
+
+// Any reports whether there is a quota. It needs no lock.
+func (m *Meter) Any() bool { return m.any.Load() }
+
+// Epoch rises whenever a count and the changes since no longer give the usage.
+func (m *Meter) Epoch() uint64 { return m.epoch }
+
+// Reset forgets all.
+func (m *Meter) Reset() {
+	m.Limits, m.changes = Limits{}, map[uint64]Usage{}
+	m.epoch++
+	m.any.Store(false)
+}
+
+// Set adds or replaces a quota.
+func (m *Meter) Set(quota *pb.Quota) {
+	if m.Limits[quota.Dir] == nil {
+		m.epoch++
+	}
+	m.Limits[quota.Dir] = quota
+	m.any.Store(true)
+}
+
+// Remove ends a quota.
+func (m *Meter) Remove(dir uint64) {
+	delete(m.Limits, dir)
+	delete(m.changes, dir)
+	m.any.Store(len(m.Limits) > 0)
+}
+
+// Changed takes two states of an inode. The first is nil if it is new.
+func (m *Meter) Changed(tree Tree, was, now *pb.Inode) {
+	if Of(was) == Of(now) && slices.Equal(was.GetParents(), now.Parents) {
+		return
+	}
+	for _, dir := range m.Limits.Over(tree, was.GetParents()...) {
+		m.changes[dir] = m.changes[dir].Minus(Of(was))
+	}
+	over := m.Limits.Over(tree, now.Parents...)
+	if len(over) > 0 {
+		m.latest = over
+	}
+	for _, dir := range over {
+		m.changes[dir] = m.changes[dir].Plus(Of(now))
+	}
+}
+
+// Moving is told before a directory that may hold inodes of this shard gets another parent.
+func (m *Meter) Moving(tree Tree, dir, parent uint64) {
+	if !slices.Equal(m.Limits.Over(tree, uint64(tree.Parent(realm.Ino(dir), realm.Live))), m.Limits.Over(tree, parent)) {
+		m.epoch++
+	}
+}
+
+// Reading is a meter at one instant.
+type Reading struct {
+	Limits  Limits
+	changes map[uint64]Usage
+	epoch   uint64
+}
+
+// Read returns what a count of the present state will need.
+func (m *Meter) Read() Reading { return Reading{maps.Clone(m.Limits), maps.Clone(m.changes), m.epoch} }
