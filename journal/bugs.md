@@ -392,6 +392,14 @@ one errno on one mount, and excuses no wrong answer or loss. The reader read the
 else held it, so mounting the image again gave the same dead file system. A mount namespace that is made meanwhile
 does just that, as we saw by hand, and a test of `up` that makes some had just been added.
 **Fix.** Each cluster has a mount namespace of its own, which nobody else copies. Load, faults and judge are the same.
+A second reader accepted this: it changes only where the disks are mounted. The reader did not reproduce the failure.
+
+## A candidate that could not win (a bug in the test)
+
+**Symptom.** `TestR15VoterLosesItsDiskAndIsAskedAgainInTheSameTerm` failed in 7 of 1,600 runs: "C should have won".
+**Cause.** Its set-up made C stand as soon as a command was committed, which takes only A and B. In the four failures
+that we looked into, C's log was one entry shorter than B's, so B rightly refused its vote.
+**Fix.** The set-up waits for equal logs, here and in the test of an earlier run's vote. What they check is the same.
 
 ## A farm's clients were not ready in time
 

@@ -43,6 +43,18 @@ func (c *cluster) stand(m int) {
 	time.Sleep(10 * time.Millisecond)
 }
 
+// awaitEqualLogs makes any member electable: a commit has waited only for a majority.
+func (c *cluster) awaitEqualLogs() {
+	c.t.Helper()
+	c.await("equal logs", func() bool {
+		ends := map[entryID]bool{}
+		for m := range c.names {
+			c.inLoop(m, func(g *Group) { ends[g.log.last()] = true })
+		}
+		return len(ends) == 1
+	})
+}
+
 func (c *cluster) leads(m int) bool { return c.node(m).groups[0].Leading() == nil }
 
 func (c *cluster) expectWaiting(m int, phrases ...string) {
@@ -60,6 +72,7 @@ func TestR15VoterLosesItsDiskAndIsAskedAgainInTheSameTerm(t *testing.T) {
 	bubble(t, 3, 1, func(c *cluster) {
 		c.up()
 		c.commit(0, "x")
+		c.awaitEqualLogs()
 		// B votes for C, which wins, but cannot say so. A hears nothing.
 		c.net.SetHook(func(call simnet.Call) simnet.Fate {
 			return simnet.Fate{DropRequest: carries(call, raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote) ||
@@ -170,6 +183,7 @@ func TestR15AcknowledgementOfAnEarlierRunDoesNotCount(t *testing.T) {
 func TestR15VoteOfAnEarlierRunDoesNotCount(t *testing.T) {
 	bubble(t, 5, 1, func(c *cluster) {
 		c.up()
+		c.awaitEqualLogs()
 		// Only B hears of C's candidacy, and nobody else stands.
 		c.net.SetHook(func(call simnet.Call) simnet.Fate {
 			return simnet.Fate{DropRequest: carries(call, raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote) ||
