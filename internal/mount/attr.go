@@ -2,6 +2,7 @@ package mount
 
 import (
 	"math"
+	"slices"
 	"syscall"
 	"time"
 
@@ -77,7 +78,16 @@ func (t *table) tell(n *node, attr client.Attr, now time.Time, out *fuse.Attr) t
 func (t *table) answer(n *node, attr client.Attr, out *fuse.AttrOut) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	out.SetTimeout(t.tell(n, attr, time.Now(), &out.Attr))
+	now := time.Now()
+	lifetime := t.tell(n, attr, now, &out.Attr)
+	// The kernel refuses by itself to link a file that has no links, although the
+	// cached name that led there may be another file's by now. An fstat may lag only
+	// for as long as the kernel follows that name.
+	named := func(e *edge) bool { return now.Before(e.expires) || n.opens == 0 && t.isSuspect(e) }
+	if out.Nlink == 0 && slices.ContainsFunc(n.edges, named) {
+		out.Nlink, lifetime = 1, 0
+	}
+	out.SetTimeout(lifetime)
 }
 
 func (t *table) lastAttr(n *node) fuse.Attr {

@@ -12,12 +12,9 @@ import (
 // cached edges by which the caller may have come, and the shard checks them in
 // the same round trip. If one is stale, the caller is turned back with ESTALE,
 // and the kernel walks the path once more, asking for every name. It does so
-// only once, so the retry must not fail again:
-//
-//   - The thread is cleared of the stale edges. It may never have used them, if
-//     it began at a descriptor or its working directory.
-//   - What it looks up while retrying is not cached, and so is not checked again.
-//   - Nor is a name that was found stale cached for anybody, for a while.
+// only once, so the retry must not fail again, and retry.go sees to that. Every
+// other call is checked in full. The thread may never have used a stale edge, if
+// it began at a descriptor or took another hard link: that costs it a second walk.
 //
 // journal/kernel-caches.md has the alternatives.
 
@@ -26,9 +23,38 @@ type wrongWay struct{ stale []*edge }
 
 func (*wrongWay) Error() string { return "the path has changed" }
 
+// step makes the request one of a call by path, before its last.
+func (r *request) step(about place) {
+	r.about, r.retry = about, r.table.resume(r.walker, about, r.thread.callLine)
+}
+
+// arrive makes the request the last of a call by path.
+func (r *request) arrive(about place) {
+	r.arriving = true
+	r.step(about)
+}
+
+// turnBack is called as the request gets ESTALE for these edges.
+func (r *request) turnBack(stale []*edge) {
+	name := r.about.name
+	if r.arriving {
+		name = ""
+	}
+	r.table.turnBack(r.thread, r.thread.systemCall(), name, stale)
+}
+
+// againIfGone turns a first try back if its file has gone, since the name by which
+// it came may well lead to another by now.
+func (r *request) againIfGone(err error) error {
+	if r.retry == nil && errors.Is(err, syscall.ENOENT) {
+		return &wrongWay{}
+	}
+	return err
+}
+
 func (r *request) trail(n *node) []client.Edge {
 	var trail []client.Edge
-	for _, e := range r.table.suspects(r.thread, n) {
+	for _, e := range r.table.suspects(r.walker, n) {
 		if e.child.id.IsDir() {
 			trail = append(trail, client.Edge{Parent: e.parent.id, Name: e.name, Dir: e.child.id})
 		}
@@ -52,7 +78,7 @@ func (r *request) checked(operation func() error, nodes ...*node) error {
 		if _, wrong := errors.AsType[*wrongWay](err); wrong || client.Errno(err) != syscall.ESTALE {
 			return err
 		}
-		suspects := r.table.suspects(r.thread, nodes...)
+		suspects := r.table.suspects(r.walker, nodes...)
 		if err := r.examine(suspects); err != nil {
 			return err
 		}
@@ -83,6 +109,7 @@ func (r *request) examine(edges []*edge) error {
 
 // verify checks the way to a node, for an operation that cannot carry a trail.
 func (r *request) verify(n *node) error {
+	r.arrive(place{})
 	return r.checked(func() error { return r.checkNames(n) }, n)
 }
 
@@ -102,7 +129,7 @@ func (r *request) checkNames(n *node) error {
 // names returns the suspect edges that end at the node.
 func (r *request) names(n *node) []*edge {
 	var names []*edge
-	for _, e := range r.table.suspects(r.thread, n) {
+	for _, e := range r.table.suspects(r.walker, n) {
 		if e.child == n {
 			names = append(names, e)
 		}
@@ -113,20 +140,4 @@ func (r *request) names(n *node) []*edge {
 func isGone(err error) bool {
 	errno := client.Errno(err)
 	return errno == syscall.ENOENT || errno == syscall.ESTALE
-}
-
-// evictDentries has a goroutine of its own, because the kernel takes the lock of
-// the directory, which the thread that found the stale edge may be holding.
-func (f *fileSystem) evictDentries() {
-	for {
-		select {
-		case <-f.ctx.Done():
-			return
-		case e := <-f.table.evictions:
-			if f.table.isFollowed(e) {
-				f.server.EntryNotify(e.parent.number, e.name)
-				f.table.evicted(e)
-			}
-		}
-	}
 }

@@ -81,6 +81,7 @@ func (l *listing) fetch(r *request, dir client.Ref, attrs bool) error {
 func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	r.arrive(place{})
 	l := &listing{}
 	err := r.checked(func() error { return l.fetch(&r, r.ref(r.node), true) }, r.node)
 	if err == nil {
@@ -138,7 +139,7 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 // offer spares the kernel a lookup.
 func (r *request) offer(entry client.Entry, out *fuse.EntryOut) {
 	if entry.Attr != nil && time.Now().Before(entry.Attr.Expires) && r.table.agrees(r.node, entry.Name, *entry.Attr) {
-		r.table.enter(0, r.node, entry.Name, *entry.Attr, out)
+		r.table.enter(walker{}, r.node, entry.Name, *entry.Attr, out)
 	}
 }
 

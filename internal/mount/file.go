@@ -21,11 +21,12 @@ const (
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	r.arrive(place{})
 	var file *client.File
-	err := r.checked(func() (err error) {
+	err := r.againIfGone(r.checked(func() (err error) {
 		file, err = r.open(int(in.Flags) & openFlags)
 		return err
-	}, r.node)
+	}, r.node))
 	if err == nil {
 		err = r.opened(file, in.Flags, in.Mode, out)
 	}
@@ -36,12 +37,12 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 // name, the path and the contents in one round trip.
 func (r *request) open(flags int) (*client.File, error) {
 	options := client.OpenOptions{Flags: flags}
-	if changing := r.table.changing(r.thread, r.node); len(changing) > 0 {
+	if changing := r.table.changing(r.walker, r.node); len(changing) > 0 {
 		return nil, &wrongWay{changing}
 	}
 	names := r.names(r.node)
 	if len(names) > 1 {
-		if err := r.verify(r.node); err != nil {
+		if err := r.checkNames(r.node); err != nil {
 			return nil, err
 		}
 	}
@@ -51,7 +52,7 @@ func (r *request) open(flags int) (*client.File, error) {
 	options.Check = func(attr client.Attr) error {
 		if attr.Node != r.node.id {
 			return syscall.ESTALE
-		} else if r.table.misjudged(r.thread, r.node, attr, readsOldContents(flags)) {
+		} else if r.retry == nil && r.table.misjudged(r.node, attr, readsOldContents(flags)) {
 			return &wrongWay{}
 		}
 		return nil
@@ -107,6 +108,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		Check: func(attr client.Attr) error { return mayOpenInstead(in, attr) },
 	}
 	dir := r.node
+	r.arrive(place{dir, name})
 	var file *client.File
 	err := r.checked(func() (err error) {
 		file, err = f.client.Open(r.ctx, r.place(dir, name), options)
@@ -120,7 +122,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		_ = file.Close(f.ctx) // The first error is the one to tell.
 		return r.finish(err)
 	}
-	r.node = f.table.enter(r.thread, dir, name, attr, &out.EntryOut)
+	r.node = f.table.enter(r.walker, dir, name, attr, &out.EntryOut)
 	if err = r.opened(file, in.Flags, in.OpenFlags, &out.OpenOut); err != nil {
 		f.table.forget(r.node.number, 1)
 	}

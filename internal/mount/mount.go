@@ -87,7 +87,6 @@ func Run(ctx context.Context, config Config) error {
 	if f.server, err = fuse.NewServer(entrance, dir, options(config)); err != nil {
 		return fmt.Errorf("cannot mount %s (that takes /dev/fuse, and root or fusermount3): %w", dir, err)
 	}
-	owned.Go(f.evictDentries)
 	owned.Go(func() { f.prune(config.TableBytes) })
 	unmounted := make(chan struct{})
 	// Serve ends only when the kernel lets go, which a user of a detached mount

@@ -14,34 +14,34 @@ import (
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	held, retrying := f.table.dentry(r.node, name), f.table.isRetrying(r.thread)
+	r.step(place{r.node, name})
+	held := f.table.dentry(r.node, name)
 	var attr client.Attr
 	err := r.checked(func() (err error) {
 		attr, err = f.client.Lookup(r.ctx, r.place(r.node, name), client.Latest)
 		return err
 	}, r.node)
-	if retrying {
-		f.table.resume(r.thread)
-	}
 
 	if _, wrong := errors.AsType[*wrongWay](err); wrong {
-		if r.thread.isMaking(name) {
-			// These calls pass on ESTALE from their last lookup. They do retry
-			// after ESTALE for the change itself, so let them get that far.
-			err = syscall.ENOENT
-		} else if f.table.swallows(r.thread, held) {
+		// Calls that make a name pass on ESTALE from their last lookup. They do retry
+		// after ESTALE for the change itself, so let them get that far.
+		switch call := r.thread.systemCall(); {
+		case call.makes() && call.passesNoDirectory():
+			attr, err = f.client.Lookup(r.ctx, client.Place{Dir: r.node.id, Name: name}, client.Latest)
+			err = orMissing(err)
+		case call.makes() && call.endsAt(f.table.pathTo(r.node, name)):
+			f.table.endRetry(r.thread)
+			r.retry, err = nil, syscall.ENOENT
+		case f.table.swallows(r.thread, held):
 			return fuse.Status(syscall.ESTALE)
 		}
 	}
-	if err == nil && f.table.hasOtherName(r.node, name, attr.Node) && r.thread.mayBeRenaming() {
-		f.table.enterApart(r.node, name, attr, out)
+	if err == nil && f.table.hasOtherName(r.node, name, attr.Node) && r.thread.systemCall().needsApart(attr) {
+		f.table.enterApart(r.walker, r.node, name, attr, out)
 	} else if err == nil {
-		f.table.enter(r.thread, r.node, name, attr, out)
+		f.table.enter(r.walker, r.node, name, attr, out)
 	} else if isGone(err) {
-		f.table.missing(r.node, name)
-		if retrying && !r.thread.mayBeMaking(name) {
-			f.table.thwart(r.thread)
-		}
+		f.table.missing(r.walker, r.node, name)
 	}
 	return r.status(err)
 }
@@ -63,11 +63,12 @@ func (f *fileSystem) Symlink(interrupt <-chan struct{}, in *fuse.InHeader, targe
 func (f *fileSystem) make(interrupt <-chan struct{}, in *fuse.InHeader, name string, spec client.Spec, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
+	r.arrive(place{r.node, name})
 	spec.UID, spec.GID = in.Uid, in.Gid
 	return r.finish(r.checked(func() error {
 		attr, err := f.client.Make(r.ctx, r.place(r.node, name), spec)
 		if err == nil {
-			f.table.enter(r.thread, r.node, name, attr, out)
+			f.table.enter(r.walker, r.node, name, attr, out)
 		}
 		return err
 	}, r.node))
@@ -76,18 +77,19 @@ func (f *fileSystem) make(interrupt <-chan struct{}, in *fuse.InHeader, name str
 func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	r.arrive(place{r.node, name})
 	source := f.table.node(in.Oldnodeid)
 	// Both ways are examined together, since the caller can be turned back only once.
-	return r.finish(r.checked(func() error {
+	return r.finish(r.againIfGone(r.checked(func() error {
 		if err := r.checkNames(source); err != nil {
 			return err
 		}
 		attr, err := f.client.Link(r.ctx, source.id, r.place(r.node, name))
 		if err == nil {
-			f.table.enter(r.thread, r.node, name, attr, out)
+			f.table.enter(r.walker, r.node, name, attr, out)
 		}
 		return err
-	}, source, r.node))
+	}, source, r.node)))
 }
 
 func (f *fileSystem) Unlink(interrupt <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
@@ -101,9 +103,11 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, in *fuse.InHeader, name st
 func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name string, dir bool) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
+	r.arrive(place{})
 	change := f.table.change(place{r.node, name})
 	err := r.checked(func() error { return f.client.Remove(r.ctx, r.place(r.node, name), dir) }, r.node)
 	change.finish(err == nil, 0)
+	f.outdateTwins(change)
 	return r.finish(err)
 }
 
@@ -117,12 +121,22 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, 
 		moved = 2
 	}
 	toDir := f.table.node(in.Newdir)
+	r.arrive(place{toDir, to})
 	change := f.table.change(place{r.node, from}, place{toDir, to})
 	err := r.checked(func() error {
 		return f.client.Rename(r.ctx, r.place(r.node, from), r.place(toDir, to), flags)
 	}, r.node, toDir)
 	change.finish(err == nil, moved)
+	f.outdateTwins(change)
 	return r.finish(err)
+}
+
+// outdateTwins is for a change to inodes that the kernel knows twice (enterApart). It
+// counts the links, and renews the ctime, only of the one that the change named.
+func (f *fileSystem) outdateTwins(c change) {
+	for _, n := range c.twins() {
+		f.forgetAttr(n)
+	}
 }
 
 func (f *fileSystem) Readlink(interrupt <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {

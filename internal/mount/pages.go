@@ -75,11 +75,10 @@ func (t *table) wrote(n *node, end uint64) {
 // misjudged reports whether an open should be turned back for the sake of the
 // lookup that follows. The kernel may have checked old permissions. And though it
 // can be made to doubt a size, sendfile and copy_file_range use it even so.
-func (t *table) misjudged(caller thread, n *node, attr client.Attr, reads bool) bool {
+func (t *table) misjudged(n *node, attr client.Attr, reads bool) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	wrong := n.attr.Mode != attr.Mode || n.attr.Uid != attr.UID || n.attr.Gid != attr.GID || reads && n.attr.Size != attr.Size
-	return wrong && !t.retrying.has(caller, time.Now())
+	return n.attr.Mode != attr.Mode || n.attr.Uid != attr.UID || n.attr.Gid != attr.GID || reads && n.attr.Size != attr.Size
 }
 
 func (t *table) countOpens(n *node, more int) {

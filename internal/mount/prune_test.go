@@ -39,7 +39,7 @@ func (k toyKernel) EntryNotify(parent uint64, name string) fuse.Status {
 func (k toyKernel) lookUp(snapshot uint64, count int) (nodes []*node) {
 	for i := range count {
 		attr := client.Attr{Node: client.Node{Snapshot: snapshot, Ino: uint64(i+1)<<11 | 1}, Mode: syscall.S_IFREG}
-		nodes = append(nodes, k.table.enter(0, k.table.node(fuse.FUSE_ROOT_ID), fmt.Sprint(snapshot, "-", i), attr, &fuse.EntryOut{}))
+		nodes = append(nodes, k.table.enter(walker{}, k.table.node(fuse.FUSE_ROOT_ID), fmt.Sprint(snapshot, "-", i), attr, &fuse.EntryOut{}))
 	}
 	return nodes
 }

@@ -26,9 +26,10 @@ type request struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	watch  *time.Timer
-	thread thread
+	walker
 	caller fuse.Caller
 	node   *node
+	about  place  // For a call by path.
 	round  uint64 // Of the horizon.
 }
 
@@ -58,7 +59,10 @@ func (f *fileSystem) start(interrupt <-chan struct{}, header *fuse.InHeader) req
 			cancel()
 		}
 	})
-	return request{f, ctx, cancel, watch, caller, header.Caller, f.table.node(header.NodeId), f.table.walks.begin()}
+	return request{
+		fileSystem: f, ctx: ctx, cancel: cancel, watch: watch, walker: walker{thread: caller},
+		caller: header.Caller, node: f.table.node(header.NodeId), round: f.table.walks.begin(),
+	}
 }
 
 func (r *request) end() {
@@ -70,7 +74,7 @@ func (r *request) end() {
 // status turns an error into the kernel's answer.
 func (r *request) status(err error) fuse.Status {
 	if wrong, ok := errors.AsType[*wrongWay](err); ok {
-		r.table.turnBack(r.thread, wrong.stale)
+		r.turnBack(wrong.stale)
 		return fuse.Status(syscall.ESTALE)
 	}
 	errno := client.Errno(err)
@@ -82,6 +86,6 @@ func (r *request) status(err error) fuse.Status {
 
 // finish is status for the request with which a call by path ends.
 func (r *request) finish(err error) fuse.Status {
-	r.table.arrive(r.thread)
+	r.table.endRetry(r.thread)
 	return r.status(err)
 }

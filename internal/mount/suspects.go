@@ -11,20 +11,19 @@ import (
 
 // suspects returns the edges on which a thread may have come to the nodes without
 // asking. Above a name that it did ask for, its path was checked then.
-func (t *table) suspects(caller thread, nodes ...*node) []*edge {
+func (t *table) suspects(w walker, nodes ...*node) []*edge {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := time.Now()
 	var found []*edge
 	var climb func(*node)
 	seen := make([]*node, 0, 16) // Stale edges can form a loop.
 	climb = func(n *node) {
-		if slices.Contains(seen, n) {
+		if slices.Contains(seen, n) || w.hasChecked(n) {
 			return
 		}
 		seen = append(seen, n)
 		for _, e := range n.edges {
-			if !t.isSuspect(e) || t.isPardoned(caller, e, now) {
+			if !t.mayHaveFollowed(w, e) {
 				continue
 			}
 			if e.busy == 0 {
@@ -39,35 +38,18 @@ func (t *table) suspects(caller thread, nodes ...*node) []*edge {
 	return found
 }
 
-// isPardoned reports whether the thread is known not to rely on the edge. While
-// the kernel still follows the edge, that is known only during a retry.
-func (t *table) isPardoned(caller thread, e *edge, now time.Time) bool {
-	if !slices.Contains(e.cleared, caller) {
-		return false
-	}
-	if !now.Before(e.expires) {
-		return true
-	}
-	if e.stale {
-		// The retry did not pass it, so it began below, at a descriptor or the
-		// working directory. The thread's next call may begin above.
-		select {
-		case t.evictions <- e:
-		default:
-		}
-	}
-	// A retry that met a missing name may go on to make it, but opens no old file.
-	return t.retrying.has(caller, now) && (e.child.id.IsDir() || !t.thwarted.has(caller, now))
+func (t *table) mayHaveFollowed(w walker, e *edge) bool {
+	return t.isSuspect(e) && !slices.Contains(e.cleared, w.thread) && !w.retry.excuses(e)
 }
 
 // changing returns a file's suspect names that this mount is renaming or removing.
 // No answer of the shard's could tell whether they were true before, so whoever may
 // have used one walks again, behind that change.
-func (t *table) changing(caller thread, n *node) (found []*edge) {
+func (t *table) changing(w walker, n *node) (found []*edge) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, e := range n.edges {
-		if e.busy > 0 && t.isSuspect(e) && !t.isPardoned(caller, e, time.Now()) {
+		if e.busy > 0 && !w.hasChecked(n) && t.mayHaveFollowed(w, e) {
 			found = append(found, e)
 		}
 	}
@@ -92,50 +74,9 @@ func (t *table) condemn(edges []*edge) []*edge {
 	now := time.Now()
 	edges = slices.DeleteFunc(edges, func(e *edge) bool { return e.busy > 0 || !slices.Contains(e.child.edges, e) })
 	for _, e := range edges {
-		e.stale = true
 		t.heat(e, now)
 	}
 	return edges
-}
-
-// turnBack notes that a thread gets ESTALE, and will walk its path again.
-func (t *table) turnBack(caller thread, stale []*edge) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.retrying.set(caller, time.Now(), retryTime)
-	delete(t.thwarted.until, caller)
-	for _, e := range stale {
-		e.clear(caller)
-	}
-}
-
-func (t *table) isRetrying(caller thread) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.retrying.has(caller, time.Now())
-}
-
-// resume lets a retry go on whose time ran out while one of its lookups waited.
-func (t *table) resume(caller thread) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if now := time.Now(); !t.retrying.has(caller, now) {
-		t.retrying.set(caller, now, retryTime)
-	}
-}
-
-// thwart notes that a thread's retry has met a missing name, and so may be over.
-func (t *table) thwart(caller thread) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.thwarted.set(caller, time.Now(), retryTime)
-}
-
-// arrive notes that a thread's call by path is over.
-func (t *table) arrive(caller thread) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	delete(t.retrying.until, caller)
 }
 
 // swallows reports whether ESTALE for a lookup would not restart the thread's
@@ -153,13 +94,6 @@ func (t *table) swallows(caller thread, held *edge) bool {
 	}
 	held.swallowed = append(held.swallowed, caller)
 	return true
-}
-
-// isFollowed reports whether the kernel still follows the edge without asking.
-func (t *table) isFollowed(e *edge) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return e.isHeld() && time.Now().Before(e.expires)
 }
 
 func (t *table) evicted(e *edge) {

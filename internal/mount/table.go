@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
 )
@@ -16,8 +17,6 @@ import (
 const (
 	// tickSlack covers the kernel's rounding timeouts up to its clock tick.
 	tickSlack = 25 * time.Millisecond
-	// retryTime is how long a thread that was turned back counts as retrying.
-	retryTime = time.Second
 	// hotTime is how long the kernel may not cache a name that another client changed.
 	hotTime = 2 * time.Second
 )
@@ -68,8 +67,7 @@ type edge struct {
 	// The table's lock guards the rest.
 	expires time.Time // Until when the kernel follows it without asking.
 	busy    int       // Renames and removals of it that this mount has under way.
-	stale   bool      // The shard has said that it no longer holds.
-	// Threads that have since asked for the node afresh, or were turned back.
+	// Threads that have since looked up the directory to which it leads.
 	cleared []thread
 	// Threads whose ESTALE the kernel has swallowed. See swallows.
 	swallowed []thread
@@ -86,12 +84,6 @@ func (e *edge) expire(now time.Time) {
 	}
 }
 
-func (e *edge) clear(t thread) {
-	if !slices.Contains(e.cleared, t) {
-		e.cleared = append(e.cleared, t)
-	}
-}
-
 type place struct {
 	dir  *node
 	name string
@@ -100,17 +92,15 @@ type place struct {
 // table mirrors the kernel's inodes and dentries. It does no I/O.
 type table struct {
 	cacheNames, cacheDirs bool
-	// Stale edges that the kernel still follows. If there is no room, they expire.
-	evictions chan *edge
-	walks     horizon
+	walks                 horizon
 
 	mu       sync.Mutex
 	last     uint64
 	byNumber map[uint64]*node
 	byKey    map[nodeKey]*node
-	hot      deadlines[place]
-	retrying deadlines[thread]
-	thwarted deadlines[thread] // Retrying, and told since that a name is missing.
+	hot      map[place]time.Time // Until when.
+	retries  map[thread]*retry
+	swept    time.Time
 }
 
 func newTable(cacheNames, cacheDirs bool) *table {
@@ -118,7 +108,8 @@ func newTable(cacheNames, cacheDirs bool) *table {
 	return &table{
 		cacheNames: cacheNames,
 		cacheDirs:  cacheDirs,
-		evictions:  make(chan *edge, 256),
+		hot:        map[place]time.Time{},
+		retries:    map[thread]*retry{},
 		last:       root.number,
 		byNumber:   map[uint64]*node{root.number: root},
 		byKey:      map[nodeKey]*node{root.nodeKey: root},
@@ -157,9 +148,9 @@ func (t *table) unlist(n *node) {
 	}
 }
 
-// enter tells the kernel that a name in dir leads to attr's node. The caller is
-// the thread that has walked there, or 0 for a listing.
-func (t *table) enter(caller thread, dir *node, name string, attr client.Attr, out *fuse.EntryOut) *node {
+// enter tells the kernel that a name in dir leads to attr's node. For a listing,
+// the walker is nobody.
+func (t *table) enter(w walker, dir *node, name string, attr client.Attr, out *fuse.EntryOut) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
@@ -180,30 +171,39 @@ func (t *table) enter(caller thread, dir *node, name string, attr client.Attr, o
 	if e == nil {
 		e = t.hold(dir, name, child)
 	}
-	e.stale, e.swallowed = false, nil
-
-	for _, other := range child.edges {
-		if caller != 0 && t.isSuspect(other) && (attr.Node.IsDir() || t.retrying.has(caller, now)) {
-			other.clear(caller)
-		}
-	}
+	e.swallowed = nil
+	t.passed(w, e)
 	*out = fuse.EntryOut{NodeId: child.number}
 	lifetime := t.tell(child, attr, now, &out.Attr)
 	out.SetAttrTimeout(lifetime)
-	if lifetime > 0 && t.mayCache(caller, e, now) {
+	if lifetime > 0 && w.retry == nil && t.mayCache(e, now) {
 		out.SetEntryTimeout(lifetime)
-		e.expires, e.cleared = now.Add(lifetime+tickSlack), nil
+		e.expires = now.Add(lifetime + tickSlack)
 		t.walks.await(e.expires)
-	} else {
-		e.expire(now)
 	}
 	return child
 }
 
-// enterApart is enter with an inode of its own, which the kernel may not cache. If
-// both names of a rename lead to one of its inodes, the kernel reports success and
-// asks nobody, although one of the names may be stale.
-func (t *table) enterApart(dir *node, name string, attr client.Attr, out *fuse.EntryOut) {
+// passed notes that a walker has asked for an edge, and so has followed no other to
+// that node. A file's other names stay in the kernel, for the thread's next call.
+func (t *table) passed(w walker, e *edge) {
+	if w.retry != nil {
+		w.retry.reached[e.parent], w.retry.reached[e.child] = true, true
+		w.retry.excuse(e.child.edges)
+	}
+	if w.thread == 0 || !e.child.id.IsDir() {
+		return
+	}
+	for _, other := range e.child.edges {
+		if other != e && t.isSuspect(other) && !slices.Contains(other.cleared, w.thread) {
+			other.cleared = append(other.cleared, w.thread)
+		}
+	}
+}
+
+// enterApart is enter with an inode of its own, which the kernel may not cache.
+// systemCall.needsApart says when.
+func (t *table) enterApart(w walker, dir *node, name string, attr client.Attr, out *fuse.EntryOut) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
@@ -213,7 +213,7 @@ func (t *table) enterApart(dir *node, name string, attr client.Attr, out *fuse.E
 	t.last++
 	child := &node{nodeKey: dir.keyOf(attr.Node), number: t.last, lookups: 1}
 	t.byNumber[child.number] = child
-	t.hold(dir, name, child)
+	t.passed(w, t.hold(dir, name, child))
 	*out = fuse.EntryOut{NodeId: child.number}
 	t.tell(child, attr, now, &out.Attr)
 }
@@ -230,15 +230,15 @@ func (t *table) reference(key nodeKey) *node {
 	return n
 }
 
-func (t *table) mayCache(caller thread, e *edge, now time.Time) bool {
+func (t *table) mayCache(e *edge, now time.Time) bool {
 	switch kind := e.child.attr.Mode & syscall.S_IFMT; {
 	case kind == syscall.S_IFLNK:
 		// A walk through a link leaves no trace in the request that follows.
 		return false
 	case !t.cacheNames, kind == syscall.S_IFDIR && !t.cacheDirs:
 		return false
-	case t.retrying.has(caller, now), t.hot.has(place{e.parent, e.name}, now), now.Before(e.child.hotUntil):
-		// What is not cached cannot go stale, and so cannot fail a retry.
+	case now.Before(t.hot[place{e.parent, e.name}]), now.Before(e.child.hotUntil):
+		// What is not cached cannot go stale, and so turns nobody back.
 		return false
 	}
 	// An exchange of two cached names looks up neither, so enterApart could not help.
@@ -265,19 +265,35 @@ func (t *table) drop(e *edge, now time.Time) {
 }
 
 func (t *table) heat(e *edge, now time.Time) {
-	t.hot.set(place{e.parent, e.name}, now, hotTime)
+	t.sweep(now)
+	t.hot[place{e.parent, e.name}] = now.Add(hotTime)
 	e.child.hotUntil = now.Add(hotTime)
 }
 
 // missing notes that the kernel is told that a name does not exist.
-func (t *table) missing(dir *node, name string) {
+func (t *table) missing(w walker, dir *node, name string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if w.retry != nil {
+		w.retry.reached[dir], w.retry.missing = true, place{dir, name}
+	}
 	if e := dir.dentries[name]; e != nil {
 		now := time.Now()
 		t.heat(e, now)
 		t.drop(e, now)
 	}
+}
+
+// pathTo returns the names by which the kernel reaches a name from the top of the mount.
+func (t *table) pathTo(dir *node, name string) []string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	names := []string{name}
+	for ; len(dir.edges) > 0 && len(names) < unix.PathMax; dir = dir.edges[len(dir.edges)-1].parent {
+		names = append(names, dir.edges[len(dir.edges)-1].name)
+	}
+	slices.Reverse(names)
+	return names
 }
 
 // dentry returns the edge that the kernel holds under a name, or nil.
@@ -339,27 +355,31 @@ func (c change) finish(done bool, moved int) {
 	}
 }
 
+func (c change) twins() (twins []*node) {
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
+	for _, e := range c.edges {
+		if e != nil {
+			if n := c.table.byKey[e.child.nodeKey]; n != nil && n != e.child {
+				twins = append(twins, n)
+			}
+		}
+	}
+	return twins
+}
+
 func (t *table) changes(dir *node) uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return dir.changes
 }
 
-// deadlines is a set whose members leave by themselves.
-type deadlines[K comparable] struct {
-	until map[K]time.Time
-	swept time.Time
-}
-
-func (d *deadlines[K]) has(key K, now time.Time) bool { return now.Before(d.until[key]) }
-
-func (d *deadlines[K]) set(key K, now time.Time, lifetime time.Duration) {
-	if d.until == nil {
-		d.until = map[K]time.Time{}
+// sweep removes, now and then, the names that have cooled and the retries that have
+// ended in silence.
+func (t *table) sweep(now time.Time) {
+	if now.Sub(t.swept) > hotTime {
+		maps.DeleteFunc(t.hot, func(_ place, until time.Time) bool { return until.Before(now) })
+		maps.DeleteFunc(t.retries, func(_ thread, r *retry) bool { return t.walks.hasPassed(r.began) })
+		t.swept = now
 	}
-	if now.Sub(d.swept) > lifetime {
-		maps.DeleteFunc(d.until, func(_ K, until time.Time) bool { return until.Before(now) })
-		d.swept = now
-	}
-	d.until[key] = now.Add(lifetime)
 }

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -32,6 +33,10 @@ var pathScenarios = []scenario{
 	{"a rename whose two names the kernel takes for one file", testRenameOntoMoved},
 	{"renames of names that were hard links", testRenameOfLinks},
 	{"a stale hard link", testStaleHardLink},
+	{"opens by a file's new name and its old one, in turn", testOldAndNewName},
+	{"links and renames by paths that have just changed", testTwoPaths},
+	{"random calls, against a local disk", testRandomCalls},
+	{"random calls that race", testRacingCalls},
 	{"a new name is never missing", testNeverMissing},
 	{"two clients create one name", testCreateRace},
 	{"stat storms stay at the client", testStatStorm},
@@ -274,6 +279,85 @@ func testStaleHardLink(t *testing.T, d dirs) {
 	defer runtime.UnlockOSThread()
 	wantFile(t, d.b+"/one", "old")
 	wantFile(t, d.b+"/two", "new")
+}
+
+// testOldAndNewName has each open that is turned back followed at once by one that
+// must be turned back too.
+func testOldAndNewName(t *testing.T, d dirs) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for i := range 40 {
+		old, now := fmt.Sprint("/old", i), fmt.Sprint("/new", i)
+		write(t, d.a+old, "pixels")
+		wantFile(t, d.b+old, "pixels")
+		check(t, os.Rename(d.a+old, d.a+now))
+		// This keeps the directory locked on B, as a busy mount does.
+		var made sync.WaitGroup
+		made.Go(func() { _ = os.Mkdir(fmt.Sprint(d.b, "/dir", i), 0o755) })
+		for range 1 + i%3 {
+			wantFile(t, d.b+now, "pixels")
+		}
+		_, err := os.ReadFile(d.b + old)
+		made.Wait()
+		wantErrno(t, err, syscall.ENOENT)
+	}
+}
+
+func testTwoPaths(t *testing.T, d dirs) {
+	// B's kernel learns that the file is gone before it learns that the name is another's.
+	write(t, d.a+"/source", "old")
+	old := open(t, d.b+"/source", os.O_RDONLY)
+	write(t, d.a+"/tmp", "new")
+	check(t, os.Rename(d.a+"/tmp", d.a+"/source"))
+	check(t, unix.Flock(int(old.Fd()), unix.LOCK_SH))
+	_, err := old.Stat()
+	check(t, err)
+	check(t, unix.Link(d.b+"/source", d.b+"/link"))
+	wantFile(t, d.a+"/link", "new")
+
+	// B's kernel sees the last link go of the file that it takes the name for.
+	write(t, d.a+"/first", "old")
+	check(t, unix.Link(d.b+"/first", d.b+"/second"))
+	write(t, d.a+"/tmp", "new")
+	check(t, os.Rename(d.a+"/tmp", d.a+"/first"))
+	check(t, unix.Unlink(d.b+"/second"))
+	check(t, unix.Link(d.b+"/first", d.b+"/third"))
+	wantFile(t, d.a+"/third", "new")
+
+	// A mount sees at once that it has replaced one of a file's links.
+	write(t, d.b+"/kept", "old")
+	write(t, d.b+"/tmp", "new")
+	check(t, errors.Join(unix.Link(d.b+"/kept", d.b+"/lost"), unix.Rename(d.b+"/tmp", d.b+"/lost")))
+	var kept unix.Stat_t
+	if check(t, unix.Stat(d.b+"/kept", &kept)); kept.Nlink != 1 {
+		t.Errorf("%d links", kept.Nlink)
+	}
+
+	// Only the second path makes the kernel ask, and it walks only that one again.
+	for name, call := range map[string]func(string, string) error{"/link": unix.Link, "/rename": unix.Rename} {
+		sub := swapped(t, dirs{d.a + name + "-in", d.b + name + "-in"}, false)
+		check(t, os.Mkdir(d.a+name+"-in/shot/sub/unseen", 0o755))
+		check(t, call(sub+"/both", sub+"/unseen/x"))
+		wantFile(t, d.a+name+"-in/shot/sub/unseen/x", "new")
+	}
+
+	// The link is called as its source is, and its directory has been swapped.
+	for i, byDescriptor := range []bool{false, true} {
+		a, b := fmt.Sprint(d.a, "/", i), fmt.Sprint(d.b, "/", i)
+		for _, dir := range []string{"/from/sub", "/to/sub", "/next/sub"} {
+			check(t, os.MkdirAll(a+dir, 0o755))
+		}
+		write(t, a+"/from/sub/frame", "pixels")
+		from, to := open(t, b+"/from/sub", os.O_RDONLY), open(t, b+"/to/sub", os.O_RDONLY)
+		check(t, unix.Renameat2(unix.AT_FDCWD, a+"/to", unix.AT_FDCWD, a+"/next", unix.RENAME_EXCHANGE))
+		if byDescriptor {
+			check(t, unix.Linkat(int(from.Fd()), "frame", int(to.Fd()), "frame", 0))
+			wantFile(t, a+"/next/sub/frame", "pixels")
+		} else {
+			check(t, unix.Link(b+"/from/sub/frame", b+"/to/sub/frame"))
+			wantFile(t, a+"/to/sub/frame", "pixels")
+		}
+	}
 }
 
 func testNeverMissing(t *testing.T, d dirs) {

@@ -1,0 +1,14 @@
+package mount
+
+import "golang.org/x/sys/unix"
+
+// oldCalls are those that newer architectures lack.
+var oldCalls = map[int]callShape{
+	unix.SYS_UNLINK:   {kind: unlinking},
+	unix.SYS_MKDIR:    {making, []int{0}},
+	unix.SYS_MKNOD:    {making, []int{0}},
+	unix.SYS_SYMLINK:  {making, []int{1}},
+	unix.SYS_LINK:     {linking, []int{0, 1}},
+	unix.SYS_RENAME:   {renaming, []int{0, 1}},
+	unix.SYS_RENAMEAT: {renaming, []int{1, 3}},
+}
