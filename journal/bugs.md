@@ -416,15 +416,35 @@ minutes, not four seconds, which no document promises.
 **Fix.** A refresh leaves the lists alone while a button in them is down; the test holds one down. The test's own
 mouse also aims again if the page has moved its target meanwhile.
 
-## A pardon outlives its call (OPEN)
+## A pardon outlives its call
 
 **Symptom.** Five times in 50 minutes of the history checker, an open read a file by a name that a rollback had
 just removed. Mostly the same thread had just opened the file by its other name.
-**Cause.** Found by reading, and not proved to be what the checker saw. The first open was excused from the stale
-name, which was then evicted. The next walk could pass that name just before, and an evicted name stayed excused.
-**Two fixes, both taken out again.** Ending the excuse after a second (93bc6e5) let a slow `link` give ESTALE.
-Ending it with the call (59ba9b5) let 2 of 27 runs of "a file that is replaced all the time" give ESTALE, against
-none of 88 without it. The first of those commits has a unit test that shows the hole.
+**Cause.** The first open was excused from the stale name, which was then evicted. The next walk could pass that
+name just before, and an evicted name stayed excused. With the directory kept locked by a `mkdir`, so that the
+eviction waits, "opens by a file's new name and its old one, in turn" shows it within half a second.
+**Two fixes that failed.** Ending the excuse after a second (93bc6e5) let a slow `link` give ESTALE. Ending it with
+the call (59ba9b5) let 2 of 27 runs of "a file that is replaced all the time" give ESTALE. Both still kept the
+excuse on the name, where another thread's lookup could wipe it in the middle of a retry.
+**Fix.** The excuse belongs to the system call ([kernel-caches.md](kernel-caches.md)), and evictions are gone.
+
+## One path vouches for the other
+
+**Symptom.** In 1 of about 400 random sequences, `link` gave a new name to the wrong file: the one that had the source's
+path before another client swapped two directories. No campaign had seen it.
+**Cause.** After ESTALE for a lookup, `link` and `rename` walk only that one path again. The other keeps what it
+found through the stale name, from which we had excused the thread.
+**Fix.** Such a retry is known to be partial, and the call's last request is checked in full.
+
+## `link` says that a name is missing
+
+**Symptom.** ENOENT for a source that another client had replaced before the call; about 1 link in 340 under a load
+made for it.
+**Cause.** The kernel refuses by itself to link an inode whose count of links is 0. It followed a cached name to
+the old file, and had learnt that count from us, or had worked it out when this mount removed the file's other name.
+**Fix.** We report one link while a cached name may lead there, and an `unlink` of the last link gets a kernel inode of
+its own. Writing the test showed that a rename over a hard link left the other name's count stale for a second, even
+on the mount that did it. That is fixed too.
 
 ## `snapshot frames` missed files that were open
 

@@ -35,12 +35,33 @@ We took each rule out in turn and ran the tests in `internal/e2e/mounts`:
 | not caching during a retry, nor names that have just changed | ESTALE reaches a reader after 19 opens of a file that is being replaced. |
 | knowing when the kernel swallows ESTALE | When it checks a name that it holds, an error only makes it ask again. We took that for the retry, and opened the old file. |
 | looking at the caller's system call | mkdir, link and symlink don't retry after their last lookup: 9 of 38 calls gave ESTALE. |
-| evicting a stale name after a retry that began below it | A thread that was let through by descriptor then opened the old file by path. |
 | never caching symbolic links | `latest/asset` gave v1 after `latest` had become v2. The walk leaves no trace. |
 | turning back an open that finds a new size | sendfile copied 10 bytes of 5,000. It uses the kernel's size even after an invalidation. |
 
 Reading `/proc/PID/syscall` is ugly. It happens only once a path has proved stale, and it chooses between two
 ways of causing a retry. A mount that is not allowed to read it caches no directories instead.
+
+## Who is excused
+
+A retry must not be turned back, so it is excused from the check. Most of the mount's bugs were in knowing for how long.
+
+| The excuse lasts | Result |
+|---|---|
+| For the thread, until the stale name is evicted and for good after that | Five stale opens in 50 minutes of faults. |
+| For the thread, for a second; or until its next open | ESTALE reached programs. |
+| **For that system call** (`retry.go`) | No wrong answer in 1,500 random sequences. In a minute of racing calls with 3,000 turned back, no retry was turned back. |
+
+A `stat` ends without a request, so the mount keeps the thread's line from `/proc/PID/syscall` and compares it.
+This made evictions needless, and three sets of deadlines. The price: a thread whose working directory has just been
+moved by another client walks twice in each call, for two or three seconds.
+
+Two other designs were thought through, and not built. With no file names in the kernel and a cache in the mount, every
+open shows by which name it came. But a lookup for `O_EXCL` looks just like one for `stat`, so lock files would get a
+cached EEXIST. With one kernel inode for each name, hard links would not share their pages or mappings.
+
+We had tested the cases that we had thought of. A comparison of random calls with a local disk
+(`internal/e2e/mounts/random_test.go`) found in three minutes a wrong `link` that four campaigns of faults had not.
+It should have come first.
 
 ## Wrong guesses
 
