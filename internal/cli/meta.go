@@ -36,7 +36,8 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
       --metas meta1:7100,meta2:7100,meta3:7100 --credential /etc/realmfs/server.pem`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !config.Join && !slices.Contains(flags.metas, flags.advertise) {
-				return fmt.Errorf("--metas must list every meta node, and lacks this one, %s; to add it to a running cluster, give --join", flags.advertise)
+				return fmt.Errorf("--metas must list every meta node, and lacks this one, %s. "+
+					"If it is there under another name, give that with --advertise; to add it to a running cluster, give --join", flags.advertise)
 			}
 			if config.Shards < 1 || config.Shards > realm.MaxShards {
 				return fmt.Errorf("--shards must be from 1 to %d", realm.MaxShards)

@@ -35,6 +35,7 @@ import (
 //
 //	| version (4) | pb.MetaIdentity | CRC-32 of all before it (4) |
 const (
+	// Format is that version.
 	Format = 4
 
 	dataDir      = "raft"
