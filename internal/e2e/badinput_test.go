@@ -134,11 +134,11 @@ func TestMalformedMessagesCrashNothingAndLoseNothing(t *testing.T) {
 
 // sendNoise sends what is no frame of ours, and frames that are too large.
 func sendNoise(t *testing.T, address string) {
-	const greeting, huge = "realmfs\x01", "\xff\xff\xff\xff"
+	const greeting, huge = "realmfs" + string(rune(transport.Version)), "\xff\xff\xff\xff"
 	header := greeting + string(make([]byte, 20))
 	for opening, want := range map[string]string{
-		"GET / HTTP/1.1\r\n\r\n":                    greeting,
-		"realmfs\x02":                               greeting,
+		"GET / HTTP/1.1\r\n\r\n":                      greeting,
+		"realmfs" + string(rune(transport.Version+1)): greeting,
 		greeting:                                    "protocol error",
 		header + huge + "\x00\x00\x00\x00":          "over the limits",
 		header + "\x00\x00\x00\x00" + huge:          "over the limits",
