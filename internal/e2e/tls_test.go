@@ -63,6 +63,10 @@ func TestACredentialWorksUntilItIsRevokedAndNeverAfter(t *testing.T) {
 	if sessions := succeeds(t, "clients", "--dir", dir); !strings.Contains(sessions, mount) {
 		t.Fatalf("the mount has no session:\n%s", sessions)
 	}
+	check(t, os.WriteFile(cluster.MountPath(0)+"/asset", saved.old, 0o644))
+	unread, err := os.Open(mount + "/asset")
+	check(t, err)
+	defer unread.Close()
 	succeeds(t, "credential", "revoke", "node17", "--dir", dir)
 	labtest.Eventually(t, patience, func() error { return allRefuse(t.Context(), cluster, file) })
 	labtest.Eventually(t, patience, func() error {
@@ -76,6 +80,9 @@ func TestACredentialWorksUntilItIsRevokedAndNeverAfter(t *testing.T) {
 	awaitText(t, log, "shut this client out")
 	if err := os.WriteFile(mount+"/shot/frame", nil, 0o644); !errors.Is(err, syscall.EKEYREVOKED) {
 		t.Errorf("a write with a revoked credential got %v", err)
+	}
+	if _, err := unread.ReadAt(make([]byte, 1), frameSize-1); err == nil {
+		t.Error("a file that was open before could still be read")
 	}
 
 	succeeds(t, "down", "--dir", dir)
