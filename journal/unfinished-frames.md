@@ -27,6 +27,7 @@ heard into the very command that brings the next snapshot, or into one at its ne
 takes two commits and waits for nothing new. It costs one more small call and one more write of the
 inode. The message races only with a snapshot request, which has the timeline's commit to go through
 first. Each poll lists the files that are unfinished, so a new leader makes up for what the old one lost.
+On a busy machine, 1,200 small saves with a mark had a median of 5.29 ms, and 1,200 without 5.14 ms.
 
 **The warning at `create` is bounded** by 100 ms, once it has seen 1,000 names. On a tree of 50,000
 files `create` took 0.12 s and said that it had checked only a part; `frames` took 2.0 s. A directory

@@ -37,7 +37,8 @@ type Router struct {
 	crowd    time.Duration // The least gap between probes.
 	routes   map[realm.Shard]*route
 	contacts map[string]contact
-	attempts map[*attempt]bool
+	attempts map[uint64]*attempt // By number: the order of addresses would differ when a simulation is replayed.
+	begun    uint64
 	watching bool // A call of watch is due.
 	gossiped time.Time
 }
@@ -56,7 +57,7 @@ func (r *route) hop() string { return cmp.Or(r.via, r.address) }
 
 // NewRouter returns a router that starts from a roster, which may be empty.
 func NewRouter(node *Node, seeds []string, known *pb.Cluster) *Router {
-	r := &Router{Node: node, seeds: seeds, troubles: map[realm.Shard]trouble{}, routes: map[realm.Shard]*route{}, contacts: map[string]contact{}, attempts: map[*attempt]bool{}}
+	r := &Router{Node: node, seeds: seeds, troubles: map[realm.Shard]trouble{}, routes: map[realm.Shard]*route{}, contacts: map[string]contact{}, attempts: map[uint64]*attempt{}}
 	r.roster.Store(known)
 	r.revoke(known)
 	return r
@@ -295,7 +296,7 @@ func (r *Router) replace(from *route, address, via string) {
 		return
 	}
 	r.routes[from.group] = &route{group: from.group, address: address, via: via, tried: time.Now()}
-	for a := range r.attempts {
+	for _, a := range r.attempts {
 		if a.route == from {
 			a.cancel()
 		}

@@ -25,6 +25,7 @@ const (
 
 // attempt is a call that is under way.
 type attempt struct {
+	number  uint64
 	ctx     context.Context
 	cancel  context.CancelFunc
 	route   *route
@@ -45,7 +46,8 @@ func (r *Router) begin(ctx context.Context, group realm.Shard, patient bool) *at
 	a.ctx, a.cancel = context.WithCancel(ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	a.route, r.attempts[a] = r.route(group), true
+	r.begun++
+	a.number, a.route, r.attempts[r.begun] = r.begun, r.route(group), a
 	r.tryDirect(a.ctx, a.route)
 	if !r.watching {
 		r.watching = true
@@ -57,7 +59,7 @@ func (r *Router) begin(ctx context.Context, group realm.Shard, patient bool) *at
 func (r *Router) end(a *attempt, answered bool) {
 	a.cancel()
 	r.mu.Lock()
-	delete(r.attempts, a)
+	delete(r.attempts, a.number)
 	r.mu.Unlock()
 	if answered {
 		r.confirm(a.route)
@@ -85,7 +87,7 @@ func (r *Router) watch() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now, allowed, probed := time.Now(), map[*route]bool{}, map[string]bool{}
-	for a := range r.attempts {
+	for _, a := range r.attempts {
 		route, node := a.route, r.contacts[a.route.hop()]
 		if now.Sub(a.began) >= attemptLimit {
 			a.cancel()
