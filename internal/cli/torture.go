@@ -140,7 +140,7 @@ func (f *recordFlags) run(ctx context.Context, seed uint64, args []string, run f
 	if err != nil {
 		return err
 	}
-	return errors.Join(run(ctx, load.Config{Mounts: namedMounts(args), Seed: seed, Recorder: recorder, Restorer: restorer{}}), recorder.Close())
+	return errors.Join(run(ctx, load.Config{Mounts: namedMounts(args), Seed: seed, Recorder: recorder, Restorer: restorer{}, Keeper: tortureKeeper{}}), recorder.Close())
 }
 
 // restorer asks a mount as "realmfs snapshot" does. The load must not start that.
@@ -222,7 +222,9 @@ func newTortureClear() *cobra.Command {
 		Use:   "clear [NAME=]DIR...",
 		Short: "Delete the files and snapshots that the loads left, through the first mount",
 		Args:  cobra.MinimumNArgs(1),
-		RunE:  func(_ *cobra.Command, args []string) error { return load.Clear(namedMounts(args)[0].Dir) },
+		RunE: func(_ *cobra.Command, args []string) error {
+			return load.Clear(namedMounts(args)[0].Dir, tortureKeeper{})
+		},
 	}
 }
 

@@ -35,4 +35,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if len(report.Faults) < 3 || report.Checked[history.CheckedSnapshots] < 20 || report.Checked[history.CheckedRollbacks] < 3 {
 		t.Error("too little happened for this to prove anything")
 	}
+	for _, what := range []string{history.CheckedRefusals, history.CheckedScheduled, history.CheckedOpenFrames, history.CheckedLinks} {
+		if report.Checked[what] == 0 {
+			t.Errorf("there were no %s", what)
+		}
+	}
 }

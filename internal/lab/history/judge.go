@@ -71,6 +71,7 @@ type judge struct {
 	byName    map[string]*writer
 	snapshots map[string]*snapshot
 	stages    map[string]*stage
+	reels     map[string]*reel
 	faults    *faults
 }
 
@@ -98,13 +99,20 @@ func Judge(events []*Event, options Options) (*Report, error) {
 		j.judgeStageOrder(j.stages[name])
 		j.judgeRefusal(j.stages[name])
 	}
+	for _, name := range slices.Sorted(maps.Keys(j.reels)) {
+		j.judgeSchedule(j.reels[name])
+	}
 	slices.SortStableFunc(j.report.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
 	return &j.report, nil
 }
 
 func (j *judge) index() error {
-	calls, staged := map[string][]*Event{}, map[string][]*Event{}
+	calls, staged, reeled := map[string][]*Event{}, map[string][]*Event{}, map[string][]*Event{}
 	for _, e := range j.events {
+		if e.Reel != "" {
+			reeled[e.Reel] = append(reeled[e.Reel], e)
+			continue
+		}
 		if e.Stage != "" {
 			staged[e.Stage] = append(staged[e.Stage], e)
 			continue
@@ -118,7 +126,10 @@ func (j *judge) index() error {
 			j.report.Checked[checkedCalls]++
 		}
 	}
-	j.stages = map[string]*stage{}
+	j.stages, j.reels = map[string]*stage{}, map[string]*reel{}
+	for name, events := range reeled {
+		j.reels[name] = newReel(name, events)
+	}
 	for name, events := range staged {
 		s, err := newStage(name, events)
 		if err != nil {
@@ -147,6 +158,9 @@ func (j *judge) judgeEvent(e *Event) {
 	switch {
 	case e.Stage != "":
 		j.judgeStageEvent(e)
+		return
+	case e.Reel != "":
+		j.judgeReelEvent(e)
 		return
 	case e.Kind == Fault:
 		j.report.Faults[e.Name]++

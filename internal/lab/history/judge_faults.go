@@ -124,7 +124,7 @@ func fences(mount string, afflicted spans, events []*Event) spans {
 // lastError returns when the last of a mount's calls failed that had begun by some time.
 func lastError(mount string, begun Time, events []*Event) (end Time) {
 	for _, e := range events {
-		if e.Mount == mount && e.Start <= begun && e.End < never && e.Err != "" {
+		if e.Mount == mount && e.Start <= begun && e.End < never && e.Err != "" && !e.refused() {
 			end = max(end, e.End)
 		}
 	}
@@ -175,6 +175,16 @@ func (j *judge) judgeError(e *Event) {
 	j.violated(promise, e.End, "%v failed with %s, which no fault explains. %s", e, e.Err, e.Detail)
 }
 
+// troubles returns when calmLimit does not bind a mount, and when minorityLimit does not.
+func (f *faults) troubles(mount string) (notCalm, notMinor spans) {
+	if _, ok := f.notCalm[mount]; !ok {
+		own := f.afflicted[mount].settled()
+		f.notCalm[mount] = slices.Concat(own, f.servers).merged(0)
+		f.notMinor[mount] = slices.Concat(own, f.outages, f.full).merged(0)
+	}
+	return f.notCalm[mount], f.notMinor[mount]
+}
+
 // judgeDelay checks that nobody waits for a faulted client, nor long for a
 // minority of the servers.
 func (j *judge) judgeDelay(e *Event) {
@@ -182,11 +192,7 @@ func (j *judge) judgeDelay(e *Event) {
 	if w := j.byName[e.Who]; j.UnknownFaults || w != nil && w.shares {
 		return
 	}
-	if _, ok := f.notCalm[e.Mount]; !ok {
-		own := f.afflicted[e.Mount].settled()
-		f.notCalm[e.Mount] = slices.Concat(own, f.servers).merged(0)
-		f.notMinor[e.Mount] = slices.Concat(own, f.outages, f.full).merged(0)
-	}
+	notCalm, notMinor := f.troubles(e.Mount)
 	took := span{e.Start, e.End}.length()
 	if e.Kind != Snapshot && took <= calmLimit {
 		return
@@ -195,17 +201,17 @@ func (j *judge) judgeDelay(e *Event) {
 	for node, all := range f.afflicted {
 		others = others || node != e.Mount && all.touches(e.Start, e.End)
 	}
-	if e.Kind == Snapshot && others && !f.notCalm[e.Mount].touches(e.Start, e.End) {
+	if e.Kind == Snapshot && others && !notCalm.touches(e.Start, e.End) {
 		j.report.Checked[checkedDespite]++
 		j.report.SlowestSnapshot = max(j.report.SlowestSnapshot, took)
 	}
-	if calm := f.notCalm[e.Mount].longestGap(e.Start, e.End); calm > calmLimit {
+	if calm := notCalm.longestGap(e.Start, e.End); calm > calmLimit {
 		promise := Progress
 		if others {
 			promise = "P5"
 		}
 		j.violated(promise, e.Start, "%v waited %v while neither a server nor its mount was faulted", e, calm)
-	} else if minor := f.notMinor[e.Mount].longestGap(e.Start, e.End); minor > minorityLimit {
+	} else if minor := notMinor.longestGap(e.Start, e.End); minor > minorityLimit {
 		j.violated(Progress, e.Start, "%v waited %v while at most one meta and one store were faulted", e, minor)
 	}
 }

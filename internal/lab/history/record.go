@@ -9,6 +9,7 @@
 // that never returned, may or may not have taken effect, at any later time. Its
 // writer changes nothing more, so its history stays a single line.
 // Rollbacks and clones have directories and a model of their own, in stage.go.
+// So have holds, schedules, the frame check and links that race, in reel.go.
 //
 // A record is a file of JSON lines, one [Event] each, after a line that gives
 // the version. A change is written twice, before the call and after it, so a
@@ -95,6 +96,7 @@ type Event struct {
 	Err   string `json:"err,omitempty"` // The errno's name, or ShortWrite.
 
 	Stage  string `json:"stage,omitempty"` // Set in all that concerns a stage; see StagesDir.
+	Reel   string `json:"reel,omitempty"`  // The same for a reel.
 	Path   string `json:"path,omitempty"`  // From the top of the load's tree, which is ".".
 	To     string `json:"to,omitempty"`
 	Name   string `json:"name,omitempty"`
@@ -132,7 +134,7 @@ func (e *Event) String() string {
 			text += " " + part
 		}
 	}
-	if e.Who != "" {
+	if e.Who != "" && e.Reel == "" {
 		text += fmt.Sprintf(" (%s #%d)", e.Who, e.N)
 	}
 	return fmt.Sprintf("%s on %s, %s to %s", text, e.Mount, e.Start, e.End)

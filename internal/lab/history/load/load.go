@@ -4,9 +4,9 @@
 // On each mount, writers save, patch, rename and link their own files in shared
 // directories, and append to shared logs. Beside them snapshots are made, read
 // from the other mounts, and deleted, and live files are read. Each mount also
-// rolls back and clones directories of its own, while the others watch. Several
-// processes, on several machines, may load one tree at once. The tree must be
-// empty when the first of them starts.
+// rolls back and clones directories of its own, while the others watch, and
+// takes its part in a reel (reel.go). Several processes, on several machines, may
+// load one tree at once. The tree must be empty when the first of them starts.
 //
 // The process must not start others while it runs a load: a child would close
 // the files that it inherits, and so confirm writes behind the record's back.
@@ -41,6 +41,7 @@ type Config struct {
 	Seed     uint64
 	Recorder *history.Recorder
 	Restorer Restorer
+	Keeper   Keeper
 }
 
 // pace is the mean rest between two things that a busy writer does.
@@ -51,13 +52,14 @@ type load struct {
 	name      string
 	changes   atomic.Int64
 	mounts    []*mount
+	reel      *reel
 	snapshots agenda[snapshot] // To be deleted.
 	remains   agenda[string]   // Writers that failed, to be cleared away.
 	stages    agenda[string]   // To be inspected and removed.
 }
 
 func newLoad(config Config) *load {
-	l := &load{Config: config, name: uniqueID().String()}
+	l := &load{Config: config, name: uniqueID().String(), reel: &reel{name: uniqueID().String()}}
 	for i, m := range config.Mounts {
 		l.mounts = append(l.mounts, &mount{
 			Mount: m, load: l, index: i, fresh: make(chan snapshot, 1), taken: make(chan string),
@@ -74,6 +76,9 @@ func uniqueID() history.WriterID {
 	return history.NewWriterID(binary.BigEndian.Uint64(random[:]))
 }
 
+// job is done again and again, on one mount.
+type job func(context.Context, *client, *mathrand.Rand)
+
 // Run loads the mounts until ctx ends, and then waits for the calls in flight.
 // It leaves files and snapshots behind, for Audit.
 func Run(ctx context.Context, config Config) error {
@@ -81,30 +86,35 @@ func Run(ctx context.Context, config Config) error {
 		return errors.New("no mount to load")
 	}
 	l := newLoad(config)
-	if err := prepare(config.Mounts[0].Dir); err != nil {
+	if err := prepare(config.Mounts[0].Dir, l.reel); err != nil {
 		return fmt.Errorf("make the shared directories in %s: %w", config.Mounts[0].Dir, err)
 	}
 	var workers sync.WaitGroup
 	var stream uint64
-	for _, m := range l.mounts {
-		jobs := []func(context.Context, *client, *mathrand.Rand){
-			busyWriter, busyWriter, idleWriter, promptWriter, roamingWriter,
-			takeSnapshot, reviewFresh, reviewAny, deleteSnapshot, peek, retire,
-			direct, glance, capture, scribble, strike,
-		}
-		for _, dir := range history.LogDirs() {
-			jobs = append(jobs, logWriter(dir))
-		}
-		for _, job := range jobs {
-			stream++
-			random := mathrand.New(mathrand.NewPCG(config.Seed, stream))
-			workers.Go(func() {
-				for c := m.attach(ctx); c != nil; c = m.attach(ctx) {
-					job(ctx, c, random)
-				}
-			})
+	start := func(jobs []job) {
+		for _, m := range l.mounts {
+			for _, job := range jobs {
+				stream++
+				random := mathrand.New(mathrand.NewPCG(config.Seed, stream))
+				workers.Go(func() {
+					for c := m.attach(ctx); c != nil; c = m.attach(ctx) {
+						job(ctx, c, random)
+					}
+				})
+			}
 		}
 	}
+	jobs := []job{
+		busyWriter, busyWriter, idleWriter, promptWriter, roamingWriter,
+		takeSnapshot, reviewFresh, reviewAny, deleteSnapshot, peek, retire,
+		direct, glance, capture, scribble, strike,
+	}
+	for _, dir := range history.LogDirs() {
+		jobs = append(jobs, logWriter(dir))
+	}
+	start(jobs)
+	// New jobs go last, so that a seed gives the others the same numbers as ever.
+	start([]job{render, supervise, tidy, watchSchedule, replaceSource, linkSource})
 	workers.Wait()
 	for _, m := range l.mounts {
 		m.detach()
@@ -114,8 +124,8 @@ func Run(ctx context.Context, config Config) error {
 
 // prepare makes the shared directories, which also tell a mount from the bare
 // directory beneath it.
-func prepare(top string) error {
-	for _, dir := range append(history.Dirs()[1:], history.StagesDir) {
+func prepare(top string, r *reel) error {
+	for _, dir := range append(history.Dirs()[1:], history.StagesDir, r.path()) {
 		if err := again(func() error { return unix.Mkdir(path.Join(top, dir), 0o755) }); err != nil && !errors.Is(err, unix.EEXIST) {
 			return err
 		}

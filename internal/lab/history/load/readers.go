@@ -177,7 +177,7 @@ func retire(ctx context.Context, c *client, _ *rand.Rand) {
 }
 
 // Audit records the live tree and every snapshot of a shared directory, as each
-// mount sees them. All loads must have stopped.
+// mount sees them, and ends the loads' schedules. All loads must have stopped.
 func Audit(ctx context.Context, config Config) error {
 	for _, m := range newLoad(config).mounts {
 		c := m.attach(ctx)
@@ -197,6 +197,9 @@ func Audit(ctx context.Context, config Config) error {
 		for _, name := range stages {
 			c.inspect(history.Owner(name))
 		}
+		if err == nil && m.index == 0 {
+			err = c.auditReels(ctx)
+		}
 		if m.detach(); err != nil {
 			return err
 		}
@@ -205,7 +208,7 @@ func Audit(ctx context.Context, config Config) error {
 }
 
 // Clear deletes every file and snapshot in a tree, if it is a load's.
-func Clear(dir string) error {
+func Clear(dir string, keeper Keeper) error {
 	root, err := open(unix.AT_FDCWD, dir, unix.O_PATH|unix.O_DIRECTORY)
 	if err != nil {
 		return fmt.Errorf("open %s: %w", dir, err)
@@ -213,7 +216,7 @@ func Clear(dir string) error {
 	c := &client{root: root}
 	if _, err = c.stat(path.Join(history.LogDirs()[0], history.LogName)); err != nil {
 		err = fmt.Errorf("%s does not hold a load's tree: %w", dir, err)
-	} else {
+	} else if err = c.releaseReels(keeper); err == nil {
 		err = c.empty(".")
 	}
 	return errors.Join(err, unix.Close(root))

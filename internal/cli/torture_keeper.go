@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/frames"
+	"github.com/realmfs/realmfs/internal/lab/history"
+)
+
+// tortureKeeper asks a mount as "realmfs snapshot" does, like restorer.
+type tortureKeeper struct{}
+
+func (tortureKeeper) Snapshots(dir string) (map[string]bool, error) {
+	all, err := control.Snapshots(dir)
+	held := map[string]bool{}
+	for _, s := range all {
+		if !strings.HasPrefix(s.Name, "_") {
+			held[s.Name] = s.Held
+		}
+	}
+	return held, err
+}
+
+func (tortureKeeper) Hold(dir, snapshot string) error {
+	_, err := control.Hold(dir, snapshot)
+	return err
+}
+
+func (tortureKeeper) Release(dir, snapshot string) error {
+	_, err := control.Release(dir, snapshot)
+	return err
+}
+
+func (tortureKeeper) Frames(dir, snapshot string) (map[string]history.Entry, error) {
+	report, err := surveySnapshot(dir, snapshot, func(uint64) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	found := map[string]history.Entry{}
+	for _, s := range report.Sequences {
+		for number := s.First; number <= s.Last; number++ {
+			among := func(ranges frames.Ranges) bool {
+				return slices.ContainsFunc(ranges, func(pair [2]uint64) bool { return pair[0] <= number && number <= pair[1] })
+			}
+			var state []string
+			if among(s.Empty) {
+				state = append(state, history.IsEmpty)
+			}
+			if among(s.Open) {
+				state = append(state, history.IsOpen)
+			}
+			if !among(s.Missing) {
+				found[strings.Replace(s.Path, "####", fmt.Sprint(number), 1)] = history.Entry{Data: strings.Join(state, " ")}
+			}
+		}
+	}
+	return found, nil
+}
+
+func (tortureKeeper) Schedule(dir, name string, every time.Duration, keep int) error {
+	_, err := control.AddSchedule(dir, client.Schedule{Name: name, Every: every, Last: uint32(keep)})
+	return err
+}
+
+func (tortureKeeper) IsScheduled(dir, name string) (bool, error) {
+	all, err := control.Schedules(dir)
+	return slices.ContainsFunc(all, func(s client.Schedule) bool { return s.Name == name }), err
+}
+
+func (tortureKeeper) Unschedule(dir, name string) error {
+	all, err := control.Schedules(dir)
+	if i := slices.IndexFunc(all, func(s client.Schedule) bool { return s.Name == name }); i >= 0 {
+		return control.RemoveSchedule(dir, all[i].ID)
+	}
+	return err
+}
