@@ -394,12 +394,21 @@ does just that, as we saw by hand, and a test of `up` that makes some had just b
 **Fix.** Each cluster has a mount namespace of its own, which nobody else copies. Load, faults and judge are the same.
 A second reader accepted this: it changes only where the disks are mounted. The reader did not reproduce the failure.
 
+## Too little happened in a short torture (a bug in the test)
+
+**Symptom.** Under the race detector on four crowded cores, the run broke no promise, but made two rollbacks of the
+three that it needs to prove anything.
+**Cause.** It asked for a count within a time, and so measured the machine.
+**Fix.** The run is the same. If it falls short, up to two more, with the next seeds, add to its counts. A violation
+in any of them fails the test at once.
+
 ## A candidate that could not win (a bug in the test)
 
 **Symptom.** `TestR15VoterLosesItsDiskAndIsAskedAgainInTheSameTerm` failed in 7 of 1,600 runs: "C should have won".
 **Cause.** Its set-up made C stand as soon as a command was committed, which takes only A and B. In the four failures
 that we looked into, C's log was one entry shorter than B's, so B rightly refused its vote.
 **Fix.** The set-up waits for equal logs, here and in the test of an earlier run's vote. What they check is the same.
+A second reader accepted this: it only establishes what the scenario assumed. The reader did not repeat the runs.
 
 ## A farm's clients were not ready in time
 

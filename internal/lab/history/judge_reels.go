@@ -26,9 +26,6 @@ const (
 	checkedRacing     = "links during a replacement"
 )
 
-// linkLag is how long after its source was replaced docs/semantics.md lets a link give ENOENT.
-const linkLag = time.Second
-
 func (j *judge) before(a, b Time) bool { return a.add(j.Skew) < b }
 
 func (j *judge) judgeReelEvent(e *Event) {
@@ -66,7 +63,8 @@ func (j *judge) mayRefuse(r *reel, e *Event) bool {
 	case e.Kind == Schedule:
 		return e.Err == "EEXIST" && r.byKind[Schedule][0] != e
 	case e.Kind == Link:
-		return e.Err == "ENOENT" && j.mayMissSource(r, e)
+		// During a replacement, a local file system can give ENOENT too.
+		return e.Err == "ENOENT" && (!j.before(calls(r.byKind[Rename]).done(Rename), e.Start) || j.isReplacing(r, e))
 	case e.Kind == Delete && e.Err == "EPERM":
 		j.report.Checked[CheckedRefusals]++
 		// A hold that got no answer may take effect after its release.
@@ -225,22 +223,10 @@ func (j *judge) mayHaveLostSession(mount string, from, to Time) bool {
 	return j.UnknownFaults || slices.Concat(f.killed[mount], f.fenced[mount], f.voided[mount]).touches(from, to)
 }
 
-// mayMissSource allows ENOENT during a replacement, when a local file system can give it too.
-func (j *judge) mayMissSource(r *reel, link *Event) bool {
-	if !j.before(calls(r.byKind[Rename]).done(Rename), link.Start) || j.isReplacing(r, link, 0) {
-		return true
-	}
-	lagging := j.isReplacing(r, link, linkLag)
-	if lagging {
-		j.report.Excused["ENOENT from a link just after its source was replaced"]++
-	}
-	return lagging
-}
-
-// isReplacing reports whether a link's source may have been replaced during the call, or so long before.
-func (j *judge) isReplacing(r *reel, link *Event, lag time.Duration) bool {
+// isReplacing reports whether a link's source may have been replaced during the call.
+func (j *judge) isReplacing(r *reel, link *Event) bool {
 	return slices.ContainsFunc(r.byKind[Rename], func(e *Event) bool {
-		end := e.End.add(lag)
+		end := e.End
 		if e.Err != "" {
 			end = end.add(calmLimit) // It may yet take effect.
 		}
@@ -251,7 +237,7 @@ func (j *judge) isReplacing(r *reel, link *Event, lag time.Duration) bool {
 // judgeLinked checks that a link leads to a file which its source led to during the call.
 func (j *judge) judgeLinked(r *reel, e *Event) {
 	link, renames := r.about[e.Path][0], r.byKind[Rename]
-	if j.report.Checked[CheckedLinks]++; j.isReplacing(r, link, 0) {
+	if j.report.Checked[CheckedLinks]++; j.isReplacing(r, link) {
 		j.report.Checked[checkedRacing]++
 	}
 	i := slices.IndexFunc(renames, func(rename *Event) bool { return rename.Data == e.Data })

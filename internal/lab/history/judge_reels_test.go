@@ -173,7 +173,7 @@ var reelStories = []struct {
 	}},
 	{Names, "a link misses a source that had been replaced", func(s *story, bad bool) {
 		s.replace("a")
-		s.replace("b").End += second - Time(linkLag) - either[Time](bad, 1, 0)
+		s.replace("b").End += second - either[Time](bad, 1, 0)
 		s.onReel(Event{Kind: Link, Path: "new", Err: "ENOENT"})
 	}},
 	{CloseToOpen, "a link leads to a file that had been replaced", func(s *story, bad bool) {
