@@ -463,3 +463,4 @@ snapshot from another mount also missed an open frame for up to 250 ms after its
 **Fix.** The commit that ends a lease leaves a mark ([unfinished-frames.md](unfinished-frames.md)). The
 rollback scripts run beside the frames script again, as they did at first.
 Tests: `TestARollbackElsewhereLeavesOpenFilesUnfinished`, `TestASnapshotKnowsWhatWasOpenForWriting`.
+A second reader accepted the test's change: the scripts run together as at first, and one check was added.

@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"slices"
@@ -30,10 +29,9 @@ func shardOf(t *testing.T, path string) realm.Shard {
 // joinMeta starts a spare, and returns its address.
 func joinMeta(t *testing.T, known string) string {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	ports, err := local.Prepare(local.Options{Dir: labtest.Dir(t), Stores: 3}) // Only to reserve one.
 	check(t, err)
-	address := listener.Addr().String()
-	check(t, listener.Close())
+	address := ports.Address(meta0)
 	background(t, "meta", "--join", "--metas", known, "--listen", address, "--data", t.TempDir(), "--replace-after", "3s")
 	labtest.Eventually(t, patience, func() error {
 		if !slices.ContainsFunc(status(t, "--metas", known).Metas, func(m admin.MetaReport) bool { return m.Address == address }) {
