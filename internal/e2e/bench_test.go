@@ -29,7 +29,7 @@ func TestBenchRunsOnMountsAndOnTheLibrary(t *testing.T) {
 	if c := result.Config; c.Rate != 30 || c.Workers != 256 {
 		t.Errorf("flags should override the scenario's defaults, and only those: %+v", c)
 	}
-	if len(result.Phases) != 3 || result.Phases[0].Servers().CPUSeconds == 0 || result.Phases[1].Status.Healthy {
+	if len(result.Phases) != 4 || result.Phases[0].Servers().CPUSeconds == 0 || result.Phases[2].Status.Healthy {
 		t.Errorf("no store was killed, or no process was measured: %+v", result)
 	}
 	fails(t, "there is no scenario", "bench", "--scenario", "mian")

@@ -117,6 +117,7 @@ func tiny(t *testing.T, scenario string) Config {
 	c.Duration, c.Warmup, c.Size, c.MaxSize, c.Chunk = 200*time.Millisecond, 0, 3*blockSize+5, 0, blockSize
 	c.Rate, c.Workers, c.Shots, c.Count, c.Limit = 300, 4, min(c.Shots, 2), min(c.Count, 5), 4*mib
 	c.Frames, c.Held, c.Assets, c.Retain = min(c.Frames, 4), min(c.Held, 4), min(c.Assets, 4), 2
+	c.Rounds = min(c.Rounds, 2)
 	c.Snapshots, c.Publishes = min(c.Snapshots*20, 60), c.Publishes*20
 	return c
 }
@@ -168,6 +169,24 @@ func TestAStallCountsAgainstAllThatWasDue(t *testing.T) {
 	}
 	if saves := result.Phases[0].Ops[opSave]; saves.P50 < 100 || saves.Count < 60 {
 		t.Errorf("the stall is hidden: %+v", saves)
+	}
+}
+
+func TestRoundsArePooledByName(t *testing.T) {
+	r := &run{ctx: t.Context(), result: &Result{}}
+	err := r.inTurns(Config{Rounds: 3}, func(c Config) error {
+		for i, name := range []string{"fast", "slow"} {
+			took := time.Duration(10*i+int(c.Seed)) * time.Millisecond
+			one := timings{samples: map[string][]sample{opSave: {{took: took}}}, due: time.Second, elapsed: time.Second}
+			r.result.Phases = append(r.result.Phases, one.phase(name, 0))
+		}
+		return nil
+	})
+	if err != nil || len(r.result.Phases) != 2 {
+		t.Fatalf("error %v, and %d phases", err, len(r.result.Phases))
+	}
+	if slow := r.result.Phases[1].Ops[opSave]; slow.Count != 3 || slow.P50 != 11 || slow.Max != 12 || slow.PerSecond != 1 {
+		t.Errorf("the slow phases add up to %+v", slow)
 	}
 }
 

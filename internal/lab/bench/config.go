@@ -44,8 +44,9 @@ type Config struct {
 	Frames int `json:"frames"` // In each shot at the start. Each new one then retires the oldest.
 	Held   int `json:"held"`   // Files held open and patched, over all clients.
 	Assets int `json:"assets"`
-	Count  int `json:"count"` // The scenario's own scale: its summary says of what.
-	Group  int `json:"group"` // Whose leader fails: 0 is the timeline, 1 and up are shards.
+	Count  int `json:"count"`  // The scenario's own scale: its summary says of what.
+	Rounds int `json:"rounds"` // How often phases take turns, in the scenarios where they can.
+	Group  int `json:"group"`  // Whose leader fails: 0 is the timeline, 1 and up are shards.
 
 	Series    time.Duration `json:"series_ns"` // The step of the time series. 0: none.
 	KeepFiles bool          `json:"keep_files"`
@@ -59,14 +60,14 @@ func mainJob() Config {
 		Rate: 70, Workers: 64, Size: 1 << 20, Chunk: 256 << 10,
 		Mix:   Mix{wayNew: 40, wayRename: 25, wayRewrite: 20, wayPatch: 15},
 		Reads: 200, Snapshots: 3, Publishes: 1, Retain: 12,
-		Shots: 8, Frames: 16, Held: 48, Assets: 64,
+		Shots: 8, Frames: 16, Held: 48, Assets: 64, Rounds: 1,
 	}
 }
 
 func (c Config) validate() error {
 	switch {
-	case c.Duration <= 0 || c.Workers < 1 || c.Shots < 1 || c.Chunk < blockSize || c.Size < blockSize:
-		return errors.New("--duration, --workers and --shots must be positive, and --size and --chunk at least 4KiB")
+	case c.Duration <= 0 || c.Workers < 1 || c.Shots < 1 || c.Rounds < 1 || c.Size < 1 || c.Chunk < blockSize:
+		return errors.New("--duration, --workers, --shots, --rounds and --size must be positive, and --chunk at least 4KiB")
 	case !(min(c.Rate, c.Reads, c.Snapshots, c.Publishes) >= 0),
 		min(c.Retain, c.Frames, c.Held, c.Assets, c.Count, c.Group) < 0, min(c.Warmup, c.Series) < 0:
 		return errors.New("rates, counts and times cannot be negative")
@@ -76,8 +77,8 @@ func (c Config) validate() error {
 		return errors.New("--reads needs some --assets")
 	case c.Mix.total() == 0:
 		return errors.New("--mix needs at least one way to save")
-	case c.Mix[wayPatch] > 0 && c.Held == 0:
-		return errors.New("patches need some --held files")
+	case c.Mix[wayPatch] > 0 && (c.Held == 0 || c.Size < blockSize):
+		return errors.New("patches need some --held files, and a --size of at least 4KiB")
 	case c.Mix[wayRename]+c.Mix[wayRewrite]+c.Mix[wayOverwrite] > 0 && c.Frames == 0:
 		return errors.New("saving over a frame needs some --frames")
 	}

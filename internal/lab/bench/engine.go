@@ -30,6 +30,8 @@ type Target struct {
 	Leader func(ctx context.Context, group int) (string, error)
 	// Revive starts the nodes that are not running.
 	Revive func(context.Context) error
+	// Extra connects more clients, which set large scenarios up faster than mounts.
+	Extra func(ctx context.Context, count int) (clients []FS, disconnect func() error, err error)
 }
 
 // A run is one scenario in progress. Its phases follow one another.

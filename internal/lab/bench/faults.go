@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 )
+
+var errNoCluster = errors.New("this scenario needs the --dir of a local realmfs cluster")
 
 // A harm is done to a process until ctx ends.
 type harm func(ctx context.Context, pid int) error
@@ -53,7 +56,7 @@ func aStore(r *run) (string, error) {
 
 func theLeader(r *run) (string, error) {
 	if r.Leader == nil {
-		return "", errors.New("this scenario needs the --dir of a local realmfs cluster")
+		return "", errNoCluster
 	}
 	return r.Leader(r.ctx, r.config.Group)
 }
@@ -62,7 +65,7 @@ func theLeader(r *run) (string, error) {
 // node's return, and the repair.
 func fault(choose func(*run) (string, error), how harm) func(*run, Config) error {
 	return func(r *run, c Config) error {
-		r.measure("before", c)
+		r.baseline("before", c)
 		node, err := choose(r)
 		if err != nil {
 			return err
@@ -85,8 +88,41 @@ func fault(choose func(*run) (string, error), how harm) func(*run, Config) error
 	}
 }
 
+// storeWiped's last phase lasts until the store has all its copies again.
+func storeWiped(r *run, c Config) error {
+	const node = "store.0"
+	if r.Revive == nil {
+		return errNoCluster
+	}
+	pid, err := pidOf(r.Dir, node)
+	if err == nil {
+		_, _, err = r.newBulkTree("ballast", c.Count, c.Size)
+	}
+	if err != nil {
+		return err
+	}
+	r.baseline("before", c)
+	r.result.Harmed = node
+	r.measure("during", c, harming(pid, kill, c.Duration))
+	if err := os.RemoveAll(filepath.Join(r.Dir, "data", node)); err != nil {
+		return err
+	}
+	r.measure("repair", c, once(func(*worker) error {
+		err := r.Revive(context.WithoutCancel(r.ctx))
+		for end := time.Now().Add(stuckAfter); err == nil && sleep(r.ctx, time.Second); {
+			if status, err := r.Status(r.ctx); err != nil || status.Healthy {
+				return err
+			} else if time.Now().After(end) {
+				return fmt.Errorf("the cluster is not healthy after %v", stuckAfter)
+			}
+		}
+		return err
+	}))
+	return nil
+}
+
 // pausedWriter sets the last client apart. It has unconfirmed writes in every
-// shot in both phases, and is paused in the second.
+// shot in all phases, and is paused in the second.
 func pausedWriter(r *run, c Config) error {
 	if r.clients < 2 {
 		return errors.New("this scenario needs two mounts or more")
@@ -97,7 +133,7 @@ func pausedWriter(r *run, c Config) error {
 	if err != nil {
 		return err
 	}
-	phase := func(name string, others ...stream) (err error) {
+	phase := func(name string, c Config, others ...stream) (err error) {
 		for _, s := range r.shots {
 			out, failure := writer.Open(s.path+"/unconfirmed", os.O_WRONLY|os.O_CREATE)
 			if failure != nil {
@@ -111,5 +147,7 @@ func pausedWriter(r *run, c Config) error {
 		r.measure(name, c, others...)
 		return nil
 	}
-	return errors.Join(phase("running"), phase("paused", harming(pid, pause, c.Duration)))
+	return r.inTurns(c, func(c Config) error {
+		return errors.Join(phase("running", c), phase("paused", c, harming(pid, pause, c.Duration)), phase(Control, c))
+	})
 }

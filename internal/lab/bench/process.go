@@ -20,6 +20,10 @@ type Usage struct {
 	PeakBytes  int64   `json:"peak_bytes"` // Resident, in the largest process.
 }
 
+func (u Usage) plus(other Usage) Usage {
+	return Usage{u.CPUSeconds + other.CPUSeconds, u.DiskBytes + other.DiskBytes, max(u.PeakBytes, other.PeakBytes)}
+}
+
 // pidOf returns the process of a node such as "store.0". Process ids get reused,
 // and this one may be sent SIGKILL, so it must look like a file system's.
 func pidOf(dir, node string) (int, error) {
@@ -119,11 +123,7 @@ func (m *meter) stop() map[string]Usage {
 	<-m.done
 	roles := map[string]Usage{}
 	for _, p := range m.processes {
-		sum := roles[p.role]
-		sum.CPUSeconds += p.last.CPUSeconds - p.first.CPUSeconds
-		sum.DiskBytes += p.last.DiskBytes - p.first.DiskBytes
-		sum.PeakBytes = max(sum.PeakBytes, p.last.PeakBytes)
-		roles[p.role] = sum
+		roles[p.role] = roles[p.role].plus(Usage{p.last.CPUSeconds - p.first.CPUSeconds, p.last.DiskBytes - p.first.DiskBytes, p.last.PeakBytes})
 	}
 	return roles
 }

@@ -16,6 +16,9 @@ import (
 // Watch lets scenarios ask a local realmfs cluster how it is, and restart its nodes.
 func (t *Target) Watch(cluster *local.Cluster) {
 	t.Status, t.Revive = cluster.Status, cluster.Up
+	t.Extra = func(ctx context.Context, count int) ([]FS, func() error, error) {
+		return connect(ctx, cluster.MetaAddresses(), cluster.Credential(), count)
+	}
 	t.Leader = func(ctx context.Context, group int) (string, error) {
 		report, err := cluster.Status(ctx)
 		if err != nil {
@@ -33,6 +36,19 @@ func (t *Target) Watch(cluster *local.Cluster) {
 // Connect gives the target clients of the library, each with a session and
 // connections of its own. They run in this process, and share its garbage collector.
 func (t *Target) Connect(ctx context.Context, metas []string, credential string, count int) (disconnect func() error, err error) {
+	t.Status = func(ctx context.Context) (*admin.Report, error) {
+		network, err := transport.Open(credential)
+		if err != nil {
+			return nil, err
+		}
+		defer network.Close()
+		return admin.Status(ctx, network, admin.Target{Metas: metas})
+	}
+	t.Clients, disconnect, err = connect(ctx, metas, credential, count)
+	return disconnect, err
+}
+
+func connect(ctx context.Context, metas []string, credential string, count int) (all []FS, disconnect func() error, err error) {
 	const patience = 10 * time.Second
 	var clients []*client.Client
 	disconnect = func() (err error) {
@@ -48,20 +64,12 @@ func (t *Target) Connect(ctx context.Context, metas []string, credential string,
 		c, err := client.Connect(connecting, client.Config{Metas: metas, Credential: credential, Name: fmt.Sprint("bench.", k)})
 		cancel()
 		if err != nil {
-			return nil, errors.Join(err, disconnect())
+			return nil, nil, errors.Join(err, disconnect())
 		}
 		// A run that is interrupted still has to remove its files.
-		clients, t.Clients = append(clients, c), append(t.Clients, Library(context.WithoutCancel(ctx), c, 0))
+		clients, all = append(clients, c), append(all, Library(context.WithoutCancel(ctx), c, 0))
 	}
-	t.Status = func(ctx context.Context) (*admin.Report, error) {
-		network, err := transport.Open(credential)
-		if err != nil {
-			return nil, err
-		}
-		defer network.Close()
-		return admin.Status(ctx, network, admin.Target{Metas: metas})
-	}
-	return disconnect, nil
+	return all, disconnect, nil
 }
 
 // Library returns a client as an FS. What it makes lacks the permissions in umask.

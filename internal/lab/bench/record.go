@@ -2,6 +2,7 @@ package bench
 
 import (
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -18,6 +19,7 @@ const (
 	opRead           = "read"
 	opPublish        = "publish"
 	opMkdir          = "mkdir"
+	opUnlink         = "unlink"
 	opCreate         = "create"
 	opStream         = "stream"
 	opSnapshot       = "snapshot"
@@ -105,10 +107,20 @@ func (r *recorder) takePostponed() (checks []postponed) {
 func (r *recorder) summarize(name string, end time.Time, step time.Duration) *Phase {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	elapsed := time.Since(r.start)
-	phase := &Phase{Name: name, Seconds: elapsed.Seconds(), Ops: map[string]Stats{}}
+	return timings{maps.Clone(r.samples), end.Sub(r.start), time.Since(r.start)}.phase(name, step)
+}
+
+// timings are what a phase is summed up from.
+type timings struct {
+	samples map[string][]sample
+	due     time.Duration // Operations fell due for so long,
+	elapsed time.Duration // and had all ended after so long.
+}
+
+func (t timings) phase(name string, step time.Duration) *Phase {
+	phase := &Phase{Name: name, Seconds: t.elapsed.Seconds(), Ops: map[string]Stats{}, timings: t}
 	all := map[string][]sample{}
-	for op, samples := range r.samples {
+	for op, samples := range t.samples {
 		all[op] = append(all[op], samples...)
 		if whole, _, isPart := strings.Cut(op, "/"); isPart {
 			all[whole] = append(all[whole], samples...)
@@ -116,14 +128,14 @@ func (r *recorder) summarize(name string, end time.Time, step time.Duration) *Ph
 	}
 	for op, samples := range all {
 		// A rate is over the phase, or until the last of this kind ended if that is later.
-		over := end.Sub(r.start)
+		over := t.due
 		for _, s := range samples {
 			over = max(over, s.at+s.took)
 		}
 		phase.Ops[op] = summarize(samples, over)
 	}
 	if step > 0 {
-		steps := make([][]sample, elapsed/step+1)
+		steps := make([][]sample, t.elapsed/step+1)
 		for _, s := range all[opSave] {
 			steps[s.at/step] = append(steps[s.at/step], s)
 		}

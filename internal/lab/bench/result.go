@@ -42,6 +42,8 @@ type Phase struct {
 	Figures     map[string]float64 `json:"figures,omitempty"`
 	Series      []Point            `json:"series,omitempty"`
 	SnapshotsAt []float64          `json:"snapshots_at,omitempty"` // Seconds into the phase.
+
+	timings
 }
 
 // Status is what the servers say that they hold.
@@ -84,7 +86,7 @@ func (p *Phase) Servers() (sum Usage) {
 
 // WriteTable prints the result for people. The last line is for scripts too:
 // "p99 save: 12.345 ms", of the scenario's headline operation. Of several phases
-// it takes the worst, leaving out the first, which is there for comparison.
+// it takes the worst, leaving out the first and its control.
 func (r *Result) WriteTable(out io.Writer) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s on %s, %d clients, fsync before close: %t\n", r.Config.Scenario, r.Label, r.Clients, r.Config.Fsync)
@@ -104,7 +106,7 @@ func (r *Result) WriteTable(out io.Writer) error {
 	fmt.Fprintf(&text, "%d answers checked, %d wrong; %d operations failed\n", r.Checked, r.Wrong, r.Failed)
 	worst := 0.0
 	for i, phase := range r.Phases {
-		if i > 0 || len(r.Phases) == 1 {
+		if i > 0 && phase.Name != Control || len(r.Phases) == 1 {
 			worst = max(worst, phase.Ops[r.Headline].P99)
 		}
 	}

@@ -41,16 +41,17 @@ func scenarios() []scenario {
 		{"hot-asset", "open and read one hot asset, beside the main job", opRead, 0, func(c *Config) { c.Assets, c.Reads = 1, 1000 }, steady},
 		{"cold-read", "another client reads --count frames from a snapshot, in order", opSnapshotRead, oneSaver, quiet(500), coldRead},
 		{"churn", "saves with no snapshots, then with 30 made and deleted a second", save, 0, func(c *Config) { c.Snapshots = 30 }, churn},
-		{"clone-storm", "overwrite --count small files, snapshot, and overwrite them again", save, 0, stormDefaults, cloneStorm},
+		{"clone-storm", "overwrites of small files, then a snapshot and the first overwrites of --count", save, 0, stormDefaults, cloneStorm},
 		{"many-snapshots", "1, a tenth of --count and --count live snapshots; a tenth on one directory", save, 0, counted(20000), manySnapshots},
-		{"big-tree", "snapshot requests on ten files, then on --count", snap, 0, quiet(1_000_000), bigTree},
-		{"paused-writer", "snapshots before and while a mount with unconfirmed writes is paused", snap, oneSaver, frequentSnapshots, pausedWriter},
+		{"big-tree", "snapshot requests on ten files, then on --count", snap, 0, bigTreeDefaults, bigTree},
+		{"paused-writer", "snapshots before and while a mount with unconfirmed writes is paused", snap, oneSaver, pausedDefaults, pausedWriter},
 		{"trim", "saves while --count snapshots, each with as many clones, are deleted", save, 0, counted(1000), trim},
 		{"tree-removal", "saves while a deep tree of --count files under snapshots is removed", save, 0, counted(100_000), treeRemoval},
 		{"neighbour", "saves on a client, then while it streams a file of --count MiB", save, oneSaver, counted(8192), neighbour},
 		{"store-killed", "saves before, while and after a store is dead", save, 0, peak, fault(aStore, kill)},
 		{"store-paused", "the same with a store paused", save, 0, peak, fault(aStore, pause)},
 		{"store-slowed", "the same with a store that runs 10 ms in every 100", save, 0, peak, fault(aStore, slow)},
+		{"store-wiped", "the same with a store that loses its disk, beside --count frames, until it is repaired", save, 0, ballasted, storeWiped},
 		{"leader-killed", "the same with the leader of --group killed", save, 0, peak, fault(theLeader, kill)},
 		{"leader-paused", "the same with the leader of --group paused", save, 0, peak, fault(theLeader, pause)},
 		{"soak", "the main job for --count phases: do latency, memory and disk level off?", save, 0, func(c *Config) { c.Count, c.Duration = 10, 3*time.Minute }, soak},
@@ -121,7 +122,7 @@ func largeFrames(c *Config) {
 
 func stormDefaults(c *Config) {
 	newFilesOnly(c)
-	c.Size, c.Count, c.Rate = blockSize, 2_000_000, 2000
+	c.Size, c.Count, c.Rate = countedSize, 2_000_000, 2000
 }
 
 func quiet(count int) func(*Config) {
@@ -138,6 +139,18 @@ func frequentSnapshots(c *Config) { c.Snapshots, c.Duration = 20, 20*time.Second
 
 // peak stays under the 30 seconds after which a silent node is given up.
 func peak(c *Config) { c.Rate, c.Workers, c.Size, c.Duration = 700, 256, 256<<10, 15*time.Second }
+
+func ballasted(c *Config) {
+	peak(c)
+	c.Count = 16_000
+}
+
+func pausedDefaults(c *Config) { c.Snapshots, c.Duration, c.Rounds = 30, 10*time.Second, 6 }
+
+func bigTreeDefaults(c *Config) {
+	newFilesOnly(c)
+	c.Count, c.Rate, c.Duration, c.Rounds = 1_000_000, 50, 2*time.Second, 20
+}
 
 func steady(r *run, c Config) error {
 	r.measure(c.Scenario, c)
@@ -217,28 +230,37 @@ func coldRead(r *run, c Config) error {
 	return nil
 }
 
+// plainOverwrites is enough for a p99, and spares the clone storm half its time.
+const plainOverwrites = 200_000
+
+// cloneStorm's control comes last: it overwrites files whose clones have been made.
 func cloneStorm(r *run, c Config) error {
-	tree, files, err := r.newTree("storm", max(c.Count, 1), c.Size)
+	tree, files, err := r.newBulkTree("storm", max(c.Count, 1), c.Size)
 	if err != nil {
 		return err
 	}
-	overwrites := stream{rate: c.saveRate(), workers: c.Workers, saves: true, count: len(files), do: func(w *worker, i int) error {
-		w.recorder.postpone(files[i], w.client)
-		return w.save(c, files[i], wayOverwrite, opSave)
-	}}
-	plain := r.measure("no snapshot", c.idle(), overwrites)
+	var plainBytes float64
+	overwrite := func(name string, files []*file) {
+		phase := r.measure(name, c.idle(), stream{rate: c.saveRate(), workers: c.Workers, saves: true, count: len(files),
+			do: func(w *worker, i int) error { return w.save(c, files[i], wayOverwrite, opSave) }})
+		if bytes := float64(phase.Servers().DiskBytes) / float64(len(files)); plainBytes == 0 {
+			plainBytes = bytes
+		} else {
+			phase.Figures = map[string]float64{"disk_bytes_ratio": bytes / plainBytes}
+		}
+	}
+	some := files[:min(len(files), plainOverwrites)]
+	overwrite("no snapshot", some)
 	s, err := r.worker(0).takeSnapshot(tree, &r.stock, opUntimed)
 	if err != nil {
 		return err
 	}
-	storm := r.measure("first writes after a snapshot", c.idle(), overwrites)
-	if before := plain.Servers().DiskBytes; before > 0 {
-		storm.Figures = map[string]float64{"disk_bytes_ratio": float64(storm.Servers().DiskBytes) / float64(before)}
+	overwrite("first writes after a snapshot", files)
+	if err := r.checkAll(files, nil, s); err != nil {
+		return err
 	}
-	return r.each(len(files), func(w *worker, i int) error {
-		r.recorder.note(w.read(w.other(), files[i], s, opUntimed))
-		return nil
-	})
+	overwrite(Control, some)
+	return r.checkAll(some, nil)
 }
 
 // manySnapshots keeps a stock of snapshots on the shots that are being saved into.
@@ -262,41 +284,67 @@ func manySnapshots(r *run, c Config) error {
 	if err := errors.Join(r.deleteAll(&r.stock, opUntimed), r.awaitTrim()); err != nil {
 		return err
 	}
-	return errors.Join(stock(" spread out", tenth, r.shots), stock(" spread out", max(c.Count, 1), r.shots))
+	err := errors.Join(stock(" spread out", tenth, r.shots), stock(" spread out", max(c.Count, 1), r.shots))
+	if err = errors.Join(err, r.deleteAll(&r.stock, opUntimed), r.awaitTrim()); err != nil {
+		return err
+	}
+	if _, err = r.worker(0).takeSnapshot(r.shots[0], &r.stock, opUntimed); err == nil {
+		r.measure(Control, c)
+	}
+	return err
 }
 
 // LiveSnapshots is the figure that a plot of cost against snapshots looks for.
 const LiveSnapshots = "live_snapshots"
 
+// bigTree makes --rate requests a second. It reviews snapshots between the phases,
+// since listing the big tree's directories is far more work than listing ten files.
 func bigTree(r *run, c Config) error {
-	small, _, err := r.newTree("small", 10, blockSize)
+	small, _, err := r.newTree("small", 10, countedSize)
 	if err != nil {
 		return err
 	}
-	big, _, err := r.newTree("big", c.Count, blockSize)
+	big, _, err := r.newBulkTree("big", c.Count, countedSize)
 	if err != nil {
 		return err
 	}
-	requests := func(of *shot) stream {
-		return stream{rate: 20, workers: c.Workers, do: func(w *worker, _ int) error { return w.supervise(c, of) }}
+	requests := func(name string, c Config, of *shot) error {
+		r.measure(name, c.idle(), stream{rate: c.Rate, workers: c.Workers, do: func(w *worker, _ int) error {
+			_, err := w.takeSnapshot(of, &r.retained, opSnapshot)
+			for _, old := range r.retained.takeOver(c.Retain) {
+				err = errors.Join(err, w.deleteSnapshot(old, opSnapshotDelete))
+			}
+			return err
+		}})
+		last := r.retained.takeOver(0)
+		return r.each(len(last), func(w *worker, i int) error {
+			r.recorder.note(w.review(last[i], opUntimed, opUntimed))
+			return w.deleteSnapshot(last[i], opUntimed)
+		})
 	}
-	r.measure("10 files", c.idle(), requests(small))
-	r.measure(fmt.Sprint(c.Count, " files"), c.idle(), requests(big))
-	return nil
+	return r.inTurns(c, func(c Config) error {
+		return errors.Join(requests("ten files", c, small), requests(fmt.Sprint(c.Count, " files"), c, big), requests(Control, c, small))
+	})
 }
 
 // trim's second phase lasts until the servers say that all is trimmed, if they can say.
 func trim(r *run, c Config) error {
-	tree, files, err := r.newTree("trimmed", c.Count, blockSize)
-	for round := 0; round < c.Count && err == nil; round++ {
-		if _, err = r.worker(0).takeSnapshot(tree, &r.stock, opUntimed); err == nil {
-			err = r.each(len(files), func(w *worker, i int) error { return w.save(c, files[i], wayOverwrite, opUntimed) })
-		}
-	}
+	tree, files, err := r.newBulkTree("trimmed", c.Count, countedSize)
 	if err != nil {
 		return err
 	}
-	r.measure("before", c)
+	err = r.inBulk(func(all bulk) (err error) {
+		for round := 0; round < c.Count && err == nil; round++ {
+			if _, err = r.worker(0).takeSnapshot(tree, &r.stock, opUntimed); err == nil {
+				err = r.saveAll(all, files, wayOverwrite, countedSize)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	r.baseline("before", c)
 	var took time.Duration
 	phase := r.measure("trimming", c, once(func(*worker) error {
 		start := time.Now()
@@ -332,26 +380,28 @@ func (r *run) awaitTrim() error {
 	return nil
 }
 
+// treeRemoval removes the tree as rm -rf does, from a client that also saves.
 func treeRemoval(r *run, c Config) error {
 	tree, err := r.newShot("deep", 1+c.Count/25)
 	if err != nil {
 		return err
 	}
-	small := c
-	small.Size, small.MaxSize = blockSize, 0
 	var last *snapshot
-	for range 4 {
-		if _, err := r.fill(tree.folders, c.Count/4, small); err != nil {
-			return err
+	err = r.inBulk(func(all bulk) (err error) {
+		for round := 0; round < 4 && err == nil; round++ {
+			if err = r.saveAll(all, addFiles(tree.folders, c.Count/4), wayNew, countedSize); err == nil {
+				last, err = r.worker(0).takeSnapshot(tree, &r.stock, opUntimed)
+			}
 		}
-		if last, err = r.worker(0).takeSnapshot(tree, &r.stock, opUntimed); err != nil {
-			return err
-		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
-	r.measure("before", c)
+	r.baseline("before", c)
 	r.measure("removing", c, once(func(w *worker) error {
 		for _, top := range tree.folders[1:min(3, len(tree.folders))] {
-			if err := removeTree(w.own(), top.path(), 4); err != nil {
+			if err := removeTree(timedUnlinks{w.own(), w}, top.path(), 1); err != nil {
 				return err
 			}
 		}
@@ -361,6 +411,15 @@ func treeRemoval(r *run, c Config) error {
 		r.recorder.note(w.review(last, opUntimed, opUntimed))
 		return nil
 	})
+}
+
+type timedUnlinks struct {
+	FS
+	by *worker
+}
+
+func (t timedUnlinks) Unlink(name string) error {
+	return t.by.timed(opUnlink, 0, func() error { return t.FS.Unlink(name) })
 }
 
 func neighbour(r *run, c Config) error {

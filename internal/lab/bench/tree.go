@@ -26,6 +26,7 @@ type shot struct {
 // A folder is a directory of files.
 type folder struct {
 	shot   *shot
+	number int    // Its index in the shot's folders.
 	within string // The path from the shot.
 
 	mu    sync.Mutex
@@ -119,7 +120,7 @@ func (d *folder) checkListing(entries []Entry, w window) error {
 func (r *run) newShot(name string, folders int) (*shot, error) {
 	s := &shot{path: r.root + "/" + name}
 	for i := range folders {
-		d := &folder{shot: s}
+		d := &folder{shot: s, number: i}
 		if i > 0 {
 			d.within = path.Join(s.folders[(i-1)/2].within, fmt.Sprint("d", i))
 		}
@@ -131,12 +132,18 @@ func (r *run) newShot(name string, folders int) (*shot, error) {
 	return s, nil
 }
 
-// fill saves count new files, untimed, spread over folders and clients.
-func (r *run) fill(folders []*folder, count int, c Config) ([]*file, error) {
+// addFiles names count new files, spread over folders.
+func addFiles(folders []*folder, count int) []*file {
 	files := make([]*file, count)
 	for i := range files {
 		files[i] = folders[i%len(folders)].add()
 	}
+	return files
+}
+
+// fill saves count new files, untimed, spread over folders and clients.
+func (r *run) fill(folders []*folder, count int, c Config) ([]*file, error) {
+	files := addFiles(folders, count)
 	return files, r.each(count, func(w *worker, i int) error { return w.save(c, files[i], wayNew, opUntimed) })
 }
 

@@ -16,6 +16,7 @@ import (
 type worker struct {
 	*run
 	client int
+	extra  FS // If set, it stands in for that client.
 	random *rand.Rand
 	buffer []byte // Reused, so that the load makes no garbage to speak of.
 
@@ -26,7 +27,12 @@ type worker struct {
 	queued time.Duration
 }
 
-func (w *worker) own() FS { return w.Clients[w.client] }
+func (w *worker) own() FS {
+	if w.extra != nil {
+		return w.extra
+	}
+	return w.Clients[w.client]
+}
 
 // other returns another client, if there is one.
 func (w *worker) other() FS {

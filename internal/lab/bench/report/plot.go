@@ -72,7 +72,9 @@ func PlotSnapshots(out io.Writer, results []*bench.Result) error {
 			last := math.Inf(1)
 			for _, phase := range result.Phases {
 				live := phase.Figures[bench.LiveSnapshots]
-				if live <= 0 {
+				if phase.Name == bench.Control {
+					continue
+				} else if live <= 0 {
 					return errors.New("a result is not of --scenario many-snapshots")
 				}
 				if live <= last {
