@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/realmfs/realmfs/internal/placement"
-	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // maxNamed is how many things a sentence names before it counts the rest.
@@ -40,7 +39,7 @@ var causes = [...]struct{ one, several, response, advice string }{
 	beingReplaced: {
 		"is away, and not yet replaced", "are away, and not yet replaced",
 		"new copies are being made, provided that other stores are up and have room",
-		"start what has stopped, or add stores",
+		"if this lasts, start what has stopped, or add stores",
 	},
 	replaced: {
 		"is away, and has been replaced", "are away, and have been replaced",
@@ -70,7 +69,6 @@ func (s *survey) storesThat(match func(StoreReport) bool) []StoreReport {
 }
 
 func (s *survey) explainStores(cluster *placement.Map) {
-	s.explainExposure(cluster)
 	for c := well + 1; int(c) < len(causes); c++ {
 		stores, words := s.storesThat(func(store StoreReport) bool { return store.cause == c }), causes[c]
 		if len(stores) == 0 {
@@ -86,11 +84,14 @@ func (s *survey) explainStores(cluster *placement.Map) {
 		case replaced:
 			trouble.Advice += " " + s.arguments(stores)
 		}
-		if len(stores) == 1 && stores[0].State == Silent {
-			trouble.What += " (" + stores[0].Why + ")"
+		if only := stores[0]; len(stores) == 1 && only.State == Silent {
+			trouble.What += " (" + only.Why + ")"
+		} else if len(stores) == 1 {
+			trouble.What += " (at " + only.Address + ")"
 		}
 		s.Ill(trouble)
 	}
+	s.explainExposure(cluster)
 	s.explainMoves(cluster)
 }
 
@@ -127,7 +128,14 @@ func (s *survey) explainExposure(cluster *placement.Map) {
 }
 
 func (s *survey) explainMoves(cluster *placement.Map) {
-	s.MovingGroups = len(slices.DeleteFunc(slices.Clone(cluster.Groups), func(group *pb.Group) bool { return len(group.GetFormer()) == 0 }))
+	repairs := 0
+	for _, group := range cluster.Groups {
+		if len(group.GetFormer()) > 0 {
+			if s.MovingGroups++; cluster.Degraded(group) {
+				repairs++
+			}
+		}
+	}
 	if draining := s.storesThat(func(store StoreReport) bool { return store.Draining && store.Groups > 0 }); len(draining) > 0 {
 		left := 0
 		for _, store := range draining {
@@ -139,12 +147,16 @@ func (s *survey) explainMoves(cluster *placement.Map) {
 		}
 		s.Ill(trouble)
 	}
-	if s.MovingGroups > 0 {
+	if repairs > 0 {
+		s.awaits("%d of %d replica groups are being repaired", repairs, len(cluster.Groups))
+	}
+	if s.MovingGroups > repairs {
 		s.Ill(Trouble{
-			What:     fmt.Sprintf("%d of %d replica groups are being moved", s.MovingGroups, len(cluster.Groups)),
+			What:     fmt.Sprintf("%d of %d replica groups are being moved", s.MovingGroups-repairs, len(cluster.Groups)),
 			Response: "the old copies stay until the new ones are complete",
 		})
-	} else if !s.settled && len(cluster.Groups) > 0 {
+	}
+	if s.MovingGroups == 0 && !s.settled && len(cluster.Groups) > 0 {
 		s.awaits("replica groups are about to be formed or moved")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/lab/local"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -20,6 +21,13 @@ func newStores() *cobra.Command {
 		return &cobra.Command{Use: use + " [ID|HOST:PORT]...", Short: short, RunE: func(cmd *cobra.Command, args []string) error {
 			if selection.Stores = args; len(args) == 0 && selection.Domain == "" {
 				return errors.New("name some stores, or a --domain: 'realmfs stores list' shows them")
+			}
+			if cluster, _ := target.local(); cluster != nil { // An error comes again below.
+				for _, node := range cluster.Nodes(local.Store) {
+					if i := slices.Index(args, node.String()); i >= 0 {
+						args[i] = cluster.Address(node)
+					}
+				}
 			}
 			return target.run(func(network wire.Network, metas []string) error {
 				stores, err := admin.SelectStores(cmd.Context(), network, metas, selection)
@@ -50,7 +58,8 @@ would lose data, or leave too few stores, failure domains or bytes. If you inter
 the command, the drain goes on.`,
 		Example: `  realmfs stores list --metas meta1:7100
   realmfs stores remove store7:7201 --metas meta1:7100
-  realmfs stores drain --domain rack3 --metas meta1:7100`,
+  realmfs stores drain --domain rack3 --metas meta1:7100
+  realmfs stores remove store.2     # of the cluster that 'realmfs up' started`,
 	}
 	target.register(cmd)
 	cmd.PersistentFlags().StringVar(&selection.Domain, "domain", "", "all stores of the failure domain with this `NAME`")

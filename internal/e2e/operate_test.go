@@ -158,6 +158,6 @@ func TestStoresAreAddedDrainedAndRemovedUnderLoad(t *testing.T) {
 	awaitHealth(t, "--dir", dir)
 
 	check(t, cluster.Kill(local.Node{Kind: local.Store, Index: 1}))
-	succeeds(t, "stores", "remove", stores[1], "--dir", dir)
+	succeeds(t, "stores", "remove", "store.1", "--dir", dir)
 	finish()
 }

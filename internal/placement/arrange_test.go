@@ -127,6 +127,17 @@ func TestADrainWaitsRatherThanGiveUpADomain(t *testing.T) {
 	}
 }
 
+func TestNoGroupMovesToAStoreThatItWouldFill(t *testing.T) {
+	f := newRacks(t, 6, 1)
+	f.join(1, "new")
+	health := f.health()
+	health[7].Status.FreeBytes = f.stored / groupsPerStore * 3 / 2
+	f.apply(Plan(f.Map, health))
+	if loads := f.loads(); loads[6] != 1 {
+		t.Errorf("the new store has room for one group, and the loads are %v", loads)
+	}
+}
+
 func TestDrainsThatCannotBeFinishedAreRefused(t *testing.T) {
 	f := newRacks(t, 3, 2)
 	f.arrange("no store 7", drain, 7)

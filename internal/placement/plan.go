@@ -190,7 +190,7 @@ func (p *planner) replaceOut() {
 			if !p.Store(member).Out {
 				continue
 			}
-			if newcomer := p.choose(others(p.groups[i], member)); newcomer != nil {
+			if newcomer := p.choose(others(p.groups[i], member), 0); newcomer != nil {
 				p.swap(i, member, newcomer.Id)
 			}
 		}
@@ -201,7 +201,7 @@ func (p *planner) addGroups() {
 	for len(p.open) >= Replicas && len(p.groups)*Replicas < len(p.open)*groupsPerStore {
 		group := &pb.Group{Id: uint32(len(p.groups) + 1)}
 		for range Replicas {
-			member := p.choose(group.Members).Id
+			member := p.choose(group.Members, 0).Id
 			group.Members = append(group.Members, member)
 			p.load[member]++
 			// Moving it to a random place among its equals mixes the groups.
@@ -243,7 +243,7 @@ func (p *planner) drain() {
 				continue
 			}
 			rest := others(group, member)
-			if newcomer := p.choose(rest); newcomer != nil && p.neighbours(newcomer, rest) <= p.neighbours(p.Store(member), rest) {
+			if newcomer := p.choose(rest, p.groupBytes(member)); newcomer != nil && p.neighbours(newcomer, rest) <= p.neighbours(p.Store(member), rest) {
 				p.move(i, member, newcomer.Id)
 				break
 			}
@@ -257,7 +257,7 @@ func (p *planner) rebalance() {
 	if len(p.open) == 0 {
 		return
 	}
-	least := p.burden(p.choose(nil), +1) * worthMoving
+	least := p.burden(p.choose(nil, 0), +1) * worthMoving
 	oneDomain := countDomains(p.open) == 1
 	for i, group := range p.movable {
 		// The most burdened goes first, or a group would move twice where once would do.
@@ -269,7 +269,7 @@ func (p *planner) rebalance() {
 			if p.burden(leaver, -1) <= least && (crowded == 0 || oneDomain) {
 				continue
 			}
-			newcomer := p.choose(rest)
+			newcomer := p.choose(rest, p.groupBytes(member))
 			if newcomer != nil && cmp.Or(
 				cmp.Compare(p.neighbours(newcomer, rest), crowded),
 				cmp.Compare(p.burden(newcomer, +1)*worthMoving, p.burden(leaver, -1))) < 0 {
@@ -287,8 +287,13 @@ func (p *planner) burden(store *pb.Store, step int) float64 {
 	return float64(2*p.load[store.Id]+step) / float64(max(store.Capacity, 1))
 }
 
-// choose returns the best store to join the given ones, or nil.
-func (p *planner) choose(members []uint32) (best *pb.Store) {
+// groupBytes guesses at the size of a store's groups. Nobody counts each.
+func (p *planner) groupBytes(store uint32) uint64 {
+	return p.health[store].Status.GetStoredBytes() / uint64(p.load[store])
+}
+
+// choose returns the best store to join the given ones in a group of some size, or nil.
+func (p *planner) choose(members []uint32, bytes uint64) (best *pb.Store) {
 	var fewest int
 	var least float64
 	for _, store := range p.open {
@@ -296,7 +301,10 @@ func (p *planner) choose(members []uint32) (best *pb.Store) {
 		if best != nil && neighbours > fewest || slices.Contains(members, store.Id) {
 			continue
 		}
-		if burden := p.burden(store, +1); best == nil || neighbours < fewest || burden < least {
+		burden := p.burden(store, +1)
+		// One that filled up half-way could never finish.
+		if (best == nil || neighbours < fewest || burden < least) &&
+			p.health[store.Id].Status.GetFreeBytes() >= bytes*uint64(p.arriving[store.Id]+1) {
 			best, fewest, least = store, neighbours, burden
 		}
 	}
