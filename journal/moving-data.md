@@ -28,7 +28,7 @@ Three stores of 2 GiB joined six of 1 GiB that held 184 to 234 MiB each, under 2
 groups and those of 128 MiB 13. The spread is the price of having few groups.
 
 We ran that, followed by removing a store and replacing a meta, five times under the farm's checker.
-No promise was broken and fsck was clean. In four runs the longest save took 0.13 to 0.35 s. In the
+No promise was broken. In four runs the longest save took 0.13 to 0.35 s. In the
 first it took 3.0 s and the load fell behind its schedule, which fails a run. The machine's load was 132
 then, on 32 cores, but we did not prove that to be the cause. The pace (three groups arriving at a store,
 a tenth moving) is a guess.

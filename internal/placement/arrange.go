@@ -55,9 +55,7 @@ func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest)
 		case request.What == pb.ArrangeStoresRequest_UNDRAIN:
 			store.Draining = false
 		case request.What == pb.ArrangeStoresRequest_DRAIN:
-			if store.Draining = true; store.Down { // Nobody expects it back, so repair need not wait.
-				store.Out, store.Incarnation = true, 0
-			}
+			store.Draining = true
 		case request.What != pb.ArrangeStoresRequest_REMOVE:
 			return nil, fmt.Errorf("%d is nothing that can be done to a store", request.What)
 		case !store.Draining || duties[id] > 0:

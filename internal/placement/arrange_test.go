@@ -115,6 +115,17 @@ func TestADrainedRackIsRemoved(t *testing.T) {
 	}
 }
 
+func TestAStoreThatDiesDuringItsDrainIsReplacedAtOnce(t *testing.T) {
+	f := newRacks(t, 4, 1)
+	f.arrange("", drain, 1)
+	health := f.health()
+	health[1] = Health{Silent: DownAfter}
+	f.apply(Plan(f.Map, health))
+	if f.apply(Plan(f.Map, health)); f.loads()[0] != 0 {
+		t.Errorf("the loads are %v", f.loads())
+	}
+}
+
 func TestADrainWaitsRatherThanGiveUpADomain(t *testing.T) {
 	f := newRacks(t, 3, 2)
 	f.watchMoves()

@@ -92,7 +92,8 @@ func planFlags(m *Map, health map[uint32]Health) (changed []*pb.Store) {
 		h := health[store.Id]
 		down, out, full, capacity := store.Down, store.Out, store.Full, store.Capacity
 		if h.Silent >= DownAfter {
-			down, out = true, out || h.Silent >= OutAfter
+			// Nobody expects a draining store back, so repair need not wait.
+			down, out = true, out || h.Silent >= OutAfter || store.Draining
 		} else if h.Status.GetIncarnation() == store.Incarnation {
 			down, full = false, h.Status.Full
 			// Some file systems tell a slightly different size each time.
