@@ -3,7 +3,6 @@ package faults_test
 import (
 	"encoding/json"
 	"os/exec"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -14,33 +13,11 @@ import (
 
 func TestMain(m *testing.M) { labtest.Main(m) }
 
-// enough is the least that must have been checked for a pass to prove anything.
-var enough = map[string]int{
-	history.CheckedSnapshots: 20, history.CheckedRollbacks: 3,
-	history.CheckedRefusals: 1, history.CheckedScheduled: 1, history.CheckedOpenFrames: 1, history.CheckedLinks: 1,
-}
-
-// A starved machine gets little done in one run. Further seeds then add to it, and have to pass too.
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	if err := faults.Check(); err != nil {
 		labtest.Skip(t, "%v", err)
 	}
-	var total history.Report
-	for seed := 1; seed <= 3; seed++ {
-		total.Add(torture(t, seed))
-		proved := len(total.Faults) >= 3
-		for what, least := range enough {
-			proved = proved && total.Checked[what] >= least
-		}
-		if proved {
-			return
-		}
-	}
-	t.Errorf("too little happened for this to prove anything: %v", total.Checked)
-}
-
-func torture(t *testing.T, seed int) *history.Report {
-	cmd := exec.Command(labtest.Binary(t), "torture", "--dir", labtest.Dir(t), "--duration", "40s", "--seed", strconv.Itoa(seed), "--json")
+	cmd := exec.Command(labtest.Binary(t), "torture", "--dir", labtest.Dir(t), "--duration", "40s", "--json")
 	cmd.Stderr = t.Output()
 	output, err := cmd.Output()
 	var report history.Report
@@ -55,5 +32,12 @@ func torture(t *testing.T, seed int) *history.Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &report
+	if len(report.Faults) < 3 || report.Checked[history.CheckedSnapshots] < 20 || report.Checked[history.CheckedRollbacks] < 3 {
+		t.Error("too little happened for this to prove anything")
+	}
+	for _, what := range []string{history.CheckedRefusals, history.CheckedScheduled, history.CheckedOpenFrames, history.CheckedLinks} {
+		if report.Checked[what] == 0 {
+			t.Errorf("there were no %s", what)
+		}
+	}
 }
