@@ -399,10 +399,9 @@ A second reader accepted this: it changes only where the disks are mounted. The 
 **Symptom.** Under the race detector on four crowded cores, the run broke no promise, but made two rollbacks of the
 three that it needs to prove anything.
 **Cause.** It asked for a count within a time, and so measured the machine.
-**Fix.** The run is the same. If it falls short, up to two more, with the next seeds, add to its counts. A violation
-in any of them fails the test at once.
-A second reader found it as strict about the promises, since no run is discarded and any violation fails at once. It is
-less strict about progress: the minimum may now take three runs, not one. The same change lets a call on a snapshot get
+**A fix that we took out again** (5b0e75c) let up to two more seeds add to the counts. A second reader found it as strict
+about the promises, but less so about progress, and too like running a test until it passes. So the test is as it was,
+and needs a machine that is not starved. That commit also let a call on a snapshot get
 ESTALE where it could already get ENOENT, when the snapshot may have gone; never while it is held.
 
 ## A candidate that could not win (a bug in the test)
