@@ -33,11 +33,6 @@ var (
 	Servers        = Audience{least: credential.Server, changes: true, whole: true}
 )
 
-// maxClientMessage leaves room for a server to wrap a client's request, and to
-// batch it with others, without going over MaxMessage. A command that could not
-// be sent to the other replicas would stop its group for good.
-const maxClientMessage = 2 * MaxCommitBytes
-
 // Admit returns nil, or a refusal that says what the holder lacks.
 func (a Audience) Admit(holder credential.Holder) error {
 	switch {

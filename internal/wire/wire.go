@@ -146,12 +146,8 @@ func (m Method[Q, R]) Handle(n *Node, handle func(context.Context, *Q) (*R, erro
 // it is given, nor change those that it returns.
 func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byte) (*R, []byte, error)) {
 	n.handlers[m.ID] = func(ctx context.Context, call Request) Reply {
-		caller := Caller(ctx)
-		if err := m.Who.Admit(caller); err != nil {
+		if err := m.Who.Admit(Caller(ctx)); err != nil {
 			return Failed(err)
-		}
-		if len(call.Message) > maxClientMessage && !Trusted(caller) {
-			return Failed(Malformed("a request of %d bytes is over the limit of %d", len(call.Message), maxClientMessage))
 		}
 		request, err := decode[Q](call.Message)
 		if err != nil {
