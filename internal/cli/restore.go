@@ -175,7 +175,7 @@ func explainRestoreError(err error) error {
 	case errors.Is(err, syscall.EPERM):
 		return errors.New("only root and the owner of the directory may do that")
 	case errors.Is(err, syscall.EROFS):
-		return errors.New("that path is in .snap; give the live one")
+		return errors.New("either that path is in .snap (give the live one), or the mount's credential is limited to reading")
 	}
-	return err
+	return explainDenial(err)
 }

@@ -205,5 +205,5 @@ func removeSchedule(dir, name string) (client.Schedule, error) {
 	if err = control.RemoveSchedule(dir, schedules[i].ID); errors.Is(err, syscall.EPERM) {
 		err = fmt.Errorf("only %s, who added it, and root may", userName(schedules[i].UID))
 	}
-	return schedules[i], err
+	return schedules[i], explainDenial(err)
 }

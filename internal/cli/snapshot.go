@@ -265,8 +265,17 @@ func explainSnapshotError(err error) error {
 		return fmt.Errorf("%w: a snapshot's may have %d bytes", err, realm.MaxSnapshotName)
 	case errors.Is(err, syscall.EBUSY):
 		return errors.New("a rollback or a clone is using it; try again when that is over")
+	}
+	return explainDenial(err)
+}
+
+// explainDenial has only an errno to go by, since that is all that a mount passes on.
+func explainDenial(err error) error {
+	switch {
 	case errors.Is(err, syscall.EROFS):
-		return errors.New("that path is in .snap; give the live directory")
+		return errors.New("either that path is in .snap (give the live directory), or the mount's credential is limited to reading")
+	case errors.Is(err, syscall.EACCES):
+		return fmt.Errorf("%w, by the directory's mode or by the role or subtrees of the mount's credential", err)
 	}
 	return err
 }

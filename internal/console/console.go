@@ -184,8 +184,12 @@ func explain(err error) problem {
 		return problem{http.StatusConflict, "That would remove a directory with snapshots: " + err.Error() + "."}
 	case errors.Is(err, syscall.EINVAL), errors.Is(err, syscall.ENAMETOOLONG):
 		return problem{http.StatusBadRequest, `A name must be short, and must not be "." or "..", start with "_", or contain "/".`}
-	case errors.Is(err, syscall.ENOTDIR), errors.Is(err, syscall.EROFS):
+	case errors.Is(err, syscall.ENOTDIR):
 		return problem{http.StatusBadRequest, "That is not a live directory."}
+	case errors.Is(err, syscall.EROFS):
+		return problem{http.StatusBadRequest, "That is not a live directory, or the console's credential is limited to reading."}
+	case errors.Is(err, syscall.EACCES):
+		return problem{http.StatusForbidden, "The console's credential does not allow that."}
 	}
 	return problem{http.StatusServiceUnavailable, err.Error()}
 }

@@ -40,7 +40,7 @@ func TestLimitedMountsSayWhyTheyRefuse(t *testing.T) {
 		{os.WriteFile(render+"/show/hidden/f", nil, 0o644), syscall.ENOENT},
 		{os.WriteFile(render+"/show/f", nil, 0o644), syscall.EACCES},
 		{os.Rename(render+"/show/shot/f", render+"/show/f"), syscall.EACCES},
-		{syscall.Rmdir(render + "/show/shot/.snap/review"), syscall.EPERM},
+		{syscall.Rmdir(render + "/show/shot/.snap/review"), syscall.EACCES},
 		{os.WriteFile(viewer+"/show/shot/f", nil, 0o644), syscall.EROFS},
 		{os.Mkdir(viewer+"/show/new", 0o755), syscall.EROFS},
 	} {

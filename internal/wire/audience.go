@@ -37,13 +37,13 @@ var (
 func (a Audience) Admit(holder credential.Holder) error {
 	switch {
 	case a.least == 0:
-		return Denied(syscall.EPERM, "nobody may make this call")
+		return Denied(syscall.EACCES, "nobody may make this call")
 	case holder.Role < a.least || holder.Role > credential.Server:
-		return Denied(syscall.EPERM, "this takes the role %s, and the credential %q has the role %s", a.least, holder.Name, holder.Role)
+		return Denied(syscall.EACCES, "this takes the role %s, and the credential %q has the role %s", a.least, holder.Name, holder.Role)
 	case a.changes && holder.ReadOnly:
 		return Denied(syscall.EROFS, "the credential %q is limited to reading", holder.Name)
 	case a.whole && len(holder.Subtrees) > 0:
-		return Denied(syscall.EPERM, "the credential %q is limited to subtrees, and this concerns the whole cluster", holder.Name)
+		return Denied(syscall.EACCES, "the credential %q is limited to subtrees, and this concerns the whole cluster", holder.Name)
 	}
 	return nil
 }

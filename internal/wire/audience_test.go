@@ -22,16 +22,16 @@ func TestAudiences(t *testing.T) {
 		holder credential.Holder
 		want   syscall.Errno
 	}{
-		{Audience{}, credential.Anyone(), syscall.EPERM},
-		{Everyone, credential.Holder{}, syscall.EPERM},
-		{Everyone, credential.Holder{Role: credential.Server + 1}, syscall.EPERM},
+		{Audience{}, credential.Anyone(), syscall.EACCES},
+		{Everyone, credential.Holder{}, syscall.EACCES},
+		{Everyone, credential.Holder{Role: credential.Server + 1}, syscall.EACCES},
 		{Everyone, credential.Holder{Role: credential.Render, ReadOnly: true, Subtrees: shot}, 0},
 		{Writers, credential.Holder{Role: credential.Render, Subtrees: shot}, 0},
 		{Writers, credential.Holder{Role: credential.Administrator, ReadOnly: true}, syscall.EROFS},
-		{Supervisors, credential.Holder{Role: credential.Render}, syscall.EPERM},
+		{Supervisors, credential.Holder{Role: credential.Render}, syscall.EACCES},
 		{Inspectors, credential.Holder{Role: credential.Administrator, ReadOnly: true}, 0},
-		{Inspectors, credential.Holder{Role: credential.Administrator, Subtrees: shot}, syscall.EPERM},
-		{Servers, credential.Holder{Role: credential.Administrator}, syscall.EPERM},
+		{Inspectors, credential.Holder{Role: credential.Administrator, Subtrees: shot}, syscall.EACCES},
+		{Servers, credential.Holder{Role: credential.Administrator}, syscall.EACCES},
 		{Servers, credential.Anyone(), 0},
 	} {
 		var got syscall.Errno

@@ -96,7 +96,7 @@ func TestARenderNodeCanTakeSnapshotsAndNoMore(t *testing.T) {
 			"clone":    c.Clone(s.ctx, client.Place{Dir: dir.Node}, taken, client.Place{Dir: dir.Node, Name: "copy"}, client.RestoreOptions{}),
 			"schedule": second(c.AddSchedule(s.ctx, dir, client.Schedule{Every: time.Hour, Last: 1})),
 		} {
-			s.refused(what, err, syscall.EPERM)
+			s.refused(what, err, syscall.EACCES)
 		}
 		s.ok(c.FS().Unlink(s.ctx, frame), c.FS().Mkdir(s.ctx, "show/empty", 0o755))
 		s.refused("removing the directory", c.FS().Rmdir(s.ctx, shot), syscall.ENOTEMPTY)
@@ -186,7 +186,7 @@ func TestTheRecordSaysWhoDidWhat(t *testing.T) {
 				t.Errorf("%s sees (%v):\n%s", node, err, strings.Join(got, "\n"))
 			}
 		}
-		if _, err := list("r1"); !errors.Is(err, syscall.EPERM) {
+		if _, err := list("r1"); !errors.Is(err, syscall.EACCES) {
 			t.Errorf("a render node got %v", err)
 		}
 	})
