@@ -227,7 +227,7 @@ func (b *babbler) run(role credential.Role) {
 		commit, commit, commit, commit, commit, commit, commit, commit, commit, commit, b.babbleAtAStore,
 		babble(b, wire.Lookup), babble(b, wire.Stat), babble(b, wire.List), babble(b, wire.Snapshots), babble(b, wire.Acquire),
 		babble(b, wire.Attend), babble(b, wire.Finished), babble(b, wire.Exclusive), babble(b, wire.ChangedInodes), babble(b, wire.ChangedEntries),
-		babble(b, wire.Heartbeat), babble(b, wire.OpenSession), babble(b, wire.Spread), babble(b, wire.CreateSnapshot),
+		babble(b, wire.Heartbeat), babble(b, wire.OpenSession), babble(b, wire.Spread), babble(b, wire.Quotas), babble(b, wire.CreateSnapshot),
 	}
 	if role == credential.Supervisor {
 		calls = append(calls, babble(b, wire.DeleteSnapshot), babble(b, wire.Keep), babble(b, wire.Restore), babble(b, wire.Catalog), babble(b, wire.Deeds))
@@ -247,9 +247,13 @@ func (b *babbler) run(role credential.Role) {
 		b.t.Error("too little got past the first checks")
 	}
 	b.leave()
+	schedules, err := b.owner.Schedules(b.ctx)
+	for _, schedule := range schedules {
+		b.ok(b.owner.RemoveSchedule(b.ctx, schedule.ID))
+	}
 	settling, cancel := context.WithTimeout(b.ctx, 5*time.Minute)
 	defer cancel()
-	b.ok(sim.Await(settling, b.NoRestores), sim.Await(settling, b.Tidy))
+	b.ok(err, sim.Await(settling, b.Tidy))
 }
 
 // A command that is too large for the other replicas would stop its group for good,

@@ -207,7 +207,8 @@ func (c *Cluster) count(ctx context.Context, found *census, snapshot, ino uint64
 		found.held += 2 // The inode and its entry.
 	}
 	if !realm.Ino(ino).IsDir() {
-		for first, end := uint64(0), uint64(1); first*realm.ObjectSize < end; first += wire.MaxObjectsPerPage {
+		// A sparse file may go on for a petabyte after its last object.
+		for first, end, seen := uint64(0), uint64(1), uint64(0); first*realm.ObjectSize < end; first += wire.MaxObjectsPerPage {
 			request := &pb.StatRequest{Header: header, Snapshot: snapshot, Ino: ino, FirstObject: first, Objects: wire.MaxObjectsPerPage}
 			stat, err := wire.Stat.Ask(ctx, c.Router, shard, request)
 			if err != nil {
@@ -217,6 +218,10 @@ func (c *Cluster) count(ctx context.Context, found *census, snapshot, ino uint64
 			for _, object := range stat.Objects {
 				found.versions.add(object.Version)
 				found.held += min(snapshot, 1)
+				seen += uint64(object.Length)
+			}
+			if seen == stat.Inode.Allocated && end > 1<<40 {
+				break
 			}
 		}
 		return nil
