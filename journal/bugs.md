@@ -466,3 +466,12 @@ snapshot from another mount also missed an open frame for up to 250 ms after its
 rollback scripts run beside the frames script again, as they did at first.
 Tests: `TestARollbackElsewhereLeavesOpenFilesUnfinished`, `TestASnapshotKnowsWhatWasOpenForWriting`.
 A second reader accepted the test's change: the scripts run together as at first, and one check was added.
+
+## Freed space came back late
+
+**Symptom.** After six writers had rewritten files side by side and all were removed, `trim_backlog` was 0 and 38 MB
+stayed stored for 39 s. On a large cluster that could have been a day.
+**Cause.** A shard had just stopped releasing versions that their session could commit again, taking that for rare. A
+busy client makes it common: a write that waits for its turn holds back the numbers that count as settled.
+**Fix.** Such a release is queued apart, and judged again when it is due. The same load now reads 0 within 6 s.
+Test: `TestVersionsThatAreReplacedAtOnceAreFreedPromptly`.

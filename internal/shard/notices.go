@@ -47,7 +47,7 @@ func (m *Machine) queueKeys(id queueID) kv.Key {
 }
 
 func count(notices *pb.Notices) int {
-	return len(notices.Keep) + len(notices.Freeze) + len(notices.Release)
+	return len(notices.Keep) + len(notices.Freeze) + len(notices.Release) + len(notices.Unsettled)
 }
 
 func (m *Machine) loadQueues(state pebble.Reader) {
@@ -75,8 +75,9 @@ func (u *update) notify(version *pb.Version, releases bool, list func(*pb.Notice
 
 func (u *update) queueNotices() {
 	for _, version := range u.Released {
-		// The stores' reviews find the rare one that its session could still commit again.
-		if !u.committable(version) {
+		if u.committable(version) {
+			u.notify(version, true, func(n *pb.Notices) *[]*pb.Version { return &n.Unsettled })
+		} else {
 			u.notify(version, true, func(n *pb.Notices) *[]*pb.Version { return &n.Release })
 		}
 	}
@@ -182,10 +183,17 @@ func (l *leader) readQueue(id queueID, after, due uint64) (page *pb.Notices, sto
 		if store.Down && !store.Out {
 			return // It will not be sent.
 		}
+		seen := 0
 		for key, value := range kv.Range(state, m.queueKeys(id).Uint(after+1), m.queueKeys(id).Uint(due+1)) {
 			next := kv.Decode[pb.Notices](value)
 			page.Keep, page.Freeze, page.Release = append(page.Keep, next.Keep...), append(page.Freeze, next.Freeze...), append(page.Release, next.Release...)
-			if count(page) >= wire.MaxVersionsPerPage/4 {
+			// An honest session has settled these by now. The stores' reviews find the others.
+			for _, version := range next.Unsettled {
+				if m.verdict(state, version) == pb.JudgeReply_RELEASED {
+					page.Release = append(page.Release, version)
+				}
+			}
+			if seen += count(next); seen >= wire.MaxVersionsPerPage/4 {
 				through = key.LastUint()
 				return
 			}

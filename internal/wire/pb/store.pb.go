@@ -352,8 +352,10 @@ type Notices struct {
 	Freeze  []*Version             `protobuf:"bytes,2,rep,name=freeze,proto3" json:"freeze,omitempty"` // Held by a snapshot that the overwrite had not heard of.
 	Release []*Version             `protobuf:"bytes,3,rep,name=release,proto3" json:"release,omitempty"`
 	// A store whose map is older catches up before it acts on these.
-	MapPosition   uint64 `protobuf:"varint,4,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
-	Store         uint32 `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"` // For whom they are meant.
+	MapPosition uint64 `protobuf:"varint,4,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
+	Store       uint32 `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"` // For whom they are meant.
+	// Only in a shard's queue: releases that have to be judged again before they are sent.
+	Unsettled     []*Version `protobuf:"bytes,6,rep,name=unsettled,proto3" json:"unsettled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +423,13 @@ func (x *Notices) GetStore() uint32 {
 		return x.Store
 	}
 	return 0
+}
+
+func (x *Notices) GetUnsettled() []*Version {
+	if x != nil {
+		return x.Unsettled
+	}
+	return nil
 }
 
 type StoreStatus struct {
@@ -790,13 +799,14 @@ const file_store_proto_rawDesc = "" +
 	"\tchecksums\x18\x01 \x03(\aR\tchecksums\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12*\n" +
 	"\acontext\x18\x03 \x01(\v2\x10.realmfs.ContextR\acontext\x12(\n" +
-	"\x06family\x18\x04 \x01(\v2\x10.realmfs.VersionR\x06family\"\xbe\x01\n" +
+	"\x06family\x18\x04 \x01(\v2\x10.realmfs.VersionR\x06family\"\xee\x01\n" +
 	"\aNotices\x12$\n" +
 	"\x04keep\x18\x01 \x03(\v2\x10.realmfs.VersionR\x04keep\x12(\n" +
 	"\x06freeze\x18\x02 \x03(\v2\x10.realmfs.VersionR\x06freeze\x12*\n" +
 	"\arelease\x18\x03 \x03(\v2\x10.realmfs.VersionR\arelease\x12!\n" +
 	"\fmap_position\x18\x04 \x01(\x04R\vmapPosition\x12\x14\n" +
-	"\x05store\x18\x05 \x01(\rR\x05store\"\xb9\x03\n" +
+	"\x05store\x18\x05 \x01(\rR\x05store\x12.\n" +
+	"\tunsettled\x18\x06 \x03(\v2\x10.realmfs.VersionR\tunsettled\"\xb9\x03\n" +
 	"\vStoreStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1b\n" +
@@ -862,15 +872,16 @@ var file_store_proto_depIdxs = []int32{
 	9,  // 7: realmfs.Notices.keep:type_name -> realmfs.Version
 	9,  // 8: realmfs.Notices.freeze:type_name -> realmfs.Version
 	9,  // 9: realmfs.Notices.release:type_name -> realmfs.Version
-	9,  // 10: realmfs.InventoryRequest.after:type_name -> realmfs.Version
-	9,  // 11: realmfs.InventoryReply.versions:type_name -> realmfs.Version
-	9,  // 12: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
-	9,  // 13: realmfs.InventoryReply.resume:type_name -> realmfs.Version
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 10: realmfs.Notices.unsettled:type_name -> realmfs.Version
+	9,  // 11: realmfs.InventoryRequest.after:type_name -> realmfs.Version
+	9,  // 12: realmfs.InventoryReply.versions:type_name -> realmfs.Version
+	9,  // 13: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
+	9,  // 14: realmfs.InventoryReply.resume:type_name -> realmfs.Version
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
