@@ -39,8 +39,6 @@ that write at the same time can go a little over. Quotas nest, and df shows them
 
 Setting and removing take root, on a mount that has an administrator's credential.`,
 		Example: "  realmfs quota set shows/heron --bytes 20T\n  realmfs quota list shows",
-		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	asJSON := cmd.PersistentFlags().Bool("json", false, "print JSON")
 	cmd.AddCommand(newQuotaSet(asJSON), newQuotaGet(asJSON), newQuotaList(asJSON), newQuotaRemove(asJSON))

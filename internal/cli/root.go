@@ -64,6 +64,9 @@ func newRoot() *cobra.Command {
 		root.AddGroup(&cobra.Group{ID: id, Title: title})
 		for _, command := range commands {
 			command.GroupID = id
+			if !command.Runnable() { // Or a misspelt subcommand would show the help, and succeed.
+				command.Args, command.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+			}
 			root.AddCommand(command)
 		}
 	}

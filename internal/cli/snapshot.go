@@ -52,8 +52,6 @@ func newSnapshot() *cobra.Command {
 
 Whoever may write to a directory may take and delete its snapshots. mkdir, ls and
 rmdir in its hidden .snap directory do the same.`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	asJSON := cmd.PersistentFlags().Bool("json", false, "print JSON")
 	cmd.AddCommand(newSnapshotCreate(asJSON), newSnapshotList(asJSON), newSnapshotDelete(asJSON))

@@ -50,6 +50,7 @@ func TestWrongAddressesAndDirectoriesGetAClearMessage(t *testing.T) {
 		"store on a meta":     {"not a store", "store --data " + theirs.DataDir(meta0) + " --listen " + spare + " --metas " + meta},
 		"meta on a store":     {"not a meta", "meta --data " + theirs.DataDir(store0) + " --listen " + free + " --metas " + free},
 		"too few stores":      {"stores, not 2", "up --stores 2 --dir " + t.TempDir()},
+		"misspelt subcommand": {"unknown command", "credential revok node17"},
 		"no cluster":          {"realmfs up", "status --dir " + t.TempDir()},
 	} {
 		t.Run(name, func(t *testing.T) { fails(t, c.saying, strings.Fields(c.command)...) })
