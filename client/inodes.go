@@ -90,7 +90,15 @@ func (c *Client) sweep() {
 	maps.DeleteFunc(c.snapshots, func(_ uint64, seen time.Time) bool { return now.Sub(seen) >= MaxAge })
 	maps.DeleteFunc(c.inodes, func(_ Node, n *inode) bool { return !n.inUse() && !now.Before(c.expiry(n.node, n.asOf)) })
 	maps.DeleteFunc(c.inodes, func(_ Node, n *inode) bool { return !n.inUse() && len(c.inodes) > maxCached*3/4 })
-	c.sweepAt = len(c.inodes) + maxCached/4
+	c.inodes, c.sweepAt = repacked(c.inodes), len(c.inodes)+maxCached/4
+}
+
+// repacked copies a map. One whose keys keep changing goes on growing, since Go
+// splits its parts and never joins them; maps.Clone would keep them as they are.
+func repacked[K comparable, V any](m map[K]V) map[K]V {
+	fresh := make(map[K]V, len(m))
+	maps.Copy(fresh, m)
+	return fresh
 }
 
 // expiry returns until when something learnt about a tree may be believed. What
@@ -187,6 +195,7 @@ func (c *Client) remember(at name, node Node, sent stamp) {
 		// Directories stay longer: with a trail they are of use at any age.
 		maps.DeleteFunc(c.names, func(_ name, to named) bool { return !to.node.IsDir() && len(c.names) > maxCached/2 })
 		maps.DeleteFunc(c.names, func(name, named) bool { return len(c.names) > maxCached*3/4 })
+		c.names = repacked(c.names)
 	}
 	c.names[at] = named{node, sent.at}
 }
