@@ -16,36 +16,49 @@ import (
 // A busy client replaces versions whose numbers it has not settled yet. They must not
 // wait for a store's review, which may be a day away.
 func TestVersionsThatAreReplacedAtOnceAreFreedPromptly(t *testing.T) {
-	run(t, func(w *world) {
-		busy, f, slow := w.open(w.a, "busy", create), w.open(w.a, "f", create), w.open(w.a, "slow", create)
-		const slowBytes = 7
-		first, last := make(chan struct{}), make(chan struct{})
-		intercept(w, wire.Write, func(request *pb.WriteRequest, _ simnet.Call) simnet.Fate {
-			if request.Length == slowBytes {
-				return simnet.Fate{HoldRequest: last}
-			}
-			return simnet.Fate{HoldRequest: first}
-		})
-		var syncs sync.WaitGroup
-		save := func(f *client.File, data []byte) {
-			w.write(f, 0, data)
-			syncs.Go(func() { w.ok(w.a.Sync(w.ctx)) })
-			time.Sleep(time.Millisecond)
+	for name, dies := range map[string]bool{"it goes on": false, "it dies first": true} {
+		t.Run(name, func(t *testing.T) { run(t, func(w *world) { w.replaceAtOnce(dies) }) })
+	}
+}
+
+func (w *world) replaceAtOnce(dies bool) {
+	busy, f, slow := w.open(w.a, "busy", create), w.open(w.a, "f", create), w.open(w.a, "slow", create)
+	const slowBytes = 7
+	first, last := make(chan struct{}), make(chan struct{})
+	intercept(w, wire.Write, func(request *pb.WriteRequest, _ simnet.Call) simnet.Fate {
+		if request.Length == slowBytes {
+			return simnet.Fate{HoldRequest: last}
 		}
-		for i := range 100 { // More than are staged at once, so the next ones have no numbers yet.
-			w.write(busy, i<<20, []byte("x"))
-		}
-		save(busy, []byte("x"))
-		for i := range 2 {
-			save(f, fmt.Append(nil, "take ", i))
-		}
-		save(slow, noise(1, slowBytes))
-		close(first)
-		time.Sleep(100 * time.Millisecond)
-		close(last)
-		syncs.Wait()
-		w.ok(errors.Join(busy.Close(w.ctx), f.Close(w.ctx), slow.Close(w.ctx)))
-		time.Sleep(10 * time.Second)
-		w.ok(w.Tidy(w.ctx))
+		return simnet.Fate{HoldRequest: first}
 	})
+	var syncs sync.WaitGroup
+	save := func(f *client.File, data []byte) {
+		w.write(f, 0, data)
+		syncs.Go(func() { _ = w.a.Sync(w.ctx) }) // The closes tell.
+		time.Sleep(time.Millisecond)
+	}
+	for i := range 100 { // More than are staged at once, so the next ones have no numbers yet.
+		w.write(busy, i<<20, []byte("x"))
+	}
+	save(busy, []byte("x"))
+	for i := range 2 {
+		save(f, fmt.Append(nil, "take ", i))
+	}
+	save(slow, noise(1, slowBytes))
+	close(first)
+	time.Sleep(100 * time.Millisecond)
+	if dies {
+		for _, meta := range w.Metas {
+			w.Net.Cut("a", meta.Name)
+		}
+		time.Sleep(6 * time.Second)
+		w.fence(w.a)
+		w.Net.Heal()
+	}
+	close(last)
+	syncs.Wait()
+	w.equal("lost", errors.Join(busy.Close(w.ctx), f.Close(w.ctx), slow.Close(w.ctx)) != nil, dies)
+	w.holds(w.b, "f", []byte("take 1"))
+	time.Sleep(10 * time.Second)
+	w.ok(w.Tidy(w.ctx))
 }

@@ -46,7 +46,7 @@ client could find a collision in about 2^32 small writes. Each version's name is
 
 For attack 4, a shard could remember the numbers that each session has committed, at a write for each. Instead it
 sends no release while the session could still commit the version, which is what R8 said all along. The
-stores' reviews collect those few later.
+stores keep asking about those, as about any staged version.
 
 ## Subtrees
 

@@ -473,5 +473,6 @@ A second reader accepted the test's change: the scripts run together as at first
 stayed stored for 39 s. On a large cluster that could have been a day.
 **Cause.** A shard had just stopped releasing versions that their session could commit again, taking that for rare. A
 busy client makes it common: a write that waits for its turn holds back the numbers that count as settled.
-**Fix.** Such a release is queued apart, and judged again when it is due. The same load now reads 0 within 6 s.
+**Fix.** The stores are told to treat such a version as staged again, and so ask about it until it is released. Judging it
+once at the shard, as we first did, still left those of a mount that died unsettled to a review.
 Test: `TestVersionsThatAreReplacedAtOnceAreFreedPromptly`.

@@ -183,17 +183,11 @@ func (l *leader) readQueue(id queueID, after, due uint64) (page *pb.Notices, sto
 		if store.Down && !store.Out {
 			return // It will not be sent.
 		}
-		seen := 0
 		for key, value := range kv.Range(state, m.queueKeys(id).Uint(after+1), m.queueKeys(id).Uint(due+1)) {
 			next := kv.Decode[pb.Notices](value)
 			page.Keep, page.Freeze, page.Release = append(page.Keep, next.Keep...), append(page.Freeze, next.Freeze...), append(page.Release, next.Release...)
-			// An honest session has settled these by now. The stores' reviews find the others.
-			for _, version := range next.Unsettled {
-				if m.verdict(state, version) == pb.JudgeReply_RELEASED {
-					page.Release = append(page.Release, version)
-				}
-			}
-			if seen += count(next); seen >= wire.MaxVersionsPerPage/4 {
+			page.Unsettled = append(page.Unsettled, next.Unsettled...)
+			if count(page) >= wire.MaxVersionsPerPage/4 {
 				through = key.LastUint()
 				return
 			}
@@ -208,7 +202,7 @@ func (l *leader) send(store *pb.Store, notices *pb.Notices) error {
 		return wire.Unavailable("store %d is down", store.Id)
 	}
 	take := func(versions *[]*pb.Version) (taken []*pb.Version) {
-		n := min(len(*versions), wire.MaxVersionsPerPage/3)
+		n := min(len(*versions), wire.MaxVersionsPerPage/4)
 		taken, *versions = (*versions)[:n], (*versions)[n:]
 		return taken
 	}
@@ -216,7 +210,7 @@ func (l *leader) send(store *pb.Store, notices *pb.Notices) error {
 		ctx, cancel := context.WithTimeout(l.ctx, notifyLimit)
 		_, err := wire.Notify.Call(ctx, l.router.Node, store.Address, &pb.Notices{
 			Keep: take(&notices.Keep), Freeze: take(&notices.Freeze), Release: take(&notices.Release),
-			MapPosition: notices.MapPosition, Store: store.Id,
+			Unsettled: take(&notices.Unsettled), MapPosition: notices.MapPosition, Store: store.Id,
 		})
 		cancel()
 		if err != nil {

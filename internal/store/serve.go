@@ -204,8 +204,8 @@ func (s *store) notify(ctx context.Context, notices *pb.Notices) (*pb.Empty, err
 	if notices.Store != s.id {
 		return nil, wire.Unavailable("this is store %d, not store %d", s.id, notices.Store)
 	}
-	keep, freeze, release := idsOf(notices.Keep), idsOf(notices.Freeze), idsOf(notices.Release)
-	for _, id := range keep {
+	keep, freeze, release, unsettled := idsOf(notices.Keep), idsOf(notices.Freeze), idsOf(notices.Release), idsOf(notices.Unsettled)
+	for _, id := range slices.Concat(keep, unsettled) {
 		if err := s.checkVersion(ctx, id); err != nil {
 			return nil, err
 		}
@@ -223,6 +223,7 @@ func (s *store) notify(ctx context.Context, notices *pb.Notices) (*pb.Empty, err
 		}
 	}
 	s.ledger.named(keep)
+	s.ledger.stage(unsettled...)
 	s.ledger.want(lacking, fetchAfter)
 	frozen, err := s.engine.Freeze(freeze)
 	s.clones.Add(uint64(frozen))

@@ -354,7 +354,7 @@ type Notices struct {
 	// A store whose map is older catches up before it acts on these.
 	MapPosition uint64 `protobuf:"varint,4,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	Store       uint32 `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"` // For whom they are meant.
-	// Only in a shard's queue: releases that have to be judged again before they are sent.
+	// No record names these, but their session could commit them again. They are staged once more.
 	Unsettled     []*Version `protobuf:"bytes,6,rep,name=unsettled,proto3" json:"unsettled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
