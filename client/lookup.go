@@ -126,7 +126,7 @@ func (c *Client) Lookup(ctx context.Context, at Place, fresh Freshness) (attr At
 		return c.Stat(ctx, Ref{Node{Ino: at.Dir.Ino, SnapDir: true}, at.Trail}, fresh)
 	}
 	if fresh == Recent {
-		if attr, ok := c.cachedLookup(at); ok {
+		if attr, ok := c.CachedLookup(at); ok {
 			return attr, nil
 		}
 	}
@@ -146,7 +146,8 @@ func (a Attr) until(expiry time.Time) Attr {
 	return a
 }
 
-func (c *Client) cachedLookup(at Place) (Attr, bool) {
+// CachedLookup is a Recent lookup that asks nobody, and reports whether it has an answer.
+func (c *Client) CachedLookup(at Place) (Attr, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	to, ok := c.names[at.key()]
@@ -155,6 +156,37 @@ func (c *Client) cachedLookup(at Place) (Attr, bool) {
 		return c.attr(n).until(expiry), true
 	}
 	return Attr{}, false
+}
+
+// Renew brings directories and the edges to them into the cache, all at once. Each
+// directory's own shard vouches for both. What no longer holds is left out. The edge to
+// the root has no name.
+func (c *Client) Renew(ctx context.Context, edges []Edge) {
+	ctx, cancel := context.WithTimeout(ctx, MaxAge/2) // A stale edge may lead to a shard that is down.
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(maxParallelStats)
+	for _, e := range edges {
+		at, ref := Place{Dir: e.Parent, Name: e.Name}, Ref{Node: e.Dir}
+		if e.Dir != Root {
+			ref.Trail = []Edge{e}
+		}
+		// One that is about to expire would have to be asked for by itself.
+		if attr, ok := c.CachedLookup(at); ok && time.Until(attr.Expires) > MaxAge/4 || !e.Dir.IsDir() || e.Dir.ReadOnly() {
+			continue
+		}
+		group.Go(func() error {
+			c.mu.Lock()
+			sent := c.stamp()
+			c.mu.Unlock()
+			return c.stat(ctx, ref, intent{use: func(*inode) {
+				if e.Dir != Root {
+					c.remember(at.key(), e.Dir, sent)
+				}
+			}})
+		})
+	}
+	_ = group.Wait() // Whoever then misses an edge asks for it, and hears why.
 }
 
 // inspect shows an inode to a function, under Client.mu.

@@ -287,3 +287,26 @@ func TestBadInputGetsAnErrnoAndCostsNoSession(t *testing.T) {
 		w.holds(w.b, "f", []byte("kept"))
 	})
 }
+
+func TestRenewAsksForAllAtOnceAndKeepsOnlyWhatHolds(t *testing.T) {
+	run(t, func(w *world) {
+		w.ok(w.b.FS().MkdirAll(w.ctx, "p/q/r", 0o755))
+		ref, err := w.a.FS().Resolve(w.ctx, "p/q/r")
+		w.ok(err)
+		w.ok(w.b.FS().Rename(w.ctx, "p/q", "p/moved", 0))
+		time.Sleep(client.MaxAge)
+		asked, together := 0, make(chan struct{})
+		intercept(w, wire.Stat, func(*pb.StatRequest, simnet.Call) simnet.Fate {
+			if asked++; asked == len(ref.Trail) {
+				close(together)
+			}
+			return simnet.Fate{HoldReply: together}
+		})
+		w.a.Renew(w.ctx, ref.Trail)
+		for _, e := range ref.Trail {
+			_, cached := w.a.CachedLookup(client.Place{Dir: e.Parent, Name: e.Name})
+			w.equal("cached "+e.Name, cached, e.Name != "q")
+		}
+		w.equal("asked again", w.cost(func() { w.a.Renew(w.ctx, ref.Trail) }).MetaReads, 1)
+	})
+}

@@ -24,8 +24,8 @@ client, paused ones too. If a rename waited out the kernel's timeout, publishing
 The mount remembers which names the kernel may have followed without asking. A request carries them to the
 shard, which checks them in the round trip that it needed anyway. If one is stale, we answer ESTALE, and the
 kernel walks the path again, asking for each name. It does that once, so the whole difficulty is to make the
-second try succeed. `internal/mount/check.go` has the rules. Every lookup goes to a shard, so the kernel is
-the only cache of names and two seconds cannot add up.
+second try succeed. `internal/mount/check.go` has the rules. Every lookup goes to a shard, except those
+of [an expired path](the-whole-farm.md#the-second-round), whose second runs from the asking: two cannot add up.
 
 We took each rule out in turn and ran the tests in `internal/e2e/mounts`:
 

@@ -105,6 +105,9 @@ func (t *table) isOpen(n *node) bool {
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	if r.node.id == client.Root {
+		r.enterRoot()
+	}
 	attr, err := f.client.Stat(r.ctx, client.Ref{Node: r.node.id}, client.Recent)
 	if isGone(err) {
 		// This may be fstat, which is not retried, of a removed directory. If it

@@ -17,17 +17,18 @@ import (
 
 // systemCall is what a thread waits in. Calls differ in what they do after ESTALE,
 // and FUSE does not say which one is asking, so procfs must. It is read only once
-// a path has proved stale, or has led to something that has a second name.
+// a path has expired or proved stale, or has led to something that has a second name.
 type systemCall struct {
 	line  string // Its number, arguments and caller; empty if procfs is closed to us.
 	kind  callKind
-	paths [][]string // As names, if it makes one.
+	paths [][]string // As names, unless it is plain or unlinking.
 }
 
 type callKind int
 
 const (
 	plain     callKind = iota // It has one path, and walks it again after any ESTALE.
+	opening                   // So do open and stat, whose path is worth reading (ahead.go).
 	unlinking                 // So does unlink.
 	making                    // mkdir, mknod and symlink pass on ESTALE from their last lookup.
 	linking                   // As does link. After any other lookup it walks only that path again.
@@ -40,12 +41,17 @@ type callShape struct {
 }
 
 var calls = map[int]callShape{
-	unix.SYS_UNLINKAT:  {kind: unlinking},
-	unix.SYS_MKDIRAT:   {making, []int{1}},
-	unix.SYS_MKNODAT:   {making, []int{1}},
-	unix.SYS_SYMLINKAT: {making, []int{2}},
-	unix.SYS_LINKAT:    {linking, []int{1, 3}},
-	unix.SYS_RENAMEAT2: {renaming, []int{1, 3}},
+	unix.SYS_OPENAT:     {opening, []int{1}},
+	unix.SYS_NEWFSTATAT: {opening, []int{1}},
+	unix.SYS_STATX:      {opening, []int{1}},
+	unix.SYS_FACCESSAT:  {opening, []int{1}},
+	unix.SYS_FACCESSAT2: {opening, []int{1}},
+	unix.SYS_UNLINKAT:   {kind: unlinking},
+	unix.SYS_MKDIRAT:    {making, []int{1}},
+	unix.SYS_MKNODAT:    {making, []int{1}},
+	unix.SYS_SYMLINKAT:  {making, []int{2}},
+	unix.SYS_LINKAT:     {linking, []int{1, 3}},
+	unix.SYS_RENAMEAT2:  {renaming, []int{1, 3}},
 }
 
 // canInspectCallers reports whether procfs will tell. Yama denies it to ordinary users.

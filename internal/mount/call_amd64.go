@@ -4,6 +4,10 @@ import "golang.org/x/sys/unix"
 
 // oldCalls are those that newer architectures lack.
 var oldCalls = map[int]callShape{
+	unix.SYS_OPEN:     {opening, []int{0}},
+	unix.SYS_STAT:     {opening, []int{0}},
+	unix.SYS_LSTAT:    {opening, []int{0}},
+	unix.SYS_ACCESS:   {opening, []int{0}},
 	unix.SYS_UNLINK:   {kind: unlinking},
 	unix.SYS_MKDIR:    {making, []int{0}},
 	unix.SYS_MKNOD:    {making, []int{0}},

@@ -9,13 +9,18 @@ import (
 	"github.com/realmfs/realmfs/client"
 )
 
-// Lookup always asks the shard. The kernel is the cache, and asks only when its
-// time is up or it needs the truth.
+// Lookup asks the shard. The kernel is the cache, and asks only when its time is up
+// or it needs the truth. ahead.go has the one exception.
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
 	r.step(place{r.node, name})
 	held := f.table.dentry(r.node, name)
+	if attr, ok := r.passThrough(held); ok {
+		r.unasked = true
+		f.table.enter(r.walker, r.node, name, attr, out)
+		return fuse.OK
+	}
 	var attr client.Attr
 	err := r.checked(func() (err error) {
 		attr, err = f.client.Lookup(r.ctx, r.place(r.node, name), client.Latest)

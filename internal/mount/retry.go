@@ -52,6 +52,8 @@ type walker struct {
 	// arriving is set for the request with which the call ends. Its retry's lookups
 	// have checked the way, and what has changed since then overlaps the call.
 	arriving bool
+	// unasked is set if its answer may be from before the call.
+	unasked bool
 }
 
 func (w walker) hasChecked(n *node) bool { return w.arriving && w.retry != nil && w.retry.reached[n] }

@@ -180,6 +180,9 @@ func (t *table) enter(w walker, dir *node, name string, attr client.Attr, out *f
 		out.SetEntryTimeout(lifetime)
 		e.expires = now.Add(lifetime + tickSlack)
 		t.walks.await(e.expires)
+	} else if w.unasked && e.expires.Before(now) { // It is as suspect as a cached one.
+		e.expires = now
+		t.walks.await(now)
 	}
 	return child
 }

@@ -39,6 +39,8 @@ var pathScenarios = []scenario{
 	{"random calls that race", testRacingCalls},
 	{"a new name is never missing", testNeverMissing},
 	{"two clients create one name", testCreateRace},
+	{"a path that has changed since it expired", testExpiredPath},
+	{"what was confirmed ahead is still checked", testConfirmedAhead},
 	{"stat storms stay at the client", testStatStorm},
 }
 
