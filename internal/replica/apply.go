@@ -63,7 +63,7 @@ func (g *Group) apply(job applyJob) error {
 			return err
 		}
 		for _, r := range job.waiting[:n] {
-			r.done <- nil
+			r.end(nil)
 		}
 		job.waiting = job.waiting[n:]
 	}

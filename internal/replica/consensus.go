@@ -15,6 +15,9 @@ import (
 const (
 	// maxRequests bounds a group's unfinished proposals, and its barriers.
 	maxRequests = 1 << 14
+	// maxReadRounds is how many batches of barriers may await a majority. Each costs a
+	// message to every follower and its answer, so further ones wait and go together.
+	maxReadRounds = 4
 	// handBackTicks is how long a group's preferred leader must keep up before it
 	// gets the group back, and retryTicks how much longer after a vain attempt.
 	handBackTicks = 30
@@ -68,7 +71,6 @@ type reign struct {
 	proposed  []*request   // In the log, in order, and not committed yet.
 	reads     [][]*request // The batches of barriers that await a majority, in order.
 	readsMade uint64       // How many batches there have been.
-	readers   int          // How many barriers are in reads.
 
 	transfers  uint64 // The members to which the state is on its way.
 	probed     uint64 // The members that have been probed in this tick.
@@ -305,7 +307,7 @@ func (g *Group) stepDown() {
 
 func finish(requests []*request, err error) {
 	for _, r := range requests {
-		r.done <- err
+		r.end(err)
 	}
 }
 
@@ -387,7 +389,7 @@ func (g *Group) noteApplied(entries []*raftpb.Entry) {
 
 func (g *Group) enqueue(queue *[]*request, r *request) {
 	if len(*queue) >= maxRequests {
-		r.done <- g.busy()
+		r.end(g.busy())
 		return
 	}
 	*queue = append(*queue, r)
@@ -431,7 +433,7 @@ func (g *Group) propose() {
 
 func (g *Group) confirmBarriers() {
 	// A new leader does not know yet how much is committed.
-	if len(g.barriers) == 0 || g.reign != nil && (!g.reign.current || g.reign.readers >= maxRequests) {
+	if len(g.barriers) == 0 || g.reign != nil && (!g.reign.current || len(g.reign.reads) >= maxReadRounds) {
 		return
 	}
 	if requests := g.take(&g.barriers); len(requests) > 0 {
@@ -441,7 +443,7 @@ func (g *Group) confirmBarriers() {
 
 func (g *Group) readIndex(requests []*request) {
 	r := g.reign
-	r.reads, r.readers = append(r.reads, requests), r.readers+len(requests)
+	r.reads = append(r.reads, requests)
 	r.readsMade++
 	g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, r.term))
 }
@@ -453,7 +455,7 @@ func (g *Group) releaseBarriers(state raft.ReadState) {
 		return
 	}
 	batch := r.reads[0]
-	r.reads[0], r.reads, r.readers = nil, r.reads[1:], r.readers-len(batch)
+	r.reads[0], r.reads = nil, r.reads[1:]
 	for _, barrier := range batch {
 		barrier.index = state.Index
 	}

@@ -32,6 +32,9 @@ type Group struct {
 	receiving chan struct{} // Full while somebody uses incoming.
 	incoming  *incoming
 
+	gatherMu  sync.Mutex
+	gathering *request // The barrier that the loop has yet to see, which any caller may join.
+
 	consensus // Belongs to the loop.
 }
 
@@ -62,28 +65,26 @@ func loadGroup(h *Host, id realm.Shard) (*Group, error) {
 // ID returns the group's number.
 func (g *Group) ID() realm.Shard { return g.id }
 
-// request is a call of Propose or Barrier on its way through the loop.
+// request is a call of Propose, or some calls of Barrier, on the way through the loop.
 type request struct {
 	ctx     context.Context
 	command []byte
 	index   uint64 // Of its entry, or of the entry that a read must wait for.
 	result  any
-	done    chan error
+	err     error
+	done    chan struct{}
 }
 
-func (g *Group) submit(ctx context.Context, command []byte, queue *[]*request) (*request, error) {
-	if err := g.Leading(); err != nil {
-		return nil, err
+func (r *request) end(err error) {
+	r.err = err
+	close(r.done)
+}
+
+func (g *Group) outcome(ctx context.Context, r *request) error {
+	if _, err := wait(ctx, g.host, r.done); err != nil {
+		return err
 	}
-	r := &request{ctx: ctx, command: command, done: make(chan error, 1)}
-	if err := g.host.post(ctx, func() { g.enqueue(queue, r) }); err != nil {
-		return nil, err
-	}
-	failure, err := wait(ctx, g.host, r.done)
-	if err != nil {
-		return nil, err
-	}
-	return r, failure
+	return r.err
 }
 
 // Propose commits a command, and returns the machine's result once View shows
@@ -95,8 +96,14 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 	if len(command) == 0 || len(command) > MaxCommand {
 		return nil, wire.Malformed("a command must have 1 to %d bytes, not %d", MaxCommand, len(command))
 	}
-	r, err := g.submit(ctx, command, &g.proposals)
-	if err != nil {
+	if err := g.Leading(); err != nil {
+		return nil, err
+	}
+	r := &request{ctx: ctx, command: command, done: make(chan struct{})}
+	if err := g.host.post(ctx, func() { g.enqueue(&g.proposals, r) }); err != nil {
+		return nil, err
+	}
+	if err := g.outcome(ctx, r); err != nil {
 		return nil, err
 	}
 	return r.result, nil
@@ -105,11 +112,36 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 // Barrier returns once View shows all that was committed before the call. Only
 // the leader can, and it asks a majority whether it still is, not a clock.
 func (g *Group) Barrier(ctx context.Context) error {
-	r, err := g.submit(ctx, nil, &g.barriers)
-	if err != nil {
+	if err := g.Leading(); err != nil {
+		return err
+	}
+	r := g.gather()
+	if err := g.outcome(ctx, r); err != nil {
 		return err
 	}
 	return g.Await(ctx, func(pebble.Reader) bool { return g.applied >= r.index })
+}
+
+// gather returns a barrier about which no majority has been asked yet. Readers share
+// it, so that a crowd of them takes one place among the loop's events, and cannot keep
+// out the proposals and Raft messages of all the host's groups.
+func (g *Group) gather() *request {
+	g.gatherMu.Lock()
+	r, first := g.gathering, g.gathering == nil
+	if first {
+		r = &request{ctx: g.host.life, done: make(chan struct{})}
+		g.gathering = r
+	}
+	g.gatherMu.Unlock()
+	if first {
+		g.host.report(func() {
+			g.gatherMu.Lock()
+			g.gathering = nil
+			g.gatherMu.Unlock()
+			g.enqueue(&g.barriers, r)
+		})
+	}
+	return r
 }
 
 // View runs a function while the machine's memory and the state agree and stand

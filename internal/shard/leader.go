@@ -41,6 +41,7 @@ type leader struct {
 	tries    atomic.Uint64
 	drivers  turns[realm.Session]
 	writers  turns[realm.Ino]
+	readers  turns[uint64] // By inode.
 	guests   *guests
 	courier  courier
 	closed   closedFiles
@@ -55,7 +56,7 @@ type leader struct {
 
 func (s *Service) lead(ctx context.Context, term uint64) {
 	l := &leader{
-		Service: s, ctx: ctx, term: term, firstOrphan: s.machine.keys.orphans,
+		Service: s, ctx: ctx, term: term, firstOrphan: s.machine.keys.orphans, readers: turns[uint64]{width: maxReaders},
 		courier: courier{sent: map[queueID]uint64{}, removed: map[queueID]uint64{}, busy: map[queueID]bool{}},
 	}
 	l.accounts.book, l.accounts.wake = quota.NewBook(term), make(chan struct{}, 1)
@@ -207,9 +208,10 @@ func (l *leader) reapAll(doomed []*pb.ShardCommand_Orphan) error {
 	return nil
 }
 
-// turns lets callers act one at a time for each key, in the order of their
-// coming. The zero value is ready.
+// turns lets callers act a few at a time for each key, in the order of their
+// coming. The zero value is ready, and lets in one.
 type turns[K comparable] struct {
+	width int
 	mu    sync.Mutex
 	lines map[K]*line
 }
@@ -226,7 +228,7 @@ func (t *turns[K]) enter(ctx context.Context, key K) (leave func(), err error) {
 	}
 	l := t.lines[key]
 	if l == nil {
-		l = &line{turn: make(chan struct{}, 1)}
+		l = &line{turn: make(chan struct{}, max(t.width, 1))}
 		t.lines[key] = l
 	}
 	l.callers++

@@ -45,6 +45,26 @@ func (l *leader) read(ctx context.Context, snapshot uint64, use func(records.Rea
 	return position, err
 }
 
+// maxReaders is how many may read one directory or file at once. In a job launch all
+// clients want the same. The rest then wait in line, where they cost nothing, and not
+// in the queues of the scheduler and the network, ahead of every save.
+const maxReaders = 256
+
+// readInTurn is read, for a client that asks about an inode.
+func (l *leader) readInTurn(ctx context.Context, ino, snapshot uint64, use func(records.Reader) error) (position uint64, err error) {
+	leave, err := l.readers.enter(ctx, ino)
+	if err != nil {
+		return 0, err
+	}
+	defer leave()
+	return l.read(ctx, snapshot, func(r records.Reader) error {
+		if err := l.machine.checkSettled(r, ino, realm.Position(snapshot)); err != nil {
+			return err
+		}
+		return use(r)
+	})
+}
+
 // barrier also makes sure that it is still this leadership, whose pins count.
 func (l *leader) barrier(ctx context.Context) error {
 	if err := l.group.Barrier(ctx); err != nil {
@@ -96,10 +116,7 @@ func objects(r records.Reader, file *pb.Inode, first uint64, count uint32, at re
 func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *pb.LookupReply, err error) {
 	reply = &pb.LookupReply{}
 	at := realm.Position(request.Snapshot)
-	reply.Position, err = l.read(ctx, request.Snapshot, func(r records.Reader) (err error) {
-		if err := l.machine.checkSettled(r, request.Place.GetDir(), at); err != nil {
-			return err
-		}
+	reply.Position, err = l.readInTurn(ctx, request.Place.GetDir(), request.Snapshot, func(r records.Reader) (err error) {
 		s := scopeOf(ctx, r)
 		reply.Entry, err = s.lookup(request.Place, at)
 		if ino := realm.Ino(reply.Entry.GetIno()); ino.Shard() == l.machine.id {
@@ -118,10 +135,7 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.StatReply, err error) {
 	reply = &pb.StatReply{}
 	ino, at := realm.Ino(request.Ino), realm.Position(request.Snapshot)
-	reply.Position, err = l.read(ctx, request.Snapshot, func(r records.Reader) (err error) {
-		if err := l.machine.checkSettled(r, request.Ino, at); err != nil {
-			return err
-		}
+	reply.Position, err = l.readInTurn(ctx, request.Ino, request.Snapshot, func(r records.Reader) (err error) {
 		if reply.Inode, err = scopeOf(ctx, r).stat(request.Header.Session, ino, request.Trail, at); err != nil {
 			return err
 		}
@@ -139,10 +153,7 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 		return nil, wire.Refused(syscall.ENOTDIR)
 	}
 	limit := int(min(request.Limit-1, maxListEntries-1)) + 1 // No limit means the largest.
-	reply.Position, err = l.read(ctx, request.Snapshot, func(r records.Reader) (err error) {
-		if err := l.machine.checkSettled(r, request.Dir, at); err != nil {
-			return err
-		}
+	reply.Position, err = l.readInTurn(ctx, request.Dir, request.Snapshot, func(r records.Reader) (err error) {
 		s := scopeOf(ctx, r)
 		if reply.Dir, err = s.stat(0, dir, request.Trail, at); err != nil {
 			return err

@@ -33,6 +33,10 @@ func (r *Router) SetCrowd(callers uint32) {
 	r.crowd = min(time.Duration(callers)*gapPerCaller, maxGap)
 }
 
+// rush is how long a healthy leader may need if all callers come at once, as in a job
+// launch. Probing it sooner would take half of what it can answer. It needs mu held.
+func (r *Router) rush() time.Duration { return min(2*r.crowd, maxGap) }
+
 // gap returns how far apart to try a group now. It needs mu held.
 func (r *Router) gap(group realm.Shard) time.Duration {
 	gap := r.crowd

@@ -74,12 +74,12 @@ func (r *Router) confirm(route *route) {
 	r.troubles[route.group] = trouble{next: r.troubles[route.group].next}
 }
 
-func (a *attempt) suspects(now time.Time, node contact) bool {
+func (a *attempt) suspects(now time.Time, node contact, rush time.Duration) bool {
 	waited, silent := now.Sub(a.began), now.Sub(node.heard)
 	if a.patient {
-		return min(waited, silent) >= doubtAfter
+		return min(waited, silent) >= doubtAfter+rush
 	}
-	return min(waited, silent) >= suspectAfter || min(waited, now.Sub(a.route.heard)) >= doubtAfter
+	return min(waited, silent) >= max(suspectAfter, rush) || min(waited, now.Sub(a.route.heard)) >= doubtAfter+rush
 }
 
 // watch starts goroutines that end with the attempt for whose sake they run.
@@ -93,7 +93,7 @@ func (r *Router) watch() {
 			a.cancel()
 			continue
 		}
-		probe := !probed[route.hop()] && a.suspects(now, node)
+		probe := !probed[route.hop()] && a.suspects(now, node, r.rush())
 		if !node.probed && !probe || !allowed[route] && !r.mayProbe(route.group) {
 			continue
 		}

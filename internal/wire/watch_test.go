@@ -91,3 +91,34 @@ func TestCallersEaseOffWhileAGroupHasNoLeader(t *testing.T) {
 		})
 	}
 }
+
+// Probes of a leader that is only busy would take up half of what it can answer.
+func TestCrowdGivesABusyLeaderTime(t *testing.T) {
+	for crowd, probed := range map[uint32]bool{1: true, 10000: false} {
+		synctest.Test(t, func(t *testing.T) {
+			net, names := simnet.New(1), []string{"a:1"}
+			defer net.Close()
+			cluster, err := roster.Found(names, 1, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var asked atomic.Bool
+			node := wire.NewNode(net.Node(names[0]))
+			wire.Leader.Handle(node, func(context.Context, *pb.Header) (*pb.Empty, error) {
+				asked.Store(true)
+				return &pb.Empty{}, nil
+			})
+			wire.Reach.Handle(node, func(ctx context.Context, _ *pb.Milestone) (*pb.Empty, error) {
+				return &pb.Empty{}, wire.Sleep(ctx, 1500*time.Millisecond)
+			})
+			if _, err := node.Listen(names[0]); err != nil {
+				t.Fatal(err)
+			}
+			router := wire.NewRouter(wire.NewNode(net.Node("client")), names, cluster)
+			router.SetCrowd(crowd)
+			if _, err := wire.Reach.Ask(t.Context(), router, 0, &pb.Milestone{}); err != nil || asked.Load() != probed {
+				t.Errorf("one of %d callers: probed %v, error %v", crowd, asked.Load(), err)
+			}
+		})
+	}
+}
