@@ -86,3 +86,5 @@ simulation's seeds now run with proofs, and a quarter also with subtrees.
 **Wrong guesses.** We added a limit on the size of requests, and found that Raft's own had that covered. Random requests
 crashed nothing in 200 runs of 2,000. They did stall the check of a tidy cluster, which read the whole map of a
 sparse file of a petabyte. Too low a role first gave EPERM, which the commands explained as somebody's hold.
+We also took the releases that must wait to be rare, and left them to the stores' reviews. Busy honest clients
+left 4% of the stored bytes that way for 39 s, and `fsck` called them leaks.
