@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -61,4 +64,30 @@ func (w *world) replaceAtOnce(dies bool) {
 	w.holds(w.b, "f", []byte("take 1"))
 	time.Sleep(10 * time.Second)
 	w.ok(w.Tidy(w.ctx))
+}
+
+// If the release came first, and then the third copy, the word to keep it would be the last.
+func TestAStoreHearsOfACommitBeforeItsRelease(t *testing.T) {
+	runWith(t, sim.Options{Stores: 3}, func(w *world) {
+		written, told := make(chan struct{}), make(chan struct{})
+		w.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+			var notices pb.Notices
+			switch {
+			case call.To != w.Stores[0].Name:
+			case call.Request.Method == wire.Write.ID:
+				fate.HoldRequest = written
+			case call.Request.Method == wire.Notify.ID && proto.Unmarshal(call.Request.Message, &notices) == nil && len(notices.Keep) > 0:
+				fate.HoldRequest = told
+			}
+			return fate
+		})
+		w.save(w.a, "f", noise(1, 100))
+		w.ok(w.a.FS().Truncate(w.ctx, "f", 0))
+		time.Sleep(6 * time.Second)
+		close(written)
+		time.Sleep(100 * time.Millisecond)
+		close(told)
+		time.Sleep(10 * time.Second)
+		w.ok(w.Tidy(w.ctx))
+	})
 }

@@ -476,3 +476,12 @@ busy client makes it common: a write that waits for its turn holds back the numb
 **Fix.** The stores are told to treat such a version as staged again, and so ask about it until it is released. Judging it
 once at the shard, as we first did, still left those of a mount that died unsettled to a review.
 Test: `TestVersionsThatAreReplacedAtOnceAreFreedPromptly`.
+
+## One store kept what had been released
+
+**Symptom.** In 1 of 17 short tortures, the last `fsck` found four needless versions, all on one store.
+**Cause.** Words to keep and releases wait in separate queues. A store that had been out of reach could get the release,
+then a late copy, and then the word to keep it, after which it asked no more. We made that happen in the simulation;
+that it is what the torture met is inferred.
+**Fix.** A shard sends a store no release before that store has confirmed the earlier words to keep. One of those that the
+network delays for longer still leaves the copy to a review. Test: `TestAStoreHearsOfACommitBeforeItsRelease`.

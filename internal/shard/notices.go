@@ -138,6 +138,10 @@ func (l *leader) sendNotices() {
 			due := q.last
 			if id.releases {
 				due = min(due, graced)
+				// A word to keep that came after the release would make the store keep a late copy.
+				if keeps := (queueID{store: id.store}); c.sent[keeps] < l.machine.queues[keeps].last {
+					due = min(due, c.sent[keeps])
+				}
 			}
 			if after := c.sent[id]; after < due && !c.busy[id] && c.hasTurn(id, len(l.machine.cluster.Stores)) {
 				c.busy[id] = true
