@@ -49,6 +49,9 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 			if config.TLS {
 				run += ", with TLS"
 			}
+			if config.Operator {
+				run += ", with an operator"
+			}
 			cmd.PrintErrln(run)
 			report, err := faults.Campaign(cmd.Context(), config, clusters)
 			if report == nil {
@@ -73,6 +76,7 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().DurationVar(&config.Duration, "duration", 2*time.Minute, "how long to inject faults")
 	cmd.Flags().StringSliceVar(&config.Rounds, "rounds", nil, "only these kinds of round: "+strings.Join(faults.Rounds(), ", "))
 	cmd.Flags().BoolVar(&config.TLS, "tls", false, "have the nodes use TLS")
+	cmd.Flags().BoolVar(&config.Operator, "operator", false, "also use quotas, drain and restart servers, and with --tls limit and revoke credentials")
 }
 
 // builtFrom names the commit, which "go build" records and "go run" does not.
@@ -135,12 +139,13 @@ func (f *recordFlags) register(cmd *cobra.Command) {
 	_ = cmd.MarkFlagRequired("record") // The flag exists.
 }
 
-func (f *recordFlags) run(ctx context.Context, seed uint64, args []string, run func(context.Context, load.Config) error) error {
+func (f *recordFlags) run(ctx context.Context, config load.Config, args []string, run func(context.Context, load.Config) error) error {
 	recorder, err := history.Create(f.path, f.durable)
 	if err != nil {
 		return err
 	}
-	return errors.Join(run(ctx, load.Config{Mounts: namedMounts(args), Seed: seed, Recorder: recorder, Restorer: restorer{}, Keeper: tortureKeeper{}}), recorder.Close())
+	config.Mounts, config.Recorder, config.Restorer, config.Keeper = namedMounts(args), recorder, restorer{}, tortureKeeper{}
+	return errors.Join(run(ctx, config), recorder.Close())
 }
 
 // restorer asks a mount as "realmfs snapshot" does. The load must not start that.
@@ -178,7 +183,7 @@ func namedMounts(args []string) (mounts []load.Mount) {
 
 func newTortureLoad() *cobra.Command {
 	var record recordFlags
-	var seed uint64
+	var config load.Config
 	var duration time.Duration
 	cmd := &cobra.Command{
 		Use:   "load [NAME=]DIR...",
@@ -195,11 +200,12 @@ same time. A mount may be killed and mounted again meanwhile, and so may the loa
 			if duration > 0 {
 				defer time.AfterFunc(duration, cancel).Stop()
 			}
-			return record.run(ctx, seed, args, load.Run)
+			return record.run(ctx, config, args, load.Run)
 		},
 	}
 	record.register(cmd)
-	cmd.Flags().Uint64Var(&seed, "seed", 1, "give each load its own")
+	cmd.Flags().Uint64Var(&config.Seed, "seed", 1, "give each load its own")
+	cmd.Flags().BoolVar(&config.Quotas, "quotas", false, "also set and fill quotas, through the first mount")
 	cmd.Flags().DurationVar(&duration, "duration", time.Minute, "0 means until interrupted")
 	return cmd
 }
@@ -211,7 +217,9 @@ func newTortureAudit() *cobra.Command {
 		Short:   "Record the tree and the snapshots that the loads left, once all have stopped",
 		Example: `  realmfs torture audit --record audit.jsonl /mnt/fresh`,
 		Args:    cobra.MinimumNArgs(1),
-		RunE:    func(cmd *cobra.Command, args []string) error { return record.run(cmd.Context(), 0, args, load.Audit) },
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return record.run(cmd.Context(), load.Config{}, args, load.Audit)
+		},
 	}
 	record.register(cmd)
 	return cmd

@@ -79,3 +79,17 @@ func (tortureKeeper) Unschedule(dir, name string) error {
 	}
 	return err
 }
+
+func (tortureKeeper) SetQuota(dir string, limit history.Amount) error {
+	return control.SetQuota(dir, limit.Bytes, limit.Files)
+}
+
+func (tortureKeeper) Quota(dir, of string) (used, limit history.Amount, _ error) {
+	quotas, err := control.Quotas(dir)
+	for _, q := range quotas {
+		if strings.HasSuffix(q.Path, "/"+of) {
+			return history.Amount{Bytes: q.UsedBytes, Files: q.UsedFiles}, history.Amount{Bytes: q.Bytes, Files: q.Files}, nil
+		}
+	}
+	return used, limit, err
+}

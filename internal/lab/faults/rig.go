@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,6 +28,7 @@ type rig struct {
 	recorder *history.Recorder
 	network  *network
 	disks    *disks
+	early    atomic.Bool // A mount that starts now does not wait for the servers.
 
 	mu     sync.Mutex
 	faults int
@@ -58,6 +60,11 @@ func newRig(config Config) (*rig, error) {
 	if r.Cluster, err = local.Prepare(local.Options{Dir: config.Dir, Mounts: mounts, TLS: config.TLS, Prepare: r.prepare}); err != nil {
 		return nil, err
 	}
+	if config.Operator && config.TLS {
+		if err := r.limitMounts(); err != nil {
+			return nil, err
+		}
+	}
 	r.network, r.disks = newNetwork(r.Cluster), &disks{cluster: r.Cluster, dir: filepath.Join(r.Dir, "disk")}
 	if err := errors.Join(os.Mkdir(r.disks.dir, 0o755), os.Mkdir(filepath.Dir(r.record("")), 0o755)); err != nil {
 		return nil, err
@@ -74,6 +81,12 @@ func (r *rig) prepare(node local.Node, cmd *exec.Cmd) {
 	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	if node.Kind == local.Mount {
 		cmd.Args = append(cmd.Args, "--cache", "16MiB") // So that reading again reaches the stores.
+		if r.config.Operator && r.config.TLS {
+			cmd.Args = append(cmd.Args, "--credential", r.credentialFile(node.String()))
+		}
+		if r.early.Load() {
+			cmd.Args = append(cmd.Args, "--keep-trying", "--connect-timeout", "1s")
+		}
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/local"
 )
 
+// calm outlasts the time for which the judge lets the last round's faults settle.
+const calm = 11 * time.Second
+
 // round is some faults, after which the cluster has to become healthy.
 type round struct {
 	name   string
@@ -37,19 +40,23 @@ func rounds() []round {
 
 // Rounds names the kinds of round.
 func Rounds() (names []string) {
-	for _, r := range rounds() {
+	for _, r := range append(rounds(), operatorRounds()...) {
 		names = append(names, r.name)
 	}
 	return names
 }
 
-func deck(names []string) (cards []round, err error) {
+func deck(config Config) (cards []round, err error) {
+	names, all := config.Rounds, rounds()
+	if config.Operator || len(names) > 0 {
+		all = append(all, operatorRounds()...)
+	}
 	for _, name := range names {
 		if !slices.Contains(Rounds(), name) {
 			return nil, fmt.Errorf("there is no round %q, only %s", name, strings.Join(Rounds(), ", "))
 		}
 	}
-	for _, r := range rounds() {
+	for _, r := range all {
 		if len(names) == 0 || slices.Contains(names, r.name) {
 			cards = append(cards, slices.Repeat([]round{r}, r.share)...)
 		}
@@ -60,7 +67,7 @@ func deck(names []string) (cards []round, err error) {
 // playRounds goes through shuffled decks, passing over rounds that no longer
 // fit, until time is up. It reports whether the cluster has always recovered.
 func (r *rig) playRounds(ctx context.Context) bool {
-	cards, err := deck(r.config.Rounds)
+	cards, err := deck(r.config)
 	r.must(err)
 	random, end := rand.New(rand.NewPCG(r.config.Seed, 0)), time.Now().Add(r.config.Duration)
 	for played := true; played; {
@@ -198,7 +205,6 @@ func (p *play) longOutage() {
 
 // clients leaves the servers and one mount in peace. That mount must not notice.
 func (p *play) clients() {
-	const calm = 11 * time.Second // The judge lets the last round's faults settle.
 	victims := shuffled(p.random, p.Nodes(local.Mount))
 	// Cutting one link would count as a fault of the server at its other end.
 	faults := mountFaults()[:len(mountFaults())-1]

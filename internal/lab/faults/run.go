@@ -43,6 +43,8 @@ type Config struct {
 	Duration time.Duration
 	Rounds   []string // Which of Rounds to draw from; all by default.
 	TLS      bool
+	// Operator adds quotas and an operator's rounds, and with TLS lesser and revoked credentials.
+	Operator bool
 	Progress io.Writer
 }
 
@@ -80,7 +82,7 @@ func Check() error {
 // Campaign tortures several clusters side by side, with consecutive seeds, and
 // adds up their reports. Each is a run of "realmfs torture cluster".
 func Campaign(ctx context.Context, config Config, clusters int) (*history.Report, error) {
-	if _, err := deck(config.Rounds); err != nil {
+	if _, err := deck(config); err != nil {
 		return nil, err
 	}
 	if err := Check(); err != nil {
@@ -93,7 +95,7 @@ func Campaign(ctx context.Context, config Config, clusters int) (*history.Report
 		dir := filepath.Join(config.Dir, "seed-"+seed)
 		running.Go(func() {
 			cmd := self(ctx, "cluster", "--dir", dir, "--seed", seed, "--duration", config.Duration.String(), "--rounds", strings.Join(config.Rounds, ","),
-				"--tls="+strconv.FormatBool(config.TLS))
+				"--tls="+strconv.FormatBool(config.TLS), "--operator="+strconv.FormatBool(config.Operator))
 			cmd.SysProcAttr.Cloneflags, cmd.SysProcAttr.Pdeathsig, cmd.Stderr = syscall.CLONE_NEWNET, syscall.SIGTERM, config.Progress
 			cmd.SysProcAttr.Unshareflags = syscall.CLONE_NEWNS
 			output, err := cmd.Output()
@@ -158,13 +160,19 @@ func Run(ctx context.Context, config Config) (*history.Report, error) {
 func (r *rig) torture(ctx context.Context) error {
 	loading, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
-	load := r.onMounts(loading, "load", "--record", r.record("load"), "--seed", strconv.FormatUint(r.config.Seed, 10), "--duration", "0")
+	load := r.onMounts(loading, "load", "--record", r.record("load"), "--seed", strconv.FormatUint(r.config.Seed, 10), "--duration", "0",
+		"--quotas="+strconv.FormatBool(r.config.Operator))
 	if err := load.Start(); err != nil {
 		return err
+	}
+	var operator sync.WaitGroup
+	if r.config.Operator && r.config.TLS {
+		operator.Go(func() { r.revokeInTurn(loading) })
 	}
 	sleep(ctx, 2*time.Second)
 	healthy := r.playRounds(ctx)
 	stopLoad()
+	operator.Wait()
 	_ = load.Wait() // Its state tells more, since it was asked to stop.
 	if err := r.failure(); err != nil {
 		return err
@@ -211,7 +219,8 @@ func (r *rig) finish(ctx context.Context) {
 		}
 		return err == nil
 	}
-	if !audit("audit", "--record", r.record("audit")) || !r.heal(ctx) || !r.await(ctx, "P4", 0, r.fsck) || !audit("clear") {
+	if !audit("audit", "--record", r.record("audit")) || !r.heal(ctx) || !r.await(ctx, "P4", 0, r.fsck) ||
+		!r.await(ctx, history.Auditing, 0, r.recordDeeds) || !audit("clear") {
 		return
 	}
 	if r.await(ctx, space, freeLimit, r.empty) {

@@ -102,6 +102,8 @@ func Judge(events []*Event, options Options) (*Report, error) {
 	for _, name := range slices.Sorted(maps.Keys(j.reels)) {
 		j.judgeSchedule(j.reels[name])
 	}
+	j.judgeKnocks()
+	j.judgeTallies()
 	slices.SortStableFunc(j.report.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
 	return &j.report, nil
 }
@@ -120,7 +122,7 @@ func (j *judge) index() error {
 		switch e.Kind {
 		case Snapshot:
 			j.snapshots[e.Name] = &snapshot{request: e, doomed: never, gone: never, final: never}
-		case Delete, Review, List, Peek, Readdir, Audit, Retire, Fault, Death, Alarm:
+		case Delete, Review, List, Peek, Readdir, Audit, Retire, Fault, Death, Alarm, Deeds, Revoke, Knock, Tally, Grow, Shrink:
 		default:
 			calls[e.Who] = append(calls[e.Who], e)
 			j.report.Checked[checkedCalls]++
@@ -165,7 +167,10 @@ func (j *judge) judgeEvent(e *Event) {
 	case e.Kind == Fault:
 		j.report.Faults[e.Name]++
 		return
-	case e.Kind == Death:
+	case e.Kind == Death || e.Kind == Revoke || e.Kind == Knock:
+		return
+	case e.Kind == Deeds:
+		j.judgeDeeds(e)
 		return
 	case e.Kind == Alarm:
 		j.violated(e.Name, e.Start, "%s", e.Data)
@@ -174,6 +179,8 @@ func (j *judge) judgeEvent(e *Event) {
 		return
 	case e.Kind == Peek && (e.Err == "" || e.Err == "ENOENT"):
 		j.judgePeek(e)
+	case e.Kind == Grow && (e.Err == "" || e.Err == "EDQUOT"):
+		j.judgeGrowth(e)
 	case e.Err != "":
 		j.judgeError(e)
 	case e.Kind == Review:

@@ -9,13 +9,17 @@ import (
 // The faults whose names mean something to the judge. Any other fault counts as
 // making its nodes unreachable, more or less.
 const (
-	KillMount    = "kill mount"
-	KillAll      = "kill everything"
-	PowerCutAll  = "power cut of everything"
-	LongPause    = "pause mount over 30 s"
-	LongCut      = "cut off mount over 30 s"
-	LongMetaCut  = "cut mount from the metas over 30 s"
-	FullPrefix   = "full disk"
+	KillMount   = "kill mount"
+	KillAll     = "kill everything"
+	PowerCutAll = "power cut of everything"
+	LongPause   = "pause mount over 30 s"
+	LongCut     = "cut off mount over 30 s"
+	LongMetaCut = "cut mount from the metas over 30 s"
+	FullPrefix  = "full disk"
+	// RollingPrefix starts the name of a fault without Nodes, which so excuses
+	// no call. Detail has the server.
+	RollingPrefix = "rolling restart of a "
+
 	metaPrefix   = "meta."
 	storePrefix  = "store."
 	errnoNoSpace = "ENOSPC"
@@ -43,7 +47,8 @@ type faults struct {
 	metas, servers spans // Some meta, or some server, is faulted or settling.
 	outages        spans // Two metas are, or two stores.
 	full           spans
-	silences       []*Event // The faults after which a mount has to be fenced.
+	rolled         map[string]spans // By server: it is restarting in its turn.
+	silences       []*Event         // The faults after which a mount has to be fenced.
 	// By node:
 	afflicted map[string]spans // It is faulted.
 	killed    map[string]spans
@@ -57,7 +62,7 @@ type faults struct {
 func newFaults(events []*Event, skew time.Duration) *faults {
 	f := &faults{
 		afflicted: map[string]spans{}, killed: map[string]spans{}, fenced: map[string]spans{}, voided: map[string]spans{},
-		dying: map[string]spans{}, notCalm: map[string]spans{}, notMinor: map[string]spans{},
+		dying: map[string]spans{}, rolled: map[string]spans{}, notCalm: map[string]spans{}, notMinor: map[string]spans{},
 	}
 	for _, e := range events {
 		during := span{e.Start.add(-skew), e.End.add(skew)}
@@ -75,6 +80,8 @@ func newFaults(events []*Event, skew time.Duration) *faults {
 		}
 		if strings.HasPrefix(e.Name, FullPrefix) {
 			f.full = append(f.full, during)
+		} else if strings.HasPrefix(e.Name, RollingPrefix) {
+			f.rolled[e.Detail] = append(f.rolled[e.Detail], during)
 		} else if e.Name == LongPause || e.Name == LongCut || e.Name == LongMetaCut {
 			f.silences = append(f.silences, e)
 		}
@@ -161,7 +168,7 @@ func (j *judge) judgeError(e *Event) {
 		since, orphan := j.byName[e.Who].orphan(e)
 		excused = fenced && (e.Kind == Peek || e.Kind == Glance) || orphan && (j.UnknownFaults || slices.Concat(f.fenced[e.Mount], f.voided[e.Mount]).touches(since, e.End))
 	case errnoNoSpace:
-		excused = full && !slices.Contains([]Kind{Unlink, Rmdir, Delete, Retire, Close, Fsync, Review, Peek, Glance, List, Readdir}, e.Kind)
+		excused = full && !slices.Contains([]Kind{Unlink, Rmdir, Delete, Retire, Close, Fsync, Review, Peek, Glance, List, Readdir, Tally, Shrink}, e.Kind)
 	case ShortWrite:
 		excused = killed || fenced || full
 	}

@@ -10,6 +10,7 @@
 // writer changes nothing more, so its history stays a single line.
 // Rollbacks and clones have directories and a model of their own, in stage.go.
 // So have holds, schedules, the frame check and links that race, in reel.go.
+// The audit, revocation and quotas are in judge_operator.go.
 //
 // A record is a file of JSON lines, one [Event] each, after a line that gives
 // the version. A change is written twice, before the call and after it, so a
@@ -110,6 +111,12 @@ type Event struct {
 	Entries map[string]Entry `json:"entries,omitempty"`
 	Nodes   []string         `json:"nodes,omitempty"` // meta.K, store.K, or the name of a mount.
 	Detail  string           `json:"detail,omitempty"`
+
+	// For quotas; see Tally and Grow.
+	Used    Amount `json:"used,omitzero"`
+	Counted Amount `json:"counted,omitzero"`
+	Limit   Amount `json:"limit,omitzero"`
+	Since   Time   `json:"since,omitempty"`
 }
 
 // ShortWrite is the error of a write that took fewer bytes than it was given.

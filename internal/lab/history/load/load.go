@@ -42,6 +42,8 @@ type Config struct {
 	Recorder *history.Recorder
 	Restorer Restorer
 	Keeper   Keeper
+	// Quotas adds some to the load. That takes an administrator's first mount.
+	Quotas bool
 }
 
 // pace is the mean rest between two things that a busy writer does.
@@ -89,6 +91,11 @@ func Run(ctx context.Context, config Config) error {
 	if err := prepare(config.Mounts[0].Dir, l.reel); err != nil {
 		return fmt.Errorf("make the shared directories in %s: %w", config.Mounts[0].Dir, err)
 	}
+	if config.Quotas {
+		if err := l.setQuotas(); err != nil {
+			return fmt.Errorf("set quotas in %s: %w", config.Mounts[0].Dir, err)
+		}
+	}
 	var workers sync.WaitGroup
 	var stream uint64
 	start := func(jobs []job) {
@@ -115,6 +122,9 @@ func Run(ctx context.Context, config Config) error {
 	start(jobs)
 	// New jobs go last, so that a seed gives the others the same numbers as ever.
 	start([]job{render, supervise, tidy, watchSchedule, replaceSource, linkSource})
+	if config.Quotas {
+		start([]job{ration})
+	}
 	workers.Wait()
 	for _, m := range l.mounts {
 		m.detach()

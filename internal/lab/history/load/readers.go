@@ -198,7 +198,7 @@ func Audit(ctx context.Context, config Config) error {
 			c.inspect(history.Owner(name))
 		}
 		if err == nil && m.index == 0 {
-			err = c.auditReels(ctx)
+			err = errors.Join(c.auditReels(ctx), c.auditQuotas(ctx))
 		}
 		if m.detach(); err != nil {
 			return err

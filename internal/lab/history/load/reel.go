@@ -30,6 +30,10 @@ type Keeper interface {
 	IsScheduled(dir, name string) (bool, error)
 	// Unschedule does nothing if there is no such schedule.
 	Unschedule(dir, name string) error
+	SetQuota(dir string, limit history.Amount) error
+	// Quota asks a directory about the quota above it whose path ends in of. It
+	// returns no limit if there is none.
+	Quota(dir, of string) (used, limit history.Amount, err error)
 }
 
 const (
