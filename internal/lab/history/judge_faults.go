@@ -150,7 +150,8 @@ func (j *judge) judgeError(e *Event) {
 	excused, promise := false, Errors
 	switch e.Err {
 	case "ENOTCONN", "ECONNABORTED":
-		excused = killed
+		// A descriptor of a process that was killed stays dead, however late it is used.
+		excused = killed || e.Err == "ENOTCONN" && e.Epoch != 0 && f.dying[e.Mount].touches(e.Epoch, e.Start)
 	case "EIO":
 		if !fenced && during(f.dying[e.Mount]) {
 			// Linux answers so if it cannot copy a request to a dying thread, or a reply from it.

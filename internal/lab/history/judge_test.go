@@ -236,6 +236,12 @@ var stories = []struct {
 		s.close("a", 1).Err = either(bad, "", "ENOTCONN")
 		s.add(Event{Kind: Audit, Path: ".", Entries: tree("a.f1=2<10")})
 	}},
+	{Errors, "a mount that was started again is not connected", func(s *story, bad bool) {
+		s.kill("mount.2", 5*second)
+		s.now += 60 * second
+		e := s.snapshot("s")
+		e.Err, e.Epoch = "ENOTCONN", either[Time](bad, 6, 4)*second
+	}},
 	{"P4", "what one snapshot held, the next lacks", func(s *story, bad bool) {
 		s.saved("a")
 		s.write("a", 1, 20)
