@@ -485,3 +485,11 @@ then a late copy, and then the word to keep it, after which it asked no more. We
 that it is what the torture met is inferred.
 **Fix.** A shard sends a store no release before that store has confirmed the earlier words to keep. One of those that the
 network delays for longer still leaves the copy to a review. Test: `TestAStoreHearsOfACommitBeforeItsRelease`.
+
+## With a quota, a shard hung after a change of leader
+
+**Symptom.** Under faults and an operator's commands, a shard had a Raft leader and served nobody for minutes.
+**Cause.** A leader follows the other shards' usage in a loop of long polls, which ended only on an error. A node's calls to
+itself skip the socket, and were answered even after their context had ended. So the loop spun, its leadership never
+finished, and the node's next one waited for that. The simulated network has no such short cut.
+**Fix.** Such a call fails as any other, and the loop looks too. Test: `TestACallToOneselfFailsOnceItsContextHasEnded`.

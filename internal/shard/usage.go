@@ -171,7 +171,7 @@ func (l *leader) otherShards() (shards []realm.Shard) {
 
 func (l *leader) followUsage(shard realm.Shard) {
 	defer l.accounts.following.Delete(shard)
-	for request := (&pb.UsageRequest{Header: &pb.Header{Shard: uint32(shard)}}); l.machine.meter.Any(); {
+	for request := (&pb.UsageRequest{Header: &pb.Header{Shard: uint32(shard)}}); l.ctx.Err() == nil && l.machine.meter.Any(); {
 		reply, err := wire.Usage.Ask(l.ctx, l.router, shard, request)
 		if err != nil {
 			return // The next tick starts again.

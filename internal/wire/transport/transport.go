@@ -132,6 +132,9 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		return wire.Failed(wire.Malformed("%v", err)), nil
 	}
 	if s := n.own.Load(); s != nil && address == n.Self && len(request.Bulk) == 0 {
+		if ctx.Err() != nil { // As over a socket, or a loop of long polls would never end.
+			return wire.Reply{}, ctx.Err()
+		}
 		return s.handler(wire.WithCaller(ctx, n.holder()), request), nil
 	}
 	answer := make(chan wire.Reply, 1)

@@ -379,3 +379,17 @@ func benchmarkCall(b *testing.B, n *Network) {
 		})
 	}
 }
+
+func TestACallToOneselfFailsOnceItsContextHasEnded(t *testing.T) {
+	address := freeAddress(t)
+	n, _ := listen(t, address, echo)
+	n.Self = address
+	ctx, cancel := context.WithCancel(t.Context())
+	if _, err := n.Call(ctx, address, wire.Request{}); err != nil {
+		t.Fatal(err)
+	}
+	cancel()
+	if _, err := n.Call(ctx, address, wire.Request{}); !errors.Is(err, context.Canceled) {
+		t.Errorf("the call gave %v", err)
+	}
+}
