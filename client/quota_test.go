@@ -224,9 +224,9 @@ func TestOnlyAdministratorsSetQuotasAndSubtreesHideThem(t *testing.T) {
 			Name: "c", Serial: 7, Role: credential.Supervisor, Subtrees: []realm.Ino{realm.Ino(w.ref(mine).Node.Ino)},
 		})
 		w.Net.SetHolder("d", credential.Holder{Name: "d", Serial: 8, Role: credential.Supervisor})
-		w.fails(w.Connect("d").SetQuota(w.ctx, w.ref(theirs), 0, 0), syscall.EPERM)
+		w.fails(w.Connect("d").SetQuota(w.ctx, w.ref(theirs), 0, 0), syscall.EACCES)
 		c := w.Connect("c")
-		w.fails(c.SetQuota(w.ctx, w.ref(mine), 1000, 0), syscall.EPERM)
+		w.fails(c.SetQuota(w.ctx, w.ref(mine), 1000, 0), syscall.EACCES)
 		w.fails(second(c.Quotas(w.ctx, w.ref(theirs).Node)), syscall.ESTALE)
 		seen, _, err := c.QuotasBelow(w.ctx, client.Root, 0)
 		w.ok(err)
