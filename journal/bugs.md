@@ -403,6 +403,8 @@ three that it needs to prove anything.
 about the promises, but less so about progress, and too like running a test until it passes. So the test is as it was,
 and needs a machine that is not starved. That commit also let a call on a snapshot get
 ESTALE where it could already get ENOENT, when the snapshot may have gone; never while it is held.
+Another reader did not accept that allowance: no document makes it, and no record showed a need. It is gone. The strict
+judge passed a run of 171 faults, and the records of that day's other runs have 1,708 ENOENTs of these calls and no ESTALE.
 
 ## A candidate that could not win (a bug in the test)
 
@@ -493,3 +495,9 @@ network delays for longer still leaves the copy to a review. Test: `TestAStoreHe
 itself skip the socket, and were answered even after their context had ended. So the loop spun, its leadership never
 finished, and the node's next one waited for that. The simulated network has no such short cut.
 **Fix.** Such a call fails as any other, and the loop looks too. Test: `TestACallToOneselfFailsOnceItsContextHasEnded`.
+
+## The simulation's checks, once stores can be removed
+
+A second reader accepted these changes. The checks of health and tidiness pass over removed stores, which no seed of
+`TestFaults` has, and still demand as many stores as there are servers. Versions are compared with their digests, which is
+stricter. Odd seeds give their clients credentials, with the same load and faults; the trusted path keeps half the seeds.

@@ -69,7 +69,7 @@ func (j *judge) mayRefuse(r *reel, e *Event) bool {
 		j.report.Checked[CheckedRefusals]++
 		// A hold that got no answer may take effect after its release.
 		return !j.before(e.End, c.tried(Hold)) && (c.done(Hold) == never || !j.before(c.done(Release), e.Start))
-	case e.Name == "" || e.Err != "ENOENT" && e.Err != "ESTALE":
+	case e.Name == "" || e.Err != "ENOENT":
 		return false
 	case c.done(Hold) < never && (j.before(e.End, c.begun(Release)) || e.Kind == Release && e.Start == c.begun(Release)):
 		return false

@@ -84,7 +84,7 @@ func (c calls) done(kinds ...Kind) Time {
 // refused reports whether a reel's call got one of the answers that the load
 // provokes, and so did nothing.
 func (e *Event) refused() bool {
-	return e.Reel != "" && (e.Err == "EPERM" || e.Err == "ENOENT" || e.Err == "EEXIST" || e.Err == "ESTALE" && e.Kind == Delete)
+	return e.Reel != "" && (e.Err == "EPERM" || e.Err == "ENOENT" || e.Err == "EEXIST")
 }
 
 // tried returns when a call of some kind was first made that may have taken effect, or never.
