@@ -501,3 +501,9 @@ finished, and the node's next one waited for that. The simulated network has no 
 A second reader accepted these changes. The checks of health and tidiness pass over removed stores, which no seed of
 `TestFaults` has, and still demand as many stores as there are servers. Versions are compared with their digests, which is
 stricter. Odd seeds give their clients credentials, with the same load and faults; the trusted path keeps half the seeds.
+
+## ENOTCONN long after a mount was killed (a bug in the test)
+
+A second reader accepted b71d1c1. The judge took ENOTCONN through a descriptor of a killed mount for a violation once the
+mount had been started again. It is now allowed only if a recorded kill lies between the opening of that descriptor and
+the call, where no file system could answer otherwise. `TestJudge` shows that a later descriptor is still reported.
