@@ -84,6 +84,8 @@ type Client struct {
 	holds    map[*File]*hold
 	silent   map[*File]bool // Handles that lost a write and have yet to say so.
 
+	wholeFiles int // See wholeStreak.
+
 	inodes    map[Node]*inode
 	names     map[name]named
 	snapshots map[uint64]time.Time // When each was last seen to exist.

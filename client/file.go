@@ -160,6 +160,7 @@ func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*Fi
 		if n.learnContext(outcome.Context); request.Lease && n.lease.state == unleased {
 			n.lease.state = held
 		}
+		c.created(c.session, e.shard)
 		f = c.newFile(n, options)
 		f.waited = time.Since(began)
 		if f.created, n.unfinished = true, request.Lease; e.orphaned {
@@ -210,7 +211,8 @@ func (f *File) confirm(ctx context.Context, done bool) error {
 	}
 	c.review(n)
 	began := time.Now()
-	err := c.barrier(ctx)
+	n.order()
+	err := c.awaitReturned(ctx)
 	f.waited += time.Since(began)
 	if f.lost != nil {
 		c.reported(f)
@@ -263,6 +265,7 @@ func (f *File) drop() {
 	c, n := f.client, f.inode
 	f.closed = true
 	f.endSave()
+	f.noteWrites()
 	if n.handles--; f.writable {
 		n.writers--
 	}

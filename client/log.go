@@ -48,6 +48,7 @@ type change struct {
 	written uint64
 	authors []*File
 	sealed  bool
+	awaited bool // It is one write, which has yet to return. See through.go.
 
 	jobs        map[uint64]*job // By object index.
 	running     int
@@ -82,13 +83,17 @@ type entry struct {
 // Traits implements oplog.Entry.
 func (e *entry) Traits() oplog.Traits {
 	traits := oplog.Traits{
-		Shard: e.shard, Ordered: len(e.changes) > 0 || e.orphaned, Ready: true,
-		Crosses: e.crosses, Offered: e.offered, Bytes: e.bytes,
+		Shard: e.shard, Ordered: e.ordered(), Ready: true,
+		Crosses: e.crosses, Offered: e.offered, Rides: len(e.changes) > 0 && !e.ordered(), Bytes: e.bytes,
 	}
 	for _, ch := range e.changes {
 		traits.Ready = traits.Ready && ch.running == 0 && !ch.deferred
 	}
 	return traits
+}
+
+func (e *entry) ordered() bool {
+	return e.orphaned || slices.ContainsFunc(e.changes, func(ch *change) bool { return !ch.awaited })
 }
 
 func (e *entry) complete(err error) {
@@ -120,6 +125,7 @@ func (c *Client) change(s *session, f *File) *change {
 		ch.authors = append(ch.authors, f)
 	}
 	f.writes++
+	f.noteWrites()
 	n.lease.used, n.unfinished = true, true
 	return ch
 }
@@ -183,7 +189,7 @@ func (s *session) addRelease(first int, n *inode) {
 func (s *session) passMarks() {
 	blocked := false
 	s.queue = slices.DeleteFunc(s.queue, func(e *entry) bool {
-		if blocked = blocked || len(e.changes) > 0 || e.orphaned; blocked || e.shard != 0 {
+		if blocked = blocked || e.ordered(); blocked || e.shard != 0 {
 			return false
 		}
 		e.complete(nil)
@@ -209,6 +215,16 @@ func (c *Client) follow(ctx context.Context, s *session, e *entry) error {
 
 // barrier waits, with Client.mu held, until all writes so far are committed.
 func (c *Client) barrier(ctx context.Context) error {
+	for _, e := range c.session.queue {
+		for _, ch := range e.changes {
+			ch.awaited = false
+		}
+	}
+	return c.awaitReturned(ctx)
+}
+
+// awaitReturned is barrier for the writes that have returned.
+func (c *Client) awaitReturned(ctx context.Context) error {
 	if c.stuck() {
 		return errLost
 	}
@@ -234,6 +250,9 @@ func (c *Client) submit(ctx context.Context, e *entry) error {
 		s, err := c.admit(ctx)
 		if err != nil {
 			return err
+		}
+		if e.pins {
+			s.creates.arrived(e.shard)
 		}
 		if err := c.follow(ctx, s, e); !errors.Is(err, errAgain) {
 			return err

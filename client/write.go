@@ -118,6 +118,9 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		if w.More {
 			c.extendHold(f, w.Caller, offset, len(w.Data))
 		}
+		if f.seemsWhole() {
+			return offset, f.writeThrough(ctx, s)
+		}
 		c.cutIfLong(s)
 		if h := c.holds[f]; w.More && h.bytes < MaxWholeWrite {
 			return offset, nil

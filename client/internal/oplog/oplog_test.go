@@ -113,14 +113,14 @@ func TestPick(t *testing.T) {
 			log = append(log, item{'a' + byte(i), traits})
 		}
 		var got []byte
-		for _, picked := range Pick(log) {
+		for _, picked := range Pick(log, func(shard realm.Shard) bool { return shard == 1 }) {
 			got = append(got, picked.name)
 		}
 		if string(got) != test.want {
 			t.Errorf("%s: got %q, want %q", name, got, test.want)
 		}
 	}
-	if got := len(Pick(slices.Repeat([]item{{is: op(1)}}, 2*wire.MaxSteps))); got != wire.MaxSteps {
+	if got := len(Pick(slices.Repeat([]item{{is: op(1)}}, 2*wire.MaxSteps), nil)); got != wire.MaxSteps {
 		t.Errorf("a commit has %d steps", got)
 	}
 }
