@@ -32,6 +32,8 @@ func allocated(info fs.FileInfo) int64 {
 	return 0
 }
 
+func isAligned(b []byte) bool { return uintptr(unsafe.Pointer(unsafe.SliceData(b)))%pageSize == 0 }
+
 func alignedBuffer(size int) []byte {
 	b := make([]byte, size+pageSize)
 	skip := -uintptr(unsafe.Pointer(&b[0])) % pageSize

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -15,7 +16,7 @@ import (
 // touches a page of another, and a reader can find its way again after damage:
 //
 //	batch    | record | record | ... | zeros to the end of the page |
-//	record   | checksum (4) | header length (4) | moved | contents | id (40) | layout | blocks |
+//	record   | checksum (4) | header length (4) | moved | contents | id (40) | layout | padding | blocks |
 //	contents | blob length | present blocks | CRC-32C (4) of each present block |
 //	layout   | length | realm | sequence | marks | count | count x extent |
 //	extent   | offset | length | blob, or 0 for the record's own | offset in the blob | blob length |
@@ -24,7 +25,9 @@ import (
 // Fields with no size are varints, and the others big-endian. The checksum covers
 // the salt, the record's place, and the header after the checksum. `moved` is 0
 // in a write. In a copy made by compaction it is the blob's id, and the layout
-// is absent if the version that brought the blob is gone.
+// is absent if the version that brought the blob is gone. A large write starts on a
+// page, after zeros if need be, and its header is padded with zeros to fill that page.
+// Its blocks can then go to the disk from where they are.
 //
 // The index, whose entries pebble checksums:
 //
@@ -38,7 +41,7 @@ const Format = 2
 const (
 	pageSize     = 4096
 	recordPrefix = 8
-	maxHeader    = 272 + maxExtents*(3+3+10+3+3)
+	maxHeader    = max(272+maxExtents*(3+3+10+3+3), pageSize)
 	idLength     = 40
 )
 
@@ -67,6 +70,13 @@ func (r *record) encode() []byte {
 	return b
 }
 
+// pad makes a header fill a page.
+func pad(header []byte) []byte {
+	header = append(header, make([]byte, pageSize-len(header))...)
+	bigEndian.PutUint32(header[4:], pageSize)
+	return header
+}
+
 func headerSum(header []byte, salt uint64, at place) uint32 {
 	seed := bigEndian.AppendUint64(bigEndian.AppendUint64(make([]byte, 0, 16), salt), uint64(at))
 	return crc32.Update(crc32.Checksum(seed, castagnoli), castagnoli, header[4:])
@@ -89,6 +99,9 @@ func decodeRecord(b []byte, salt uint64, at place) (*record, int, error) {
 	r := &record{moved: blobID(d.uint64()), contents: d.contents(), id: d.id()}
 	if r.moved == 0 || len(d.rest) > 0 {
 		r.layout = d.layout()
+	}
+	if length == pageSize {
+		d.rest = bytes.TrimLeft(d.rest, "\x00")
 	}
 	return r, length, d.finish()
 }

@@ -16,6 +16,8 @@ const (
 	maxBatch = 4<<20 + 64<<10
 	// maxQueued bounds the records that wait. Their bytes are their callers'.
 	maxQueued = 4096
+	// largeWrite is the size from which sparing a copy is worth a page of header.
+	largeWrite = 256 << 10
 )
 
 // errBaseGone means that a record shares bytes that were freed while it waited.
@@ -42,16 +44,29 @@ type appending struct {
 	record *record
 	header []byte
 	data   []byte
+	padded bool
 	at     place
 	err    error
 	turn   chan bool // Says whether it is to lead, or has been dealt with.
 }
 
 func newAppending(r *record, data []byte) *appending {
-	return &appending{record: r, header: r.encode(), data: data}
+	a := &appending{record: r, header: r.encode(), data: data}
+	if r.moved == 0 && len(data) >= largeWrite && len(data)%pageSize == 0 {
+		a.header, a.padded = pad(a.header), true
+	}
+	return a
 }
 
 func (a *appending) size() int { return len(a.header) + len(a.data) }
+
+// after returns where the record ends, if the one before it ends at an offset.
+func (a *appending) after(offset int) int {
+	if a.padded {
+		offset = roundUp(offset)
+	}
+	return offset + a.size()
+}
 
 // append returns once the records are durable and in the index.
 func (e *Engine) append(records ...*appending) error {
@@ -86,8 +101,8 @@ func (e *Engine) lead() {
 	limit := int(min(maxBatch, e.space.segmentSize()))
 	l.mu.Lock()
 	count, size := 1, l.queue[0].size()
-	for l.queue[0].record != nil && count < len(l.queue) && l.queue[count].record != nil && size+l.queue[count].size() <= limit {
-		count, size = count+1, size+l.queue[count].size()
+	for l.queue[0].record != nil && count < len(l.queue) && l.queue[count].record != nil && l.queue[count].after(size) <= limit {
+		count, size = count+1, l.queue[count].after(size)
 	}
 	batch := slices.Clone(l.queue[:count])
 	l.mu.Unlock()
@@ -120,17 +135,7 @@ func (e *Engine) commit(batch []*appending, size int) error {
 	if err := e.makeRoom(int64(size)); err != nil {
 		return e.writeFailed(err)
 	}
-	if len(l.scratch) < size {
-		l.scratch = alignedBuffer(min(2*size, maxBatch))
-	}
-	buffer := l.scratch[:0]
-	for _, a := range batch {
-		a.at = placeAt(l.id, l.end+int64(len(buffer)))
-		sign(a.header, e.config.Salt, a.at)
-		buffer = append(append(buffer, a.header...), a.data...)
-	}
-	clear(l.scratch[len(buffer):size])
-	if _, err := l.file.Write(l.scratch[:size]); err != nil {
+	if err := l.write(batch, size, e.config.Salt); err != nil {
 		e.seal() // Its end is in doubt.
 		return e.writeFailed(err)
 	}
@@ -151,6 +156,40 @@ func (e *Engine) commit(batch []*appending, size int) error {
 		}
 		e.head.next, e.segments[l.id].end = placeAt(l.id, l.end), l.end
 	})
+}
+
+// write writes a batch of so many bytes, in one call.
+func (l *appender) write(batch []*appending, size int, salt uint64) error {
+	quick, gathers := l.file.(*quickFile)
+	inPlace := func(a *appending) bool { return gathers && a.padded && isAligned(a.data) }
+	copied := size
+	for _, a := range batch {
+		if inPlace(a) {
+			copied -= len(a.data)
+		}
+	}
+	if len(l.scratch) < copied {
+		l.scratch = alignedBuffer(min(2*copied, maxBatch))
+	}
+	var pieces [][]byte
+	buffer, offset := l.scratch[:0], 0
+	for _, a := range batch {
+		start := a.after(offset) - a.size()
+		a.at = placeAt(l.id, l.end+int64(start))
+		sign(a.header, salt, a.at)
+		buffer = append(append(buffer, make([]byte, start-offset)...), a.header...)
+		if offset = start + a.size(); inPlace(a) {
+			pieces, buffer = append(pieces, buffer, a.data), buffer[len(buffer):]
+		} else {
+			buffer = append(buffer, a.data...)
+		}
+	}
+	buffer = append(buffer, make([]byte, size-offset)...)
+	if pieces != nil {
+		return quick.writeAll(append(pieces, buffer))
+	}
+	_, err := l.file.Write(buffer)
+	return err
 }
 
 func roundUp[N int | int64](n N) N { return (n + pageSize - 1) &^ (pageSize - 1) }

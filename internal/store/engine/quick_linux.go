@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"runtime"
 	"time"
 	"unsafe"
@@ -44,6 +45,22 @@ func (f *quickFile) Write(b []byte) (done int, err error) {
 		done += n
 	}
 	return done, err
+}
+
+// writeAll writes pieces one after another, which are large in all.
+func (f *quickFile) writeAll(pieces [][]byte) error {
+	f.large = true
+	done, err := unix.Writev(int(f.Fd()), pieces)
+	if errors.Is(err, unix.EINTR) {
+		done, err = 0, nil
+	}
+	for _, piece := range pieces { // What a short write has left.
+		if err == nil && done < len(piece) {
+			_, err = f.Write(piece[done:])
+		}
+		done = max(done-len(piece), 0)
+	}
+	return err
 }
 
 func (f *quickFile) SyncData() error {
