@@ -29,6 +29,7 @@ func (f *daemonFlags) run(cmd *cobra.Command, node monitor.Source, serve func(*s
 	}
 	slog.SetDefault(log)
 	log.Info("starting", "node", cmd.Name(), "version", release())
+	calmSysmon()
 	if f.http != "" {
 		stop, err := monitor.Serve(f.http, release(), node, log)
 		if err != nil {
