@@ -114,6 +114,9 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		file, err = f.client.Open(r.ctx, r.place(dir, name), options)
 		return err
 	}, dir)
+	if options.Flags&os.O_EXCL != 0 {
+		f.noteExclusive(place{dir, name}, err)
+	}
 	if err != nil {
 		return r.finish(err)
 	}

@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -60,6 +61,9 @@ type fileSystem struct {
 	desk   control.Desk
 	files  handles[client.File]
 	dirs   handles[listing]
+
+	dir          string      // The mount point.
+	sawExclusive atomic.Bool // Some caller has used O_EXCL, so it pays to look for the next.
 }
 
 // Run mounts the file system and serves it, until ctx ends or somebody unmounts
@@ -77,6 +81,7 @@ func Run(ctx context.Context, config Config) error {
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		ctx:           serving,
+		dir:           dir,
 		log:           config.Log,
 		table:         newTable(!config.StrictPaths, canInspectCallers()),
 	}

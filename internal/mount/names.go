@@ -15,6 +15,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	r := f.begin(interrupt, in)
 	defer r.end()
 	r.step(place{r.node, name})
+	if r.precedesCreate(name) {
+		return fuse.ENOENT
+	}
 	held := f.table.dentry(r.node, name)
 	if attr, ok := r.passThrough(held); ok {
 		r.unasked = true
