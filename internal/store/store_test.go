@@ -473,7 +473,7 @@ func TestDamageFoundByARepeatedWriteThatFailsIsWanted(t *testing.T) {
 	inRig(t, func(r *rig) {
 		w := r.prepare(nil, realm.ObjectSize)
 		r.write(w, 1)
-		r.rot(1, "segments", 1000, every)
+		r.rot(1, "segments", 5000, every)
 		for err := error(nil); err == nil; {
 			_, err = r.send(r.prepare(nil, realm.ObjectSize), 1)
 		}
