@@ -2,7 +2,6 @@ package mount
 
 import (
 	"fmt"
-	"os"
 	"path"
 	"strconv"
 	"strings"
@@ -40,8 +39,15 @@ func (r *request) precedesCreate(name string) bool {
 // createsExclusively returns the path if the thread is in such an open.
 func (t thread) createsExclusively() string {
 	const wanted = syscall.O_CREAT | syscall.O_EXCL
-	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", t))
-	words := strings.Fields(string(line))
+	// This is under the directory's lock, and package os would add five system calls.
+	fd, err := unix.Open(fmt.Sprintf("/proc/%d/syscall", t), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return ""
+	}
+	var line [128]byte
+	n, _ := unix.Read(fd, line[:])
+	_ = unix.Close(fd) // It was only read.
+	words := strings.Fields(string(line[:max(n, 0)]))
 	if len(words) < 4 || words[0] != strconv.Itoa(unix.SYS_OPENAT) {
 		return ""
 	}

@@ -90,6 +90,7 @@ func TestPick(t *testing.T) {
 	data := func(shard realm.Shard) Traits { return Traits{Shard: shard, Ready: true, Ordered: true} }
 	offered := func(t Traits) Traits { t.Offered = true; return t }
 	crossing := Traits{Shard: 3, Ready: true, Crosses: true}
+	rider := func(shard realm.Shard) Traits { return Traits{Shard: shard, Ready: true, Rides: true} }
 	unstaged, mark := Traits{Shard: 1, Ordered: true}, Traits{Ready: true}
 	large := Traits{Shard: 1, Ready: true, Ordered: true, Bytes: wire.MaxCommitBytes + 1}
 	for name, test := range map[string]struct {
@@ -106,6 +107,8 @@ func TestPick(t *testing.T) {
 		"a crossing step goes alone":       {[]Traits{crossing, op(3)}, "a"},
 		"once the others are answered":     {[]Traits{offered(op(1)), crossing, op(2)}, ""},
 		"and nothing starts beside it":     {[]Traits{op(1), offered(crossing)}, ""},
+		"a rider waits for the expected":   {[]Traits{rider(1), rider(2)}, "b"},
+		"and goes along with it":           {[]Traits{rider(1), op(1), op(2), rider(1)}, "abd"},
 		"a large step goes alone":          {[]Traits{large, data(1)}, "a"},
 	} {
 		var log []item
