@@ -41,6 +41,7 @@ var pathScenarios = []scenario{
 	{"two clients create one name", testCreateRace},
 	{"a path that has changed since it expired", testExpiredPath},
 	{"what was confirmed ahead is still checked", testConfirmedAhead},
+	{"exclusive creates ask once", testExclusiveCreates},
 	{"stat storms stay at the client", testStatStorm},
 }
 
@@ -536,4 +537,39 @@ func testRenameOfLinks(t *testing.T, d dirs) {
 	check(t, unix.Renameat2(unix.AT_FDCWD, d.b+"/left", unix.AT_FDCWD, d.b+"/right", unix.RENAME_EXCHANGE))
 	wantFile(t, d.a+"/left", "old")
 	wantFile(t, d.a+"/right", "new")
+}
+
+func testExclusiveCreates(t *testing.T, d dirs) {
+	exclusive := func(path string) error {
+		fd, err := unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o644)
+		if err != nil {
+			return err
+		}
+		return unix.Close(fd)
+	}
+	check(t, exclusive(d.b+"/first"))
+	write(t, d.a+"/taken", "mine")
+	check(t, os.MkdirAll(d.a+"/dir/x/x", 0o755))
+	check(t, os.Symlink("x/x", d.a+"/dir/link"))
+	check(t, os.Symlink("nowhere", d.a+"/dangling"))
+	for _, name := range []string{"taken", "taken", "dir", "dangling", ".snap"} {
+		wantErrno(t, exclusive(d.b+"/"+name), syscall.EEXIST)
+	}
+	wantFile(t, d.b+"/taken", "mine")
+	check(t, exclusive(d.b+"/dir/link/x")) // The way leads through two more of that name.
+	wantFile(t, d.a+"/dir/x/x/x", "")
+	if os.Geteuid() != 0 {
+		return // Procfs may be closed to the mount.
+	}
+	// A caller that has yet to fall asleep cannot be inspected, so some creates do ask.
+	for i, spared := 0, 0; spared < 10; i++ {
+		before, err := control.Counters(d.b)
+		check(t, errors.Join(err, exclusive(fmt.Sprint(d.b, "/", i))))
+		after, err := control.Counters(d.b)
+		if check(t, err); after.MetaReads == before.MetaReads {
+			spared++
+		} else if i == 1000 {
+			t.Fatal("nearly every create looked its name up")
+		}
+	}
 }

@@ -428,3 +428,32 @@ func TestAnObjectThatIsPatchedAllTheTimeHoldsNoGarbageBack(t *testing.T) {
 		r.check()
 	})
 }
+
+// Only a real disk takes large records from where they are.
+func TestABatchOfLargeAndSmallRecordsCanBeReplayed(t *testing.T) {
+	r := newRig(t, vfs.Default, t.TempDir(), 0)
+	r.log.queue = []*appending{{}} // The writers wait behind this, and so share a batch.
+	var writers sync.WaitGroup
+	for i, length := range []uint32{10, largeWrite, largeWrite, 5000, largeWrite + 1, realm.ObjectSize, largeWrite, 7} {
+		w, want := r.prepare(ID{}, 0, length, Range{0, length})
+		w.Data = append(alignedBuffer(int(length) + 1)[i/6:][:0], w.Data...) // The last two are not aligned.
+		r.model[w.ID] = want
+		writers.Go(func() {
+			if _, err := r.Write(w); err != nil {
+				t.Error(err)
+			}
+		})
+		for queued := 0; queued < i+2; time.Sleep(time.Millisecond) {
+			r.log.mu.Lock()
+			queued = len(r.log.queue)
+			r.log.mu.Unlock()
+		}
+	}
+	r.lead()
+	writers.Wait()
+	r.check()
+	r.close()
+	must(t, r.config.FS.RemoveAll(r.config.FS.PathJoin(r.config.Dir, indexDir)))
+	r.open()
+	r.check()
+}
