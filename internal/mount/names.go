@@ -10,7 +10,7 @@ import (
 )
 
 // Lookup asks the shard. The kernel is the cache, and asks only when its time is up
-// or it needs the truth. ahead.go has the one exception.
+// or it needs the truth. ahead.go and exclusive.go have the exceptions.
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()

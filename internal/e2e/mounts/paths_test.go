@@ -561,12 +561,19 @@ func testExclusiveCreates(t *testing.T, d dirs) {
 	if os.Geteuid() != 0 {
 		return // Procfs may be closed to the mount.
 	}
+	reads := func(path string) uint64 {
+		before, err := control.Counters(d.b)
+		if check(t, err); path != "" {
+			check(t, exclusive(path))
+		}
+		after, err := control.Counters(d.b)
+		check(t, err)
+		return after.MetaReads - before.MetaReads
+	}
+	counting := min(reads(""), reads(""), reads(""))
 	// A caller that has yet to fall asleep cannot be inspected, so some creates do ask.
 	for i, spared := 0, 0; spared < 10; i++ {
-		before, err := control.Counters(d.b)
-		check(t, errors.Join(err, exclusive(fmt.Sprint(d.b, "/", i))))
-		after, err := control.Counters(d.b)
-		if check(t, err); after.MetaReads == before.MetaReads {
+		if reads(fmt.Sprint(d.b, "/", i)) <= counting {
 			spared++
 		} else if i == 1000 {
 			t.Fatal("nearly every create looked its name up")
