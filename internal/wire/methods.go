@@ -1,12 +1,8 @@
 package wire
 
 import (
-	"hash/crc32"
-	"slices"
-	"syscall"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -22,6 +18,10 @@ const (
 	MaxObjectsPerPage = 4096
 	// MaxVersionsPerPage bounds the lists that stores and shards exchange.
 	MaxVersionsPerPage = 4096
+	// MaxSnapshotsPerPage is how many snapshots one call to Exclusive may ask about.
+	MaxSnapshotsPerPage = 256
+	// MaxQuotas bounds what the shards tell each other.
+	MaxQuotas = 10000
 
 	// HeartbeatEvery is how often clients and stores show that they are alive.
 	HeartbeatEvery = time.Second
@@ -31,8 +31,8 @@ const (
 	LongPoll = 2 * time.Second
 )
 
-// Served by every meta node. Ids 10 to 19 belong to package replica, and 60 to
-// 79 to the calls that the timeline and the shards make to each other.
+// Served by every meta node. This file has all the calls but those of package
+// replica, whose ids are 10 to 19.
 var (
 	Hello = Method[pb.Empty, pb.Cluster]{ID: 1, Who: Everyone}
 	// Leader asks whom a node takes for the leader of the header's group. It
@@ -53,22 +53,57 @@ var (
 	Join           = Method[pb.JoinRequest, pb.JoinReply]{ID: 27, Who: Servers}
 	Report         = Method[pb.ReportRequest, pb.ReportReply]{ID: 28, Who: Servers}
 	TimelineStatus = Method[pb.Empty, pb.TimelineStatus]{ID: 29, Who: Everyone}
+	Keep           = Method[pb.KeepRequest, pb.KeepReply]{ID: 30, Who: Supervisors}
+	Schedules      = Method[pb.Empty, pb.SchedulesReply]{ID: 31, Who: Everyone}
+	Catalog        = Method[pb.CatalogRequest, pb.CatalogReply]{ID: 32, Who: Observers}
+	SaveTimes      = Method[pb.Empty, pb.SaveTimes]{ID: 33, Who: Observers}
+	Deeds          = Method[pb.DeedsRequest, pb.DeedsReply]{ID: 34, Who: Observers}
+	SetQuota       = Method[pb.SetQuotaRequest, pb.KeepReply]{ID: 35, Who: Administrators}
+	// Spread asks the timeline which shards may hold something below a directory,
+	// now or in a snapshot.
+	Spread = Method[pb.Place, pb.Milestone]{ID: 55, Who: Everyone}
+	// Restore asks the timeline for a rollback or a clone.
+	Restore = Method[pb.RestoreRequest, pb.SnapshotReply]{ID: 56, Who: Supervisors}
+
+	// Shards make these.
+	Follow = Method[pb.FollowRequest, pb.Events]{ID: 60, Who: Servers}
+	// Decide answers with a position by which the attempt had been decided, by
+	// this call or an earlier one.
+	Decide = Method[pb.Decision, pb.Milestone]{ID: 61, Who: Servers}
+	Reach  = Method[pb.Milestone, pb.Empty]{ID: 62, Who: Servers}
+
+	// Roster answers with one that has every change made before the call.
+	Roster     = Method[pb.Empty, pb.Cluster]{ID: 66, Who: Everyone}
+	ReportMeta = Method[pb.MetaReport, pb.MetaReportReply]{ID: 67, Who: Servers}
+	Arrange    = Method[pb.ArrangeRequest, pb.Cluster]{ID: 68, Who: Administrators}
+	// ArrangeStores drains or removes stores.
+	ArrangeStores = Method[pb.ArrangeStoresRequest, pb.MapChange]{ID: 69, Who: Administrators}
 )
 
 // Served by a shard's leader.
 var (
-	Lookup      = Method[pb.LookupRequest, pb.LookupReply]{ID: 40, Who: Everyone}
-	Stat        = Method[pb.StatRequest, pb.StatReply]{ID: 41, Who: Everyone}
-	List        = Method[pb.ListRequest, pb.ListReply]{ID: 42, Who: Everyone}
-	Snapshots   = Method[pb.SnapshotsRequest, pb.SnapshotsReply]{ID: 43, Who: Everyone}
-	Acquire     = Method[pb.AcquireRequest, pb.AcquireReply]{ID: 44, Who: Writers}
-	Attend      = Method[pb.AttendRequest, pb.AttendReply]{ID: 45, Who: Everyone, Patient: true}
-	Commit      = Method[pb.CommitRequest, pb.CommitReply]{ID: 46, Who: Everyone}
-	Judge       = Method[pb.JudgeRequest, pb.JudgeReply]{ID: 47, Who: Inspectors}
-	Named       = Method[pb.NamedRequest, pb.NamedReply]{ID: 48, Who: Inspectors}
-	ShardStatus = Method[pb.ShardStatusRequest, pb.ShardStatus]{ID: 49, Who: Everyone}
-	Audit       = Method[pb.AuditRequest, pb.AuditReply]{ID: 50, Who: Inspectors}
-	Finished    = Method[pb.FinishedRequest, pb.Empty]{ID: 51, Who: Writers}
+	Lookup         = Method[pb.LookupRequest, pb.LookupReply]{ID: 40, Who: Everyone}
+	Stat           = Method[pb.StatRequest, pb.StatReply]{ID: 41, Who: Everyone}
+	List           = Method[pb.ListRequest, pb.ListReply]{ID: 42, Who: Everyone}
+	Snapshots      = Method[pb.SnapshotsRequest, pb.SnapshotsReply]{ID: 43, Who: Everyone}
+	Acquire        = Method[pb.AcquireRequest, pb.AcquireReply]{ID: 44, Who: Writers}
+	Attend         = Method[pb.AttendRequest, pb.AttendReply]{ID: 45, Who: Everyone, Patient: true}
+	Commit         = Method[pb.CommitRequest, pb.CommitReply]{ID: 46, Who: Everyone}
+	Judge          = Method[pb.JudgeRequest, pb.JudgeReply]{ID: 47, Who: Inspectors}
+	Named          = Method[pb.NamedRequest, pb.NamedReply]{ID: 48, Who: Inspectors}
+	ShardStatus    = Method[pb.ShardStatusRequest, pb.ShardStatus]{ID: 49, Who: Everyone}
+	Audit          = Method[pb.AuditRequest, pb.AuditReply]{ID: 50, Who: Inspectors}
+	Finished       = Method[pb.FinishedRequest, pb.Empty]{ID: 51, Who: Writers}
+	Quotas         = Method[pb.QuotasRequest, pb.QuotasReply]{ID: 52, Who: Everyone}
+	Usage          = Method[pb.UsageRequest, pb.UsageReply]{ID: 53, Who: Servers, Patient: true}
+	ChangedInodes  = Method[pb.ChangesRequest, pb.ChangedInodes]{ID: 57, Who: Everyone}
+	ChangedEntries = Method[pb.ChangesRequest, pb.ChangedEntries]{ID: 58, Who: Everyone}
+	Exclusive      = Method[pb.ExclusiveRequest, pb.ExclusiveReply]{ID: 59, Who: Everyone}
+
+	// The timeline and other shards make these.
+	Prepare = Method[pb.PrepareRequest, pb.PrepareReply]{ID: 70, Who: Servers}
+	Flush   = Method[pb.FlushRequest, pb.Empty]{ID: 71, Who: Servers}
+	Edits   = Method[pb.EditsRequest, pb.EditsReply]{ID: 75, Who: Servers}
 )
 
 // Served by stores.
@@ -79,83 +114,3 @@ var (
 	StoreStatus = Method[pb.Empty, pb.StoreStatus]{ID: 83, Who: Everyone}
 	Inventory   = Method[pb.InventoryRequest, pb.InventoryReply]{ID: 84, Who: Inspectors}
 )
-
-// Home returns the shard to which a step is offered, or 0 for an empty step.
-func Home(step *pb.Step) realm.Shard {
-	var ino uint64
-	switch op := step.GetOp().(type) {
-	case *pb.Step_Changes:
-		switch changes := op.Changes; {
-		case len(changes.GetFiles()) > 0:
-			ino = changes.Files[0].GetIno()
-		case len(changes.GetReleases()) > 0:
-			ino = changes.Releases[0]
-		case len(changes.GetSettleOn()) > 0:
-			return realm.Shard(changes.SettleOn[0])
-		}
-	case *pb.Step_Make:
-		ino = op.Make.GetPlace().GetDir()
-	case *pb.Step_Link:
-		ino = op.Link.GetPlace().GetDir()
-	case *pb.Step_Remove:
-		ino = op.Remove.GetPlace().GetDir()
-	case *pb.Step_Rename:
-		ino = op.Rename.GetFrom().GetDir()
-	case *pb.Step_SetAttr:
-		ino = op.SetAttr.GetIno()
-	case *pb.Step_SetXattr:
-		ino = op.SetXattr.GetIno()
-	case *pb.Step_SetLock:
-		ino = op.SetLock.GetIno()
-	}
-	return realm.Ino(ino).Shard()
-}
-
-// Crosses reports whether a step is seen to need the timeline before anything is read.
-func Crosses(step *pb.Step) bool {
-	home := Home(step)
-	away := func(ino uint64) bool { return realm.Ino(ino).Shard() != home }
-	switch op := step.Op.(type) {
-	case *pb.Step_Changes:
-		return slices.ContainsFunc(op.Changes.GetFiles(), func(file *pb.FileChange) bool { return away(file.GetIno()) }) ||
-			slices.ContainsFunc(op.Changes.GetReleases(), away)
-	case *pb.Step_Make:
-		return op.Make.GetMode()&syscall.S_IFMT == syscall.S_IFDIR
-	case *pb.Step_Remove:
-		return op.Remove.GetDir()
-	case *pb.Step_Link:
-		return away(op.Link.GetIno())
-	case *pb.Step_Rename:
-		return away(op.Rename.GetTo().GetDir())
-	}
-	return false
-}
-
-// DigestOf returns the digest in a version's name.
-func DigestOf(v *pb.Version) realm.Digest {
-	return realm.Digest{High: v.GetDigestHigh(), Low: v.GetDigestLow()}
-}
-
-// ChecksumBlock is how many bytes one checksum covers.
-const ChecksumBlock = 64 << 10
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// Checksums returns the CRC-32C of each ChecksumBlock of the pieces, taken as
-// one run of bytes. The last block may be short.
-func Checksums(pieces ...[]byte) []uint32 {
-	var sums []uint32
-	room := 0
-	for _, piece := range pieces {
-		for len(piece) > 0 {
-			if room == 0 {
-				sums, room = append(sums, 0), ChecksumBlock
-			}
-			n := min(room, len(piece))
-			last := &sums[len(sums)-1]
-			*last = crc32.Update(*last, castagnoli, piece[:n])
-			piece, room = piece[n:], room-n
-		}
-	}
-	return sums
-}

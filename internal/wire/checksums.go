@@ -1,0 +1,37 @@
+package wire
+
+import (
+	"hash/crc32"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// DigestOf returns the digest in a version's name.
+func DigestOf(v *pb.Version) realm.Digest {
+	return realm.Digest{High: v.GetDigestHigh(), Low: v.GetDigestLow()}
+}
+
+// ChecksumBlock is how many bytes one checksum covers.
+const ChecksumBlock = 64 << 10
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksums returns the CRC-32C of each ChecksumBlock of the pieces, taken as
+// one run of bytes. The last block may be short.
+func Checksums(pieces ...[]byte) []uint32 {
+	var sums []uint32
+	room := 0
+	for _, piece := range pieces {
+		for len(piece) > 0 {
+			if room == 0 {
+				sums, room = append(sums, 0), ChecksumBlock
+			}
+			n := min(room, len(piece))
+			last := &sums[len(sums)-1]
+			*last = crc32.Update(*last, castagnoli, piece[:n])
+			piece, room = piece[n:], room-n
+		}
+	}
+	return sums
+}
