@@ -61,7 +61,7 @@ func (g *Group) status() *pb.MetaStatus_Group {
 }
 
 func refusal(format string, args ...any) error {
-	return &wire.Error{Code: pb.Failure_REFUSED, Errno: syscall.EINVAL, Message: fmt.Sprintf(format, args...)}
+	return wire.Denied(syscall.EINVAL, format, args...)
 }
 
 // forceRecovery begins an era in which the members that answer now recover from

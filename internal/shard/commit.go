@@ -34,7 +34,7 @@ type answer struct {
 func (m *Machine) answered(id realm.Session, number uint64) (*answer, error) {
 	switch session := m.sessions[id]; {
 	case session == nil:
-		return nil, errFenced(id)
+		return nil, wire.Ended(id)
 	case number < session.Number:
 		return nil, wire.Malformed("commit %d comes after commit %d", number, session.Number)
 	case number == session.Number:
@@ -138,7 +138,7 @@ func (u *update) prepare(prepared *pb.Prepared) any {
 	id := realm.Session(attempt.Session)
 	session := u.sessions[id]
 	if session == nil {
-		return errFenced(id)
+		return wire.Ended(id)
 	}
 	reply := &pb.PrepareReply{Position: u.totals.Position}
 	if held := u.prepared[id]; held != nil {

@@ -73,7 +73,7 @@ func (l *leader) attend(ctx context.Context, request *pb.AttendRequest) (reply *
 	session := realm.Session(request.Header.Session)
 	l.group.View(func(pebble.Reader) {
 		if l.machine.sessions[session] == nil {
-			err = errFenced(session)
+			err = wire.Ended(session)
 		}
 	})
 	if err != nil {

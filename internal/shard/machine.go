@@ -244,7 +244,7 @@ func (u *update) acquire(session realm.Session, ino realm.Ino, claim uint64) any
 	inode := u.Inode(ino, realm.Live)
 	switch claims := u.sessions[session].GetClaims(); {
 	case u.sessions[session] == nil:
-		return errFenced(session)
+		return wire.Ended(session)
 	case claim < claims.GetNext() && !slices.Contains(claims.Pending, claim):
 		return wire.Malformed("request %d for a lease was answered long ago", claim)
 	case inode == nil:
@@ -316,7 +316,3 @@ func (u *update) reap(orphans []*pb.ShardCommand_Orphan) {
 
 // objectCount returns how many indexes a file of this size has.
 func objectCount(size uint64) uint64 { return (size + realm.ObjectSize - 1) / realm.ObjectSize }
-
-func errFenced(session realm.Session) error {
-	return wire.Errorf(pb.Failure_FENCED, "session %d has ended", session)
-}

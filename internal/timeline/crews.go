@@ -44,7 +44,7 @@ func (l *leader) crews() (current *pb.Cluster, health roster.Health) {
 // changeRoster commits what package roster has made of it, if anything.
 func (l *leader) changeRoster(ctx context.Context, changed *pb.Cluster, refusal error) error {
 	if refusal != nil {
-		return &wire.Error{Code: pb.Failure_REFUSED, Errno: syscall.EINVAL, Message: refusal.Error()}
+		return wire.Denied(syscall.EINVAL, "%v", refusal)
 	}
 	if changed == nil {
 		return nil

@@ -246,7 +246,7 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 			reply.Reset_ = l.stuck[id] != nil && l.stuck[id].reset
 			l.stuck[id] = &stuckClient{reset: reply.Reset_}
 		case l.machine.sessions[id] == nil:
-			err = errFenced(request.Session)
+			err = wire.Ended(id)
 		default:
 			l.silent[id] = 0
 		}

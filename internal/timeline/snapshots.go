@@ -14,7 +14,7 @@ import (
 func (u update) once(ticket *pb.Ticket, do func() *pb.SnapshotOutcome) any {
 	session := u.sessions[realm.Session(ticket.GetSession())]
 	if session == nil {
-		return errFenced(ticket.GetSession())
+		return wire.Ended(realm.Session(ticket.GetSession()))
 	}
 	if ticket.Number < session.OldestTicket {
 		return wire.Malformed("ticket %d was given up", ticket.Number)
@@ -80,8 +80,4 @@ func (u update) deleteSnapshot(request *pb.DeleteSnapshotRequest) *pb.SnapshotOu
 	u.emit(&pb.Event{What: &pb.Event_Deleted{Deleted: snapshot.Sequence}})
 	milestone := &pb.Milestone{Position: u.totals.Position, Shards: readDir(u.state, request.Dir).Shards}
 	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: milestone}
-}
-
-func errFenced(session uint64) error {
-	return wire.Errorf(pb.Failure_FENCED, "session %d has ended", session)
 }

@@ -2,7 +2,6 @@ package timeline
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"syscall"
 
@@ -21,7 +20,7 @@ func (l *leader) arrangeStores(ctx context.Context, request *pb.ArrangeStoresReq
 	}
 	change, refusal := placement.Arrange(cluster, health, request)
 	if refusal != nil {
-		return nil, &wire.Error{Code: pb.Failure_REFUSED, Errno: syscall.EINVAL, Message: refusal.Error()}
+		return nil, wire.Denied(syscall.EINVAL, "%v", refusal)
 	}
 	if change != nil {
 		if err := l.replan(ctx, cluster, change); err != nil {
@@ -48,6 +47,6 @@ func (l *leader) replan(ctx context.Context, base *placement.Map, change *pb.Map
 }
 
 func errRemoved(id uint32) error {
-	return &wire.Error{Code: pb.Failure_REFUSED, Errno: syscall.EIDRM, Message: fmt.Sprintf(
-		"store %d has been removed from the cluster, which needs nothing that it holds: empty its data directory, and it will join as a new store", id)}
+	return wire.Denied(syscall.EIDRM,
+		"store %d has been removed from the cluster, which needs nothing that it holds: empty its data directory, and it will join as a new store", id)
 }

@@ -1,11 +1,9 @@
 package wire
 
 import (
-	"fmt"
 	"syscall"
 
 	"github.com/realmfs/realmfs/internal/credential"
-	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // Audience says who may call a method. The zero value admits nobody. It is only
@@ -52,11 +50,6 @@ func (a Audience) Admit(holder credential.Holder) error {
 // cluster's key, and so could make any proof itself.
 func Trusted(holder credential.Holder) bool {
 	return holder.Role == credential.Server && !holder.ReadOnly && len(holder.Subtrees) == 0
-}
-
-// Denied is a refusal with its reason.
-func Denied(errno syscall.Errno, format string, args ...any) error {
-	return &Error{Code: pb.Failure_REFUSED, Errno: errno, Message: fmt.Sprintf(format, args...)}
 }
 
 // ErrNotYours answers a call in a session that the caller did not open.

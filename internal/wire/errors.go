@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -45,6 +46,16 @@ func Malformed(format string, args ...any) error {
 // Refused is the final answer that a local file system would give.
 func Refused(errno syscall.Errno) error {
 	return &Error{Code: pb.Failure_REFUSED, Errno: errno, Message: errno.Error()}
+}
+
+// Denied is a refusal with its reason.
+func Denied(errno syscall.Errno, format string, args ...any) error {
+	return &Error{Code: pb.Failure_REFUSED, Errno: errno, Message: fmt.Sprintf(format, args...)}
+}
+
+// Ended answers a call in a session that is over.
+func Ended(session realm.Session) error {
+	return Errorf(pb.Failure_FENCED, "session %d has ended", session)
 }
 
 // NotLeader sends the caller to another meta node: to leader, if that is known.
