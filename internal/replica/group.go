@@ -109,6 +109,18 @@ func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
 	return r.result, nil
 }
 
+// Ask is Propose for a machine whose result is a *R, or an error that refuses the command.
+func Ask[R any](ctx context.Context, g *Group, command []byte) (*R, error) {
+	result, err := g.Propose(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	if refusal, ok := result.(error); ok {
+		return nil, refusal
+	}
+	return result.(*R), nil
+}
+
 // Barrier returns once View shows all that was committed before the call. Only
 // the leader can, and it asks a majority whether it still is, not a clock.
 func (g *Group) Barrier(ctx context.Context) error {

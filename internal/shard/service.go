@@ -124,14 +124,7 @@ func (l *leader) poll(ctx context.Context) (_ context.Context, done func()) {
 }
 
 func propose[R any](ctx context.Context, l *leader, command *pb.ShardCommand) (*R, error) {
-	result, err := l.group.Propose(ctx, kv.Encode(nil, command))
-	if err != nil {
-		return nil, err
-	}
-	if refusal, ok := result.(error); ok {
-		return nil, refusal
-	}
-	return result.(*R), nil
+	return replica.Ask[R](ctx, l.group, kv.Encode(nil, command))
 }
 
 // run proposes a command that has no reply.

@@ -110,14 +110,7 @@ func propose[R any](ctx context.Context, l *leader, command *pb.TimelineCommand)
 	if caller := wire.Caller(ctx); caller.Role != 0 {
 		command.Caller = wire.EncodeHolder(caller)
 	}
-	result, err := l.group.Propose(ctx, kv.Encode(nil, command))
-	if err != nil {
-		return nil, err
-	}
-	if refusal, ok := result.(error); ok {
-		return nil, refusal
-	}
-	return result.(*R), nil
+	return replica.Ask[R](ctx, l.group, kv.Encode(nil, command))
 }
 
 func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotRequest) (*pb.SnapshotReply, error) {
