@@ -157,7 +157,7 @@ func (l *leader) undoOf(job *pb.Restore) (undo *pb.Snapshot, milestone *pb.Miles
 		for _, dir := range []uint64{job.Snapshot.Dir, job.Target.Dir} {
 			found := kv.Get[pb.Snapshot](state, snapshotKeys.Uint(dir).Bytes(job.Undo.GetName()))
 			if found != nil && found.Created == job.Undo.GetCreated() {
-				undo, milestone = found, &pb.Milestone{Position: l.machine.totals.Position, Shards: readDir(state, dir).GetShards()}
+				undo, milestone = found, l.machine.milestone(state, dir)
 			}
 		}
 	})
@@ -171,7 +171,7 @@ func (l *leader) spread(ctx context.Context, place *pb.Place) (spread *pb.Milest
 	}
 	l.group.View(func(state pebble.Reader) {
 		if inside(state, wire.Caller(ctx), place.Dir) {
-			spread = &pb.Milestone{Position: l.machine.totals.Position, Shards: readDir(state, place.Dir).GetShards()}
+			spread = l.machine.milestone(state, place.Dir)
 		}
 	})
 	if len(spread.GetShards()) == 0 {

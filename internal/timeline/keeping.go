@@ -54,8 +54,7 @@ func (u update) setHold(request *pb.KeepRequest_SetHold) *pb.SnapshotOutcome {
 		kv.Put(u.state, key, snapshot)
 		u.emit(&pb.Event{What: &pb.Event_Held{Held: snapshot}})
 	}
-	milestone := &pb.Milestone{Position: u.totals.Position, Shards: readDir(u.state, request.Dir).Shards}
-	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: milestone}
+	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: u.milestone(u.state, request.Dir)}
 }
 
 func (u update) addSchedule(s *pb.Schedule) *pb.SnapshotOutcome {
@@ -121,19 +120,13 @@ func (l *leader) keep(ctx context.Context, request *pb.KeepRequest) (*pb.KeepRep
 		}
 		add.Path = nil
 	}
-	return l.commitKept(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Keep{Keep: request}})
+	return l.keepRequest(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Keep{Keep: request}})
 }
 
-func (l *leader) commitKept(ctx context.Context, command *pb.TimelineCommand) (*pb.KeepReply, error) {
-	outcome, err := propose[pb.SnapshotOutcome](ctx, l, command)
+func (l *leader) keepRequest(ctx context.Context, command *pb.TimelineCommand) (*pb.KeepReply, error) {
+	outcome, err := l.carryOut(ctx, command)
 	if err != nil {
 		return nil, err
-	}
-	if _, err := l.reach(ctx, outcome.Milestone); err != nil {
-		return nil, err
-	}
-	if outcome.Errno != 0 {
-		return nil, wire.Refused(syscall.Errno(outcome.Errno))
 	}
 	reply := &pb.KeepReply{Position: outcome.Milestone.GetPosition(), Snapshot: outcome.Snapshot}
 	if outcome.Schedule != nil {
@@ -176,7 +169,7 @@ func (k keeper) Realm(dir uint64) (snapshots []*pb.Snapshot, spread *pb.Mileston
 		for _, value := range kv.Under(state, snapshotKeys.Uint(dir)) {
 			snapshots = append(snapshots, kv.Decode[pb.Snapshot](value))
 		}
-		spread = &pb.Milestone{Position: k.machine.totals.Position, Shards: readDir(state, dir).GetShards()}
+		spread = k.machine.milestone(state, dir)
 	})
 	return snapshots, spread
 }

@@ -30,7 +30,7 @@ func (u update) setQuota(quota *pb.Quota) *pb.SnapshotOutcome {
 		kv.Put(u.state, key, quota)
 	}
 	u.emit(&pb.Event{What: &pb.Event_Quota{Quota: quota}})
-	return &pb.SnapshotOutcome{Milestone: &pb.Milestone{Position: u.totals.Position, Shards: readDir(u.state, quota.Dir).Shards}}
+	return &pb.SnapshotOutcome{Milestone: u.milestone(u.state, quota.Dir)}
 }
 
 // dropQuota needs no event if the directory goes, since the shards see that.
@@ -47,5 +47,5 @@ func (l *leader) setQuota(ctx context.Context, request *pb.SetQuotaRequest) (*pb
 		return nil, wire.Malformed("a quota needs a directory, and limits below 2^63")
 	}
 	request.Quota = &pb.Quota{Dir: quota.Dir, Bytes: quota.Bytes, Files: quota.Files}
-	return l.commitKept(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Quota{Quota: request}})
+	return l.keepRequest(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Quota{Quota: request}})
 }

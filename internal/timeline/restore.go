@@ -24,10 +24,6 @@ func (m *Machine) loadRestores(state pebble.Reader) {
 	}
 }
 
-func refusal(errno syscall.Errno) *pb.SnapshotOutcome {
-	return &pb.SnapshotOutcome{Errno: uint32(errno)}
-}
-
 // under reports whether a directory is at or below another.
 func (u update) under(dir, ancestor uint64) bool {
 	for ino := range u.upward(dir) {

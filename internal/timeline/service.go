@@ -130,9 +130,9 @@ func (l *leader) deleteSnapshot(ctx context.Context, request *pb.DeleteSnapshotR
 	return l.snapshotRequest(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Delete{Delete: request}})
 }
 
-// snapshotRequest answers once the shards concerned have applied the request,
-// and waits for no client and no store (R2).
-func (l *leader) snapshotRequest(ctx context.Context, command *pb.TimelineCommand) (*pb.SnapshotReply, error) {
+// carryOut commits a request that has a ticket, and returns once the shards concerned
+// have applied it. It waits for no client and no store (R2).
+func (l *leader) carryOut(ctx context.Context, command *pb.TimelineCommand) (*pb.SnapshotOutcome, error) {
 	outcome, err := propose[pb.SnapshotOutcome](ctx, l, command)
 	if err != nil {
 		return nil, err
@@ -142,6 +142,14 @@ func (l *leader) snapshotRequest(ctx context.Context, command *pb.TimelineComman
 	}
 	if outcome.Errno != 0 {
 		return nil, wire.Refused(syscall.Errno(outcome.Errno))
+	}
+	return outcome, nil
+}
+
+func (l *leader) snapshotRequest(ctx context.Context, command *pb.TimelineCommand) (*pb.SnapshotReply, error) {
+	outcome, err := l.carryOut(ctx, command)
+	if err != nil {
+		return nil, err
 	}
 	return &pb.SnapshotReply{Position: outcome.Milestone.Position, Snapshot: outcome.Snapshot}, nil
 }

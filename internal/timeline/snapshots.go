@@ -3,6 +3,8 @@ package timeline
 import (
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -37,13 +39,22 @@ func (u update) once(ticket *pb.Ticket, do func() *pb.SnapshotOutcome) any {
 	return outcome
 }
 
+func refusal(errno syscall.Errno) *pb.SnapshotOutcome {
+	return &pb.SnapshotOutcome{Errno: uint32(errno)}
+}
+
+// milestone is the present position, at the shards that may hold something below a directory.
+func (m *Machine) milestone(state pebble.Reader, dir uint64) *pb.Milestone {
+	return &pb.Milestone{Position: m.totals.Position, Shards: readDir(state, dir).GetShards()}
+}
+
 func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
 	if u.outside(snapshot.Dir) {
 		return refusal(syscall.EACCES)
 	}
 	dir := readDir(u.state, snapshot.Dir)
 	if dir == nil {
-		return &pb.SnapshotOutcome{Errno: uint32(syscall.ENOENT)}
+		return refusal(syscall.ENOENT)
 	}
 	key := snapshotKeys.Uint(snapshot.Dir).Bytes(snapshot.Name)
 	if existing := kv.Get[pb.Snapshot](u.state, key); existing != nil {
@@ -51,7 +62,7 @@ func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
 		return &pb.SnapshotOutcome{Errno: uint32(syscall.EEXIST), Milestone: &pb.Milestone{Position: existing.Sequence, Shards: dir.Shards}}
 	}
 	if u.delaysSnapshotOf(snapshot.Dir) {
-		return &pb.SnapshotOutcome{Errno: uint32(syscall.EAGAIN)}
+		return refusal(syscall.EAGAIN)
 	}
 	snapshot.Sequence = u.next()
 	kv.Put(u.state, key, snapshot)
@@ -67,17 +78,16 @@ func (u update) deleteSnapshot(request *pb.DeleteSnapshotRequest) *pb.SnapshotOu
 	key := snapshotKeys.Uint(request.Dir).Bytes(request.Name)
 	snapshot := kv.Get[pb.Snapshot](u.state, key)
 	if snapshot == nil {
-		return &pb.SnapshotOutcome{Errno: uint32(syscall.ENOENT)}
+		return refusal(syscall.ENOENT)
 	}
 	if snapshot.Hold != nil {
-		return &pb.SnapshotOutcome{Errno: uint32(syscall.EPERM)}
+		return refusal(syscall.EPERM)
 	}
 	if u.restoreNeeds(snapshot) {
-		return &pb.SnapshotOutcome{Errno: uint32(syscall.EBUSY)}
+		return refusal(syscall.EBUSY)
 	}
 	kv.Delete(u.state, key)
 	u.totals.Snapshots--
 	u.emit(&pb.Event{What: &pb.Event_Deleted{Deleted: snapshot.Sequence}})
-	milestone := &pb.Milestone{Position: u.totals.Position, Shards: readDir(u.state, request.Dir).Shards}
-	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: milestone}
+	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: u.milestone(u.state, request.Dir)}
 }
