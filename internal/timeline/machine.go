@@ -31,7 +31,6 @@ package timeline
 
 import (
 	"bytes"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -40,7 +39,6 @@ import (
 	"github.com/realmfs/realmfs/internal/placement/saved"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/replica"
-	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -177,82 +175,4 @@ func (u update) emit(event *pb.Event) {
 	u.totals.Position++
 	event.Position, event.Time = u.totals.Position, u.time
 	kv.Put(u.state, eventKeys.Uint(event.Position), event)
-}
-
-func (u update) open(request *pb.OpenSessionRequest) any {
-	id, repeat := u.nonces[request.Nonce]
-	if repeat && u.sessions[id].Session.Holder.GetSerial() != u.caller.GetSerial() {
-		return wire.ErrNotYours
-	}
-	if !repeat {
-		id = realm.Session(u.next())
-		u.emit(&pb.Event{What: &pb.Event_Opened{Opened: &pb.Empty{}}})
-		u.nonces[request.Nonce] = id
-		u.putSession(&pb.TimelineSession{
-			Session: &pb.Session{Id: uint64(id), Client: request.Client, Opened: u.time, Holder: u.caller},
-			Nonce:   request.Nonce,
-		})
-	}
-	return &pb.OpenSessionReply{Session: uint64(id)}
-}
-
-func (u update) putSession(session *pb.TimelineSession) {
-	u.sessions[realm.Session(session.Session.Id)] = session
-	kv.Put(u.state, sessionKeys.Uint(session.Session.Id), session)
-}
-
-// end also aborts the session's undecided attempts: decide ignores them from now
-// on, and the shards drop them at this event (R14).
-func (u update) end(request *pb.EndSessionRequest) *pb.EndSessionReply {
-	if session := u.sessions[realm.Session(request.Session)]; session != nil {
-		delete(u.sessions, realm.Session(request.Session))
-		delete(u.nonces, session.Nonce)
-		kv.Delete(u.state, sessionKeys.Uint(request.Session))
-		for key := range kv.Under(u.state, ticketKeys.Uint(request.Session)) {
-			kv.Delete(u.state, key)
-		}
-		event := &pb.Event{What: &pb.Event_Ended{Ended: request.Session}}
-		u.emit(event)
-		if request.Reason != "" {
-			u.fenced = append(u.fenced[max(0, len(u.fenced)+1-maxFenced):], event)
-		}
-	}
-	return &pb.EndSessionReply{Position: u.totals.Position}
-}
-
-func (u update) join(request *pb.JoinRequest) any {
-	id := request.Id
-	if id == 0 {
-		id = uint32(len(u.cluster.Stores) + 1)
-		for _, store := range u.cluster.Stores {
-			// The nonce tells a late repeat of a removed store's request from a new store.
-			if store.Address == request.Address && (!store.Removed || kv.GetUint(u.state, joinKeys.Uint(uint64(store.Id))) == request.Nonce) {
-				id = store.Id
-			}
-		}
-	} else if u.cluster.Store(id) == nil {
-		return wire.Refused(syscall.ENOENT)
-	}
-	old := u.cluster.Store(id)
-	if old.GetRemoved() {
-		return errRemoved(id)
-	}
-	if key := joinKeys.Uint(uint64(id)); old == nil || kv.GetUint(u.state, key) != request.Nonce {
-		kv.PutUint(u.state, key, request.Nonce)
-		store := &pb.Store{
-			Id: id, Address: request.Address, Domain: request.Domain, Capacity: request.Capacity,
-			Full: old.GetFull(), Draining: old.GetDraining(),
-		}
-		u.changeMap(&pb.MapChange{Stores: []*pb.Store{store}})
-	}
-	return &pb.JoinReply{Id: id, Incarnation: u.cluster.Store(id).Incarnation, Map: u.cluster.Since(0), Roster: u.roster}
-}
-
-func (u update) changeMap(change *pb.MapChange) {
-	if placement.Stamp(change, u.next()) {
-		u.totals.Reshuffled = u.next()
-	}
-	u.cluster = u.cluster.With(change)
-	saved.Change(u.state, mapKeys, change)
-	u.emit(&pb.Event{What: &pb.Event_Map{Map: change}})
 }

@@ -2,13 +2,143 @@ package timeline
 
 import (
 	"context"
+	"maps"
+	"net"
 	"slices"
 	"syscall"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/placement/saved"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
+
+func (u update) join(request *pb.JoinRequest) any {
+	id := request.Id
+	if id == 0 {
+		id = uint32(len(u.cluster.Stores) + 1)
+		for _, store := range u.cluster.Stores {
+			// The nonce tells a late repeat of a removed store's request from a new store.
+			if store.Address == request.Address && (!store.Removed || kv.GetUint(u.state, joinKeys.Uint(uint64(store.Id))) == request.Nonce) {
+				id = store.Id
+			}
+		}
+	} else if u.cluster.Store(id) == nil {
+		return wire.Refused(syscall.ENOENT)
+	}
+	old := u.cluster.Store(id)
+	if old.GetRemoved() {
+		return errRemoved(id)
+	}
+	if key := joinKeys.Uint(uint64(id)); old == nil || kv.GetUint(u.state, key) != request.Nonce {
+		kv.PutUint(u.state, key, request.Nonce)
+		store := &pb.Store{
+			Id: id, Address: request.Address, Domain: request.Domain, Capacity: request.Capacity,
+			Full: old.GetFull(), Draining: old.GetDraining(),
+		}
+		u.changeMap(&pb.MapChange{Stores: []*pb.Store{store}})
+	}
+	return &pb.JoinReply{Id: id, Incarnation: u.cluster.Store(id).Incarnation, Map: u.cluster.Since(0), Roster: u.roster}
+}
+
+func (u update) changeMap(change *pb.MapChange) {
+	if placement.Stamp(change, u.next()) {
+		u.totals.Reshuffled = u.next()
+	}
+	u.cluster = u.cluster.With(change)
+	saved.Change(u.state, mapKeys, change)
+	u.emit(&pb.Event{What: &pb.Event_Map{Map: change}})
+}
+
+func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinReply, error) {
+	if _, _, err := net.SplitHostPort(request.Address); err != nil || request.Nonce == 0 || len(request.Address)+len(request.Domain) > maxLabel {
+		return nil, wire.Malformed("a store needs a nonce, and a HOST:PORT and domain of at most %d bytes", maxLabel)
+	}
+	reply, err := propose[pb.JoinReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Join{Join: request}})
+	if err != nil {
+		return nil, err
+	}
+	reply.Secret = l.secret
+	l.log.Info("store joined", "store", reply.Id, "address", request.Address, "incarnation", reply.Incarnation)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.health[reply.Id], l.joined = placement.Health{}, true
+	return reply, nil
+}
+
+func (l *leader) report(_ context.Context, request *pb.ReportRequest) (reply *pb.ReportReply, _ error) {
+	l.group.View(func(pebble.Reader) {
+		m := l.machine
+		reply = &pb.ReportReply{Position: m.totals.Position, Map: m.cluster.Since(realm.Position(request.MapPosition))}
+		reply.Roster = m.rosterAfter(request.RosterVersion)
+		for _, event := range slices.Backward(m.fenced) {
+			if event.Position <= request.FencedAfter {
+				break
+			}
+			reply.Fenced = append(reply.Fenced, event.GetEnded())
+		}
+		if store := m.cluster.Store(request.Status.GetId()); store != nil && store.Incarnation == request.Status.Incarnation {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.health[store.Id] = placement.Health{Status: request.Status}
+		}
+	})
+	return reply, nil
+}
+
+func (l *leader) tendMap() {
+	cluster := l.clusterMap()
+	l.mu.Lock()
+	l.free, l.capacity = 0, 0
+	for _, store := range cluster.Stores {
+		health, known := l.health[store.Id]
+		if !known && store.Down {
+			// Leaders that come and go must not put off repair for good.
+			health.Silent = min(max(time.Since(time.Unix(0, store.DownSince)), 0), placement.OutAfter-inheritedGrace)
+		}
+		health.Silent += tick
+		l.health[store.Id] = health
+		if !store.Out && !store.Draining {
+			l.free += health.Status.GetFreeBytes() / placement.Replicas
+			l.capacity += health.Status.GetCapacityBytes() / placement.Replicas
+		}
+	}
+	// Stores that start together are placed together, so that nothing has to move.
+	wait := l.joined
+	l.joined = false
+	l.mu.Unlock()
+	if wait {
+		return
+	}
+	if change := l.plan(cluster); change != nil {
+		for _, store := range change.Stores {
+			if store.Down && !cluster.Store(store.Id).Down {
+				store.DownSince = time.Now().UnixNano()
+			}
+		}
+		_ = l.replan(l.ctx, cluster, change) // A failure is tried again at the next tick.
+	}
+}
+
+func (l *leader) plan(cluster *placement.Map) *pb.MapChange {
+	return placement.Plan(cluster, l.storeHealth())
+}
+
+func (l *leader) storeHealth() map[uint32]placement.Health {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return maps.Clone(l.health)
+}
+
+func (l *leader) clusterMap() (cluster *placement.Map) {
+	l.group.View(func(pebble.Reader) { cluster = l.machine.cluster })
+	return cluster
+}
 
 func (l *leader) arrangeStores(ctx context.Context, request *pb.ArrangeStoresRequest) (*pb.MapChange, error) {
 	if err := l.group.Barrier(ctx); err != nil {

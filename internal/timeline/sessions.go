@@ -1,0 +1,188 @@
+package timeline
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
+)
+
+func (u update) open(request *pb.OpenSessionRequest) any {
+	id, repeat := u.nonces[request.Nonce]
+	if repeat && u.sessions[id].Session.Holder.GetSerial() != u.caller.GetSerial() {
+		return wire.ErrNotYours
+	}
+	if !repeat {
+		id = realm.Session(u.next())
+		u.emit(&pb.Event{What: &pb.Event_Opened{Opened: &pb.Empty{}}})
+		u.nonces[request.Nonce] = id
+		u.putSession(&pb.TimelineSession{
+			Session: &pb.Session{Id: uint64(id), Client: request.Client, Opened: u.time, Holder: u.caller},
+			Nonce:   request.Nonce,
+		})
+	}
+	return &pb.OpenSessionReply{Session: uint64(id)}
+}
+
+func (u update) putSession(session *pb.TimelineSession) {
+	u.sessions[realm.Session(session.Session.Id)] = session
+	kv.Put(u.state, sessionKeys.Uint(session.Session.Id), session)
+}
+
+// end also aborts the session's undecided attempts: decide ignores them from now
+// on, and the shards drop them at this event (R14).
+func (u update) end(request *pb.EndSessionRequest) *pb.EndSessionReply {
+	if session := u.sessions[realm.Session(request.Session)]; session != nil {
+		delete(u.sessions, realm.Session(request.Session))
+		delete(u.nonces, session.Nonce)
+		kv.Delete(u.state, sessionKeys.Uint(request.Session))
+		for key := range kv.Under(u.state, ticketKeys.Uint(request.Session)) {
+			kv.Delete(u.state, key)
+		}
+		event := &pb.Event{What: &pb.Event_Ended{Ended: request.Session}}
+		u.emit(event)
+		if request.Reason != "" {
+			u.fenced = append(u.fenced[max(0, len(u.fenced)+1-maxFenced):], event)
+		}
+	}
+	return &pb.EndSessionReply{Position: u.totals.Position}
+}
+
+// stuckClient has lost writes, and refuses changes until it has reported that.
+type stuckClient struct {
+	silent time.Duration
+	reset  bool
+}
+
+func (l *leader) openSession(ctx context.Context, request *pb.OpenSessionRequest) (*pb.OpenSessionReply, error) {
+	if request.Nonce == 0 || len(request.Client) > maxLabel {
+		return nil, wire.Malformed("a session needs a nonce, and a name of at most %d bytes", maxLabel)
+	}
+	reply, err := propose[pb.OpenSessionReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Open{Open: request}})
+	if caller := wire.Caller(ctx); err == nil && !wire.Trusted(caller) {
+		reply.Pass, reply.ReadOnly = l.key.Pass(caller.Serial, reply.Session), caller.ReadOnly
+	}
+	return reply, err
+}
+
+// leave ends the caller's own session, or any for an administrator.
+func (l *leader) leave(ctx context.Context, request *pb.EndSessionRequest) (*pb.EndSessionReply, error) {
+	if err := l.guardSession(ctx, request.Session, request.Pass); err != nil && wire.Administrators.Admit(wire.Caller(ctx)) != nil {
+		return nil, err
+	}
+	reason := strings.ToValidUTF8(request.Reason[:min(len(request.Reason), maxLabel)], "")
+	return l.endSession(ctx, &pb.EndSessionRequest{Session: request.Session, Reason: reason})
+}
+
+func (l *leader) endSession(ctx context.Context, request *pb.EndSessionRequest) (*pb.EndSessionReply, error) {
+	reply, err := propose[pb.EndSessionReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_End{End: request}})
+	if err == nil && request.Reason != "" {
+		l.log.Warn("session fenced", "session", request.Session, "reason", request.Reason)
+	}
+	return reply, err
+}
+
+func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (reply *pb.HeartbeatReply, err error) {
+	id := realm.Session(request.Session)
+	if id != 0 {
+		if err := l.guardSession(ctx, request.Session, request.Pass); err != nil {
+			return nil, err
+		}
+	}
+	l.group.View(func(pebble.Reader) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		reply = &pb.HeartbeatReply{
+			Map:       l.machine.cluster.Since(realm.Position(request.MapPosition)),
+			Limited:   l.machine.totals.Quotas > 0,
+			FreeBytes: l.free, CapacityBytes: l.capacity, Sessions: uint32(len(l.machine.sessions)), Roster: l.machine.rosterAfter(request.RosterVersion),
+		}
+		l.saves.Add(time.Now(), request.Saves)
+		switch {
+		case id == 0:
+		case request.Session > l.machine.totals.Position:
+			err = wire.Unavailable("this node has not heard of session %d", id)
+		case request.Stuck:
+			reply.Reset_ = l.stuck[id] != nil && l.stuck[id].reset
+			l.stuck[id] = &stuckClient{reset: reply.Reset_}
+		case l.machine.sessions[id] == nil:
+			err = wire.Ended(id)
+		default:
+			l.silent[id] = 0
+		}
+	})
+	return reply, err
+}
+
+// fenceSilent also fences those whom a revocation is about to silence.
+func (l *leader) fenceSilent() {
+	reasons := map[realm.Session]string{}
+	l.group.View(func(pebble.Reader) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		maps.DeleteFunc(l.silent, func(id realm.Session, _ time.Duration) bool { return l.machine.sessions[id] == nil })
+		for id, session := range l.machine.sessions {
+			if l.silent[id] += tick; l.silent[id] > silenceLimit {
+				reasons[id] = "silent for " + wire.FenceAfter.String()
+			} else if roster.Revoked(l.machine.roster, session.Session.Holder.GetSerial()) {
+				reasons[id] = "its credential was revoked"
+			}
+		}
+		maps.DeleteFunc(l.stuck, func(_ realm.Session, client *stuckClient) bool {
+			client.silent += tick
+			return client.silent > 5*wire.HeartbeatEvery
+		})
+		maps.DeleteFunc(l.flushes, func(_ [2]uint64, deadline time.Time) bool { return time.Since(deadline) > maxFlush })
+	})
+	var fences sync.WaitGroup
+	for id, reason := range reasons {
+		fences.Go(func() { // A failure is tried again at the next tick.
+			_, _ = l.endSession(l.ctx, &pb.EndSessionRequest{Session: uint64(id), Reason: reason})
+		})
+	}
+	fences.Wait()
+}
+
+func (l *leader) listSessions(ctx context.Context, _ *pb.Empty) (*pb.SessionsReply, error) {
+	if err := l.group.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	reply := &pb.SessionsReply{}
+	l.group.View(func(pebble.Reader) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for id, session := range l.machine.sessions {
+			if l.stuck[id] == nil {
+				reply.Sessions = append(reply.Sessions, &pb.SessionsReply_State{Session: session.Session, SilentSeconds: uint32(l.silent[id] / time.Second)})
+			}
+		}
+		for id := range l.stuck {
+			reply.Sessions = append(reply.Sessions, &pb.SessionsReply_State{Session: &pb.Session{Id: uint64(id)}, Stuck: true})
+		}
+	})
+	slices.SortFunc(reply.Sessions, func(a, b *pb.SessionsReply_State) int { return cmp.Compare(a.Session.Id, b.Session.Id) })
+	return reply, nil
+}
+
+func (l *leader) reset(_ context.Context, request *pb.ResetRequest) (*pb.Empty, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	client := l.stuck[realm.Session(request.Session)]
+	if client == nil {
+		return nil, wire.Refused(syscall.ESRCH)
+	}
+	client.reset = true
+	return &pb.Empty{}, nil
+}
