@@ -2,11 +2,11 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -68,7 +68,7 @@ func describeDeed(d *pb.Deed) Deed {
 		deed.Credential = d.Credential.Name
 	}
 	if holder := wire.DecodeHolder(d.Credential); holder.Serial != 0 {
-		deed.Serial, deed.Role = fmt.Sprintf("%016x", holder.Serial), holder.Role.String()
+		deed.Serial, deed.Role = credential.FormatSerial(holder.Serial), holder.Role.String()
 	}
 	return deed
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -84,15 +83,4 @@ func printDeeds(out io.Writer, deeds []admin.Deed) error {
 		fmt.Fprintln(table, strings.Join(cells, "\t"))
 	}
 	return table.Flush()
-}
-
-// harmless quotes a name with which a client could forge a line, or erase one.
-func harmless(text string) string {
-	if text == "" {
-		return "-"
-	}
-	if quoted := strconv.Quote(text); len(quoted) != len(text)+2 {
-		return quoted
-	}
-	return text
 }

@@ -6,11 +6,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -113,12 +110,4 @@ func printChanges(out io.Writer, changes []client.Change, limit int, verb func(c
 		fmt.Fprintf(out, "and %d more lines; see 'realmfs snapshot diff'\n", len(lines)-limit)
 	}
 	fmt.Fprintln(out, cmp.Or(strings.Join(totals, ", "), "No changes")+".")
-}
-
-// printable keeps a name from posing as a line of its own, or steering the terminal.
-func printable(path string) string {
-	if !utf8.ValidString(path) || strings.ContainsFunc(path, unicode.IsControl) {
-		return strconv.Quote(path)
-	}
-	return path
 }

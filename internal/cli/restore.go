@@ -60,19 +60,12 @@ there get an error. Once it has begun, the cluster finishes it, even if you inte
 			if report.Undo.Inherited { // Its own name finds it too, and is shorter.
 				undo = undo[1:strings.LastIndexByte(undo, '_')]
 			}
-			cmd.Printf("Rolled %s back to %s. To undo that:\n  realmfs snapshot rollback %s %s\n", args[0], args[1], shellWord(args[0]), undo)
+			cmd.Printf("Rolled %s back to %s. To undo that:\n  realmfs snapshot rollback %s %s\n", args[0], args[1], quote(args[0]), undo)
 			return nil
 		},
 	}
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "don't ask")
 	return cmd
-}
-
-func shellWord(word string) string {
-	if strings.ContainsAny(word, " \t\n'\"\\$`*?[]{}()<>|&;#~!") {
-		return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
-	}
-	return word
 }
 
 func rollBack(cmd *cobra.Command, path, name string, yes bool) (*restoreReport, error) {

@@ -5,7 +5,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"os/signal"
@@ -84,11 +83,4 @@ func newRoot() *cobra.Command {
 	root.AddCommand(newVersion())
 
 	return root
-}
-
-// printJSON is the output of every command's --json.
-func printJSON(cmd *cobra.Command, value any) error {
-	encoder := json.NewEncoder(cmd.OutOrStdout())
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
 }

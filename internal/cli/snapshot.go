@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"os"
-	"os/user"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -168,13 +166,6 @@ func printSnapshots(cmd *cobra.Command, dir string, reports []snapshotReport) er
 	return nil
 }
 
-func userName(uid uint32) string {
-	if known, err := user.LookupId(fmt.Sprint(uid)); err == nil {
-		return known.Username
-	}
-	return fmt.Sprint(uid)
-}
-
 func newSnapshotDelete(asJSON *bool) *cobra.Command {
 	var yes bool
 	cmd := &cobra.Command{
@@ -236,21 +227,6 @@ func deleteSnapshot(cmd *cobra.Command, dir, name string, yes bool) (report snap
 	}
 	// Not report.Path, in which Join has resolved any ".." without the kernel.
 	return report, syscall.Rmdir(dir + "/" + realm.SnapDir + "/" + name)
-}
-
-func confirm(cmd *cobra.Command, question string) bool {
-	cmd.PrintErr(question, " [y/N] ")
-	answer := make(chan string, 1)
-	go func() { // A read of the terminal cannot be cancelled, and the process is about to end.
-		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
-		answer <- strings.ToLower(strings.TrimSpace(line))
-	}()
-	select {
-	case line := <-answer:
-		return line == "y" || line == "yes"
-	case <-cmd.Context().Done():
-		return false
-	}
 }
 
 func explainSnapshotError(err error) error {

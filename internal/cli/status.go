@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,12 +78,6 @@ func (f *targetFlags) status(ctx context.Context, wait time.Duration) (report *a
 		return err
 	})
 	return report, err
-}
-
-// newTable returns a function that adds a line, whose columns are set apart by tabs.
-func newTable(out io.Writer) (say func(string, ...any), flush func() error) {
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	return func(format string, args ...any) { fmt.Fprintf(table, format+"\n", args...) }, table.Flush
 }
 
 func printTroubles(say func(string, ...any), r *admin.Report, limit int) {

@@ -3,14 +3,10 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
-
-	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/control"
@@ -64,27 +60,4 @@ func findSubject(path string, names ...string) (subject control.Subject, snapsho
 func isMounted(dir string) bool {
 	_, err := control.Counters(dir)
 	return err == nil
-}
-
-// showProgress returns what keeps a line up to date on a terminal, and nil elsewhere.
-// The total may be 0 if it is not known.
-func showProgress(cmd *cobra.Command, doing string, total int) (progress func(uint64), erase func()) {
-	const width = 30
-	out := cmd.ErrOrStderr()
-	file, isFile := out.(*os.File)
-	if !isFile {
-		return nil, func() {}
-	}
-	if _, err := unix.IoctlGetTermios(int(file.Fd()), unix.TCGETS); err != nil {
-		return nil, func() {}
-	}
-	ticks := 0
-	return func(names uint64) {
-		ticks++
-		bar := strings.Repeat(" ", ticks%(width-2)) + "==="
-		if total > 0 {
-			bar = strings.Repeat("=", int(min(names*width/uint64(total), width)))
-		}
-		fmt.Fprintf(out, "\r\x1b[K%s [%-*s] %d", doing, width, bar, names)
-	}, func() { _, _ = io.WriteString(out, "\r\x1b[K") }
 }

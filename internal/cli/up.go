@@ -150,26 +150,3 @@ func welcome(cluster *local.Cluster, took time.Duration, detach bool, console st
 	}
 	return text.String()
 }
-
-// invocation is how the user can run this program again.
-func invocation() string {
-	if strings.Contains(os.Args[0], "/go-build") {
-		return "go run ./cmd/realmfs"
-	}
-	return quote(os.Args[0])
-}
-
-// quote makes a word safe to paste into a shell.
-func quote(word string) string {
-	if !strings.ContainsAny(word, " \t\n'\"\\$&;|<>()*?[]{}#!`~") {
-		return word
-	}
-	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
-}
-
-func count(n int, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return fmt.Sprint(n, " ", noun)
-}
