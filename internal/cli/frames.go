@@ -36,10 +36,9 @@ A sequence is the files of one directory whose names differ only in their last
 number, apart from hidden files and versions such as comp_v003.nk. Nothing tells
 where it should begin and end, so check the range yourself.
 
-A file counts as open from when it is created or first written until it is closed.
-A snapshot that is taken on another machine can miss it for a moment (10 ms, or up
-to 250 ms under load) after its first fsync, or after a duplicate of its descriptor
-is closed. Of two machines that write it, only the later one counts.`,
+A file counts as open from when it is created or first written until it is closed, on
+any machine. Word of the last close takes a moment, so one that has just been finished
+may still be listed. A frame whose renderer crashed counts as closed.`,
 		Example: `  realmfs snapshot frames shots/010 before-review
   realmfs snapshot frames shots/010/render before-review --json && start-dailies`,
 		Args: cobra.ExactArgs(2),
