@@ -74,7 +74,7 @@ func (f *clientsFlags) list(cmd *cobra.Command) error {
 			} else if silent := time.Duration(client.SilentSeconds) * time.Second; silent > 2*wire.HeartbeatEvery {
 				state = "silent for " + silent.String()
 			}
-			fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", client.Session, state, client.Opened.Format(time.DateTime), client.Name)
+			fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", client.Session, state, client.Opened.Format(time.DateTime), harmless(client.Name))
 		}
 		return table.Flush()
 	})
@@ -96,7 +96,7 @@ func (f *clientsFlags) act(action clientAction, done string) func(*cobra.Command
 			if f.json {
 				return printJSON(cmd, client)
 			}
-			cmd.Printf("%s session %d (%s).\n", done, client.Session, client.Name)
+			cmd.Printf("%s session %d (%s).\n", done, client.Session, harmless(client.Name))
 			return nil
 		})
 	}
