@@ -5,14 +5,12 @@ import (
 	"context"
 	"syscall"
 
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// The limits and flags of setxattr(2).
+// The flags of setxattr(2).
 const (
-	maxXattrName  = 255
-	maxXattrValue = 64 << 10
-
 	xattrCreate  = 1
 	xattrReplace = 2
 )
@@ -54,7 +52,7 @@ func (c *Client) SetXattr(ctx context.Context, node Node, name string, value []b
 	if flags&^(xattrCreate|xattrReplace) != 0 {
 		return syscall.EINVAL
 	}
-	if len(value) > maxXattrValue {
+	if len(value) > realm.MaxXattrValue {
 		return syscall.E2BIG
 	}
 	return c.changeXattr(ctx, node, &pb.SetXattr{
@@ -72,7 +70,7 @@ func (c *Client) changeXattr(ctx context.Context, node Node, request *pb.SetXatt
 	if err := c.checkLive(node); err != nil {
 		return err
 	}
-	if length := len(request.Xattr.Name); length == 0 || length > maxXattrName {
+	if length := len(request.Xattr.Name); length == 0 || length > realm.MaxXattrName {
 		return syscall.ERANGE
 	}
 	request.Ino = node.Ino

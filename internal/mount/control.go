@@ -30,19 +30,11 @@ func (f *fileSystem) Ioctl(interrupt <-chan struct{}, in *fuse.IoctlIn, message 
 }
 
 func (r *request) CreateSnapshot(name string, options client.SnapshotOptions) (client.Snapshot, error) {
-	dir := client.Ref{Node: r.node.id}
-	if dir.Node.ReadOnly() {
-		return client.Snapshot{}, syscall.EROFS
-	}
-	attr, err := r.client.Stat(r.ctx, dir, client.Latest)
-	if err != nil {
+	if _, err := (reviewer{r}).dir(fuse.W_OK | fuse.X_OK); err != nil { // As for mkdir in its .snap.
 		return client.Snapshot{}, err
 	}
-	if !mayAccess(r.caller, attr, fuse.W_OK|fuse.X_OK) { // As for mkdir in its .snap.
-		return client.Snapshot{}, syscall.EACCES
-	}
 	options.UID = r.caller.Uid
-	return r.client.CreateSnapshot(r.ctx, dir, name, options)
+	return r.client.CreateSnapshot(r.ctx, client.Ref{Node: r.node.id}, name, options)
 }
 
 func (r *request) Snapshots() ([]client.Snapshot, error) {

@@ -70,6 +70,9 @@ const (
 	MaxName = 255
 	// MaxSnapshotName leaves room for the form _NAME_INODE.
 	MaxSnapshotName = MaxName - len("__") - len("9223372036854775807")
+	// MaxXattrName and MaxXattrValue are Linux's limits on an extended attribute.
+	MaxXattrName  = 255
+	MaxXattrValue = 64 << 10
 	// NoOwner is the uid or gid -1. Linux locks even root out of an inode that has it.
 	NoOwner = 1<<32 - 1
 	// SnapDir is the hidden directory through which snapshots are reached.

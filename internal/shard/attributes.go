@@ -15,9 +15,7 @@ import (
 
 const (
 	// Extended attributes live in the inode, so that a snapshot keeps them and a
-	// cached stat serves them. The first two limits are Linux's.
-	maxXattrName  = 255
-	maxXattrValue = 64 << 10
+	// cached stat serves them. This bounds all of a file's together.
 	maxXattrBytes = 128 << 10
 	// maxLocks bounds the advisory locks on one file.
 	maxLocks = 16384
@@ -66,9 +64,9 @@ func (u *update) setXattr(op *pb.SetXattr, time int64) (*pb.Outcome, error) {
 	switch {
 	case inode == nil:
 		return nil, syscall.ESTALE
-	case len(name) == 0 || len(name) > maxXattrName:
+	case len(name) == 0 || len(name) > realm.MaxXattrName:
 		return nil, syscall.ERANGE
-	case len(op.Xattr.Value) > maxXattrValue:
+	case len(op.Xattr.Value) > realm.MaxXattrValue:
 		return nil, syscall.E2BIG
 	case found && op.MustBeNew:
 		return nil, syscall.EEXIST

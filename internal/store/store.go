@@ -29,6 +29,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/store/engine"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -163,7 +164,7 @@ func discover(ctx context.Context, node *wire.Node, config Config, cluster uint6
 }
 
 func (s *store) join(ctx context.Context, config Config, dir *directory) error {
-	reply, err := wire.Join.Ask(ctx, s.router, 0, &pb.JoinRequest{
+	reply, err := wire.Join.Ask(ctx, s.router, realm.Timeline, &pb.JoinRequest{
 		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: rand.Uint64(),
 		Capacity: uint64(s.engine.Stats().CapacityBytes),
 	})
@@ -204,7 +205,7 @@ func (s *store) reportLoop(ctx context.Context) error {
 		status := s.status()
 		s.ledger.reporting(status.CaughtUp)
 		s.toldFull.Store(status.Full)
-		reply, err := wire.Report.Ask(attempt, s.router, 0,
+		reply, err := wire.Report.Ask(attempt, s.router, realm.Timeline,
 			&pb.ReportRequest{
 				Status: status, MapPosition: uint64(s.ledger.currentMap().Position), FencedAfter: fencedAfter,
 				RosterVersion: s.router.Cluster().Version,
@@ -219,7 +220,7 @@ func (s *store) reportLoop(ctx context.Context) error {
 			} else if self.GetIncarnation() != s.incarnation {
 				return errSuperseded
 			}
-		} else if ctx.Err() == nil && !wire.Is(err, pb.Failure_UNAVAILABLE) && !wire.Is(err, pb.Failure_NOT_LEADER) {
+		} else if ctx.Err() == nil && !wire.Passing(err) {
 			s.log.Warn("could not report", "error", err)
 		}
 		if wire.Sleep(ctx, minReportGap) != nil {
