@@ -40,7 +40,7 @@ func (c *Client) setHold(ctx context.Context, dir Ref, name string, hold *pb.Hol
 }
 
 func (c *Client) keep(ctx context.Context, dir Ref, request *pb.KeepRequest) (reply *pb.KeepReply, err error) {
-	_, err = c.changeSnapshots(ctx, dir, "", func(ctx context.Context, ticket *pb.Ticket) (_ *pb.SnapshotReply, err error) {
+	_, err = c.withTicket(ctx, dir, "", func(ctx context.Context, ticket *pb.Ticket) (_ *pb.SnapshotReply, err error) {
 		request.Ticket = ticket
 		reply, err = ask(ctx, c, wire.Keep, realm.Timeline, request)
 		return nil, err

@@ -32,7 +32,7 @@ func decodeQuotas(encoded []*pb.Quota) (quotas []Quota) {
 // SetQuota replaces a directory's limits, and returns once what is there has been
 // counted. Two zeros remove the quota, or give ENODATA if there is none.
 func (c *Client) SetQuota(ctx context.Context, dir Ref, bytes, files uint64) error {
-	_, err := c.changeSnapshots(ctx, dir, "", func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+	_, err := c.withTicket(ctx, dir, "", func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		_, err := ask(ctx, c, wire.SetQuota, realm.Timeline,
 			&pb.SetQuotaRequest{Ticket: ticket, Quota: &pb.Quota{Dir: dir.Node.Ino, Bytes: bytes, Files: files}})
 		return nil, err

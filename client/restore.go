@@ -131,7 +131,7 @@ func (c *Client) Clone(ctx context.Context, source Place, from Snapshot, destina
 }
 
 func (c *Client) restore(ctx context.Context, dir Ref, job *pb.Restore, options RestoreOptions) (*pb.SnapshotReply, error) {
-	reply, err := c.changeSnapshots(AsUser(ctx, options.UID), dir, "", func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, "", func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		for {
 			reply, err := ask(ctx, c, wire.Restore, realm.Timeline, &pb.RestoreRequest{Ticket: ticket, Restore: job})
 			if !reply.GetPending() {

@@ -60,7 +60,7 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Ref, name string, optio
 	}
 	c.awaitFinished(ctx)
 	snapshot := &pb.Snapshot{Dir: dir.Node.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID}
-	reply, err := c.changeSnapshots(AsUser(ctx, options.UID), dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		// A repeat must not start the wait for writers afresh.
 		for until := time.Now().Add(options.Flush); ; {
 			attempt, cancel := context.WithTimeout(ctx, 2*wire.LongPoll)
@@ -86,7 +86,7 @@ func (c *Client) DeleteSnapshot(ctx context.Context, dir Ref, name string) error
 		}
 		return syscall.EPERM // It is an ancestor's.
 	}
-	reply, err := c.changeSnapshots(ctx, dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+	reply, err := c.withTicket(ctx, dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		return ask(ctx, c, wire.DeleteSnapshot, realm.Timeline,
 			&pb.DeleteSnapshotRequest{Ticket: ticket, Dir: dir.Node.Ino, Name: []byte(name)})
 	})
@@ -96,9 +96,9 @@ func (c *Client) DeleteSnapshot(ctx context.Context, dir Ref, name string) error
 	return err
 }
 
-// changeSnapshots sends a request to the timeline once the log before it is
-// committed. Its caller waits, so what is logged meanwhile may fall on either side.
-func (c *Client) changeSnapshots(
+// withTicket sends a request to the timeline, to be carried out exactly once, when the log
+// before it is committed. Its caller waits, so what is logged meanwhile may fall on either side.
+func (c *Client) withTicket(
 	ctx context.Context, dir Ref, snapshot string, send func(context.Context, *pb.Ticket) (*pb.SnapshotReply, error),
 ) (*pb.SnapshotReply, error) {
 	live := Node{Snapshot: dir.Node.Snapshot, Ino: dir.Node.Ino}
