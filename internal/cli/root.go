@@ -1,6 +1,8 @@
-// Package cli is the command line: one file for each command, which turns flags
-// into a call to another package and prints the result. Commands return their
-// errors, and their context ends on SIGINT or SIGTERM.
+// Package cli is the command line: a file for each command or family of them, which
+// turns flags into a call to another package and prints the result. Commands return
+// their errors, and their context ends on SIGINT or SIGTERM.
+//
+// It keeps no state: what survives a crash belongs to the packages that it calls.
 package cli
 
 import (

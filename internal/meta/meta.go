@@ -1,6 +1,8 @@
 // Package meta is the process that hosts replicas of the timeline and of the
 // shards: those of its crew, or none while it is a spare. It puts the parts
 // together, and keeps the timeline told of how it is doing.
+//
+// It stores nothing itself. What survives a crash is package replica's.
 package meta
 
 import (

@@ -1,6 +1,8 @@
 // Package wire is the protocol: which calls exist, how they are encoded, how
 // they fail, and how a caller finds the leader of a Raft group. It moves no
 // bytes itself. A Network does, over sockets or in a simulation.
+//
+// methods.go lists the calls, and who may make each. Nothing here survives a crash.
 package wire
 
 import (

@@ -1,5 +1,6 @@
 // Package saved keeps a cluster map in a state machine's keys, one for each
-// record, so that a change writes only what changed:
+// record, so that a change writes only what changed. It survives a crash as the
+// rest of that state does.
 //
 //	prefix g id    a pb.MapChange with that group
 //	prefix s id    a pb.MapChange with that store

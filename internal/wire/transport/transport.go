@@ -10,6 +10,8 @@
 // A network with a credential speaks only TLS 1.3, only to holders of credentials
 // from the same authority, and calls only servers. One without speaks only to its
 // like, and lets every caller do everything.
+//
+// Nothing here survives a crash: the roster tells a new process what is revoked.
 package transport
 
 import (

@@ -8,6 +8,8 @@
 // Each is an HMAC-SHA-256 of a kind and some numbers, cut to 16 bytes, under a secret
 // that the timeline draws once and gives to servers only. None expires: a version
 // never changes, and the end of a session or an incarnation is checked apart.
+//
+// Only the secret is stored, in the Raft groups, so proofs outlast any crash.
 package warrant
 
 import (
