@@ -81,7 +81,7 @@ func allowed(from, to string) bool {
 }
 
 func TestImportsPointDown(t *testing.T) {
-	root, imports := os.DirFS("../.."), 0
+	root, imports, used := os.DirFS("../.."), 0, map[[2]string]bool{}
 	err := fs.WalkDir(root, ".", func(name string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(name, ".go") || strings.HasSuffix(name, "_test.go") {
 			return err
@@ -98,6 +98,7 @@ func TestImportsPointDown(t *testing.T) {
 		for _, spec := range file.Imports {
 			imported, _ := strconv.Unquote(spec.Path.Value)
 			if dir, ours := strings.CutPrefix(imported, module); ours {
+				used[[2]string{from, partOf(dir)}] = true
 				if imports++; !allowed(from, partOf(dir)) {
 					t.Errorf("%s may not import %s", name, dir)
 				}
@@ -107,5 +108,12 @@ func TestImportsPointDown(t *testing.T) {
 	})
 	if err != nil || imports == 0 {
 		t.Fatalf("checked %d imports: %v", imports, err)
+	}
+	for from, others := range mayImport {
+		for _, to := range others {
+			if !used[[2]string{from, to}] {
+				t.Errorf("%s no longer imports %s: take that out of mayImport", from, to)
+			}
+		}
 	}
 }

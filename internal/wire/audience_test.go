@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -60,8 +61,9 @@ func declaresMethod(literal *ast.CompositeLit) bool {
 	return ok && (name.Name == "Method" || name.Name == "Memo")
 }
 
-func TestEveryMethodSaysWhoMayCallIt(t *testing.T) {
+func TestEveryMethodHasItsOwnIDAndSaysWhoMayCallIt(t *testing.T) {
 	files, methods := token.NewFileSet(), 0
+	taken := map[string]bool{strconv.Itoa(relayMethod): true}
 	isWho := func(field ast.Expr) bool {
 		pair, ok := field.(*ast.KeyValueExpr)
 		return ok && pair.Key.(*ast.Ident).Name == "Who"
@@ -78,6 +80,13 @@ func TestEveryMethodSaysWhoMayCallIt(t *testing.T) {
 			if literal, ok := node.(*ast.CompositeLit); ok && declaresMethod(literal) {
 				if methods++; !slices.ContainsFunc(literal.Elts, isWho) {
 					t.Errorf("%s: this method has no Who, so nobody can call it", files.Position(literal.Pos()))
+				}
+				// A second handler for an id would replace the first in silence.
+				if id, ok := literal.Elts[0].(*ast.KeyValueExpr).Value.(*ast.BasicLit); ok {
+					if taken[id.Value] {
+						t.Errorf("%s: another method has the id %s", files.Position(literal.Pos()), id.Value)
+					}
+					taken[id.Value] = true
 				}
 			}
 		}
