@@ -91,8 +91,8 @@ func (j *judge) judgeDeeds(audit *Event) {
 		if d.action == "" || e.refused() {
 			continue
 		}
-		// To release what is not held does nothing.
-		idle := e.Kind == Release && !j.before(j.reels[e.Reel].about[e.Name].done(Hold), e.Start)
+		// To release what is not held does nothing, and nobody holds a snapshot twice.
+		idle := e.Kind == Release && (least[d] > 0 || !j.before(j.reels[e.Reel].about[e.Name].done(Hold), e.Start))
 		if most[d]++; e.succeeded() && !idle && j.before(e.End, audit.Start) && shelves[e.Kind == Snapshot] < deedsKept {
 			least[d]++
 		}

@@ -48,6 +48,14 @@ var operatorStories = []struct {
 		s.keep(Release, "r-1", "")
 		s.deeds("hold /stages/r.reel r-1")
 	}},
+	{Auditing, "neither of two releases is told", func(s *story, bad bool) {
+		s.keep(Hold, "r-1", "")
+		s.keep(Release, "r-1", "")
+		s.keep(Release, "r-1", "")
+		s.deeds(either(bad, nil, []string{"release /stages/r.reel r-1"})...)
+		audit := s.events[len(s.events)-1]
+		audit.Names = append(audit.Names, "hold /stages/r.reel r-1")
+	}},
 	{Revocation, "a valid credential is refused", func(s *story, bad bool) {
 		s.knock(either(bad, Refused, Admitted))
 		s.revoke()
