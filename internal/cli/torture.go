@@ -18,6 +18,8 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/history/load"
 )
 
+const crowdsHelp = "also save small files in bursts, from many threads at once"
+
 func newTorture() *cobra.Command {
 	var config faults.Config
 	var clusters int
@@ -52,6 +54,9 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 			if config.Operator {
 				run += ", with an operator"
 			}
+			if config.Crowds {
+				run += ", with crowds"
+			}
 			cmd.PrintErrln(run)
 			report, err := faults.Campaign(cmd.Context(), config, clusters)
 			if report == nil {
@@ -77,6 +82,7 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().StringSliceVar(&config.Rounds, "rounds", nil, "only these kinds of round: "+strings.Join(faults.Rounds(), ", "))
 	cmd.Flags().BoolVar(&config.TLS, "tls", false, "have the nodes use TLS")
 	cmd.Flags().BoolVar(&config.Operator, "operator", false, "also use quotas, drain and restart servers, and with --tls limit and revoke credentials")
+	cmd.Flags().BoolVar(&config.Crowds, "crowds", false, crowdsHelp)
 }
 
 // builtFrom names the commit, which "go build" records and "go run" does not.
@@ -206,6 +212,7 @@ same time. A mount may be killed and mounted again meanwhile, and so may the loa
 	record.register(cmd)
 	cmd.Flags().Uint64Var(&config.Seed, "seed", 1, "give each load its own")
 	cmd.Flags().BoolVar(&config.Quotas, "quotas", false, "also set and fill quotas, through the first mount")
+	cmd.Flags().BoolVar(&config.Crowds, "crowds", false, crowdsHelp)
 	cmd.Flags().DurationVar(&duration, "duration", time.Minute, "0 means until interrupted")
 	return cmd
 }

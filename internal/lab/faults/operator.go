@@ -26,6 +26,7 @@ const (
 func operatorRounds() []round {
 	return []round{
 		{"drain", 4, 25 * time.Second, (*play).drain},
+		{"stuck-drain", 1, 20 * time.Second, (*play).stuckDrain},
 		{"rolling", 1, 25 * time.Second, (*play).rolling},
 		{"early-mount", 1, 10 * time.Second, (*play).earlyMount},
 		{"new-shard", 1, 10 * time.Second, (*play).newShard},
@@ -47,7 +48,7 @@ func (p *play) insist(args ...string) bool {
 }
 
 // drain empties a store, dead or alive, while other servers fail. Then it loses its
-// disk, and so does one more store, which P4 allows only if the drain was complete.
+// disk, and so does one more store.
 func (p *play) drain() {
 	const length = 8 * time.Second
 	store, _ := p.claim(shuffled(p.random, p.Nodes(local.Store)))
@@ -79,6 +80,29 @@ func (p *play) drain() {
 	}
 	p.once(0, p.Nodes(local.Store), []fault{emptyDisk})
 	p.replace(store)
+}
+
+// stuckDrain keeps the stores from copying to each other, so a drain must not finish.
+// Its command is killed. Once they can copy again, it must finish all the same.
+func (p *play) stuckDrain() {
+	stores := shuffled(p.random, p.Nodes(local.Store))
+	defer p.begin("drain while the stores are cut off from each other", "", stores...)()
+	sleep(p.ctx, 2*time.Second) // So that even a new cluster's groups all have data.
+	p.must(p.network.change(links(stores, stores), nil))
+	limited, cancel := context.WithTimeout(p.ctx, 8*time.Second)
+	defer cancel()
+	if p.command(limited, "stores", "drain", stores[0].String()) == nil {
+		p.alarm(draining, "%s was reported as drained while no store could copy from another", stores[0])
+	}
+	p.must(p.network.change(nil, links(stores, stores)))
+	p.await(p.ctx, draining, healLimit, func(ctx context.Context) error {
+		status, err := p.Status(ctx)
+		if err == nil && !slices.ContainsFunc(status.Stores, admin.StoreReport.Drained) {
+			err = fmt.Errorf("the drain of %s did not go on without its command", stores[0])
+		}
+		return err
+	})
+	p.insist("stores", "undrain", stores[0].String())
 }
 
 // replace removes a drained store, which must stop and stay out. Then it joins as a new one.

@@ -45,6 +45,7 @@ type Config struct {
 	TLS      bool
 	// Operator adds quotas and an operator's rounds, and with TLS lesser and revoked credentials.
 	Operator bool
+	Crowds   bool // See load.Config.
 	Progress io.Writer
 }
 
@@ -95,7 +96,7 @@ func Campaign(ctx context.Context, config Config, clusters int) (*history.Report
 		dir := filepath.Join(config.Dir, "seed-"+seed)
 		running.Go(func() {
 			cmd := self(ctx, "cluster", "--dir", dir, "--seed", seed, "--duration", config.Duration.String(), "--rounds", strings.Join(config.Rounds, ","),
-				"--tls="+strconv.FormatBool(config.TLS), "--operator="+strconv.FormatBool(config.Operator))
+				"--tls="+strconv.FormatBool(config.TLS), "--operator="+strconv.FormatBool(config.Operator), "--crowds="+strconv.FormatBool(config.Crowds))
 			cmd.SysProcAttr.Cloneflags, cmd.SysProcAttr.Pdeathsig, cmd.Stderr = syscall.CLONE_NEWNET, syscall.SIGTERM, config.Progress
 			cmd.SysProcAttr.Unshareflags = syscall.CLONE_NEWNS
 			output, err := cmd.Output()
@@ -161,7 +162,7 @@ func (r *rig) torture(ctx context.Context) error {
 	loading, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
 	load := r.onMounts(loading, "load", "--record", r.record("load"), "--seed", strconv.FormatUint(r.config.Seed, 10), "--duration", "0",
-		"--quotas="+strconv.FormatBool(r.config.Operator))
+		"--quotas="+strconv.FormatBool(r.config.Operator), "--crowds="+strconv.FormatBool(r.config.Crowds))
 	if err := load.Start(); err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ import (
 	"fmt"
 	mathrand "math/rand/v2"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,10 +45,14 @@ type Config struct {
 	Keeper   Keeper
 	// Quotas adds some to the load. That takes an administrator's first mount.
 	Quotas bool
+	// Crowds adds bursts in which eight more writers on a mount save small files.
+	Crowds bool
 }
 
 // pace is the mean rest between two things that a busy writer does.
 const pace = 40 * time.Millisecond
+
+const lullLength, lullPeriod = 1500 * time.Millisecond, 6 * time.Second
 
 type load struct {
 	Config
@@ -125,6 +130,9 @@ func Run(ctx context.Context, config Config) error {
 	if config.Quotas {
 		start([]job{ration})
 	}
+	if config.Crowds {
+		start(slices.Repeat([]job{crowdWriter}, 8))
+	}
 	workers.Wait()
 	for _, m := range l.mounts {
 		m.detach()
@@ -171,9 +179,13 @@ type mount struct {
 // lull returns how much longer most of the mount's writers are to rest. A busy
 // mount commits every write, and hears of every snapshot, within moments, which
 // would hide what goes wrong when it does not.
-func (m *mount) lull() time.Duration {
-	const length, period = 1500 * time.Millisecond, 6 * time.Second
-	return max(0, length-(time.Duration(m.load.Recorder.Now())+time.Duration(m.index)*length)%period)
+func (m *mount) lull() time.Duration { return max(0, lullLength-m.clock()%lullPeriod) }
+
+// cycle numbers the mount's lulls.
+func (m *mount) cycle() int { return int(m.clock() / lullPeriod) }
+
+func (m *mount) clock() time.Duration {
+	return time.Duration(m.load.Recorder.Now()) + time.Duration(m.index)*lullLength
 }
 
 // client is one process behind a mount. All paths start from its root, so no

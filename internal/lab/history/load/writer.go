@@ -121,6 +121,30 @@ func roamingWriter(ctx context.Context, c *client, random *rand.Rand) {
 	})
 }
 
+// crowdWriter is one of several that save new files of one write each, as fast as they
+// can, in every other lull. A mount may treat such writes apart. At times it leaves one
+// unconfirmed while it makes the next.
+func crowdWriter(ctx context.Context, c *client, random *rand.Rand) {
+	w := newWriter(c, random)
+	w.live(ctx, 0, func() {
+		if w.lull() == 0 || w.cycle()%2 == 0 {
+			rest(ctx, pace/4)
+			return
+		}
+		for range 1 + random.IntN(4)/3 {
+			if name := w.place(fileName(random)); w.files[name] == nil {
+				w.write(w.open(history.Open, name, w.fileAt(name)), 0, 1+random.IntN(1024))
+			}
+		}
+		for len(w.handles) > 0 {
+			w.close(w.handles[len(w.handles)-1])
+		}
+		for len(w.files) > 2 {
+			w.removeFile()
+		}
+	})
+}
+
 // logWriter shares a file with the other mounts. It holds no other, since it
 // may have to wait for a mount that is gone.
 func logWriter(dir string) func(context.Context, *client, *rand.Rand) {
