@@ -507,3 +507,8 @@ stricter. Odd seeds give their clients credentials, with the same load and fault
 A second reader accepted b71d1c1. The judge took ENOTCONN through a descriptor of a killed mount for a violation once the
 mount had been started again. It is now allowed only if a recorded kill lies between the opening of that descriptor and
 the call, where no file system could answer otherwise. `TestJudge` shows that a later descriptor is still reported.
+
+## Two releases of one hold (a bug in the test)
+
+A second reader accepted af3739b: a second release does nothing, so the audit must have one deed, and still may not have
+none. The same reader accepted that a test of stores puts its rot at byte 5,000, where the data now is.

@@ -357,7 +357,7 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 	s.Snapshots, s.Clients, s.Position, s.ReplicaGroups = &a.reply.Snapshots, a.reply.Sessions, a.reply.Position, len(cluster.Groups)
 	if len(cluster.Groups) == 0 {
 		s.Ill(Trouble{
-			What:   fmt.Sprintf("no data can be stored yet: that takes %d stores, and %d have joined", placement.Replicas, len(cluster.Present())),
+			What:   fmt.Sprintf("no data can be stored yet: that takes %d stores with room, and %d have joined", placement.Replicas, len(cluster.Present())),
 			Advice: "start more with 'realmfs store'",
 		})
 	}

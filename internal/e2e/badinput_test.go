@@ -51,6 +51,8 @@ func TestWrongAddressesAndDirectoriesGetAClearMessage(t *testing.T) {
 		"meta on a store":     {"not a meta", "meta --data " + theirs.DataDir(store0) + " --listen " + free + " --metas " + free},
 		"too few stores":      {"stores, not 2", "up --stores 2 --dir " + t.TempDir()},
 		"misspelt subcommand": {"unknown command", "credential revok node17"},
+		"an even crew":        {"not 2", "up --metas 2 --dir " + t.TempDir()},
+		"tiny stores":         {"at least 1M", "up --store-capacity 1K --dir " + t.TempDir()},
 		"no cluster":          {"realmfs up", "status --dir " + t.TempDir()},
 	} {
 		t.Run(name, func(t *testing.T) { fails(t, c.saying, strings.Fields(c.command)...) })

@@ -29,6 +29,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // Kind is a kind of process, and the command that runs it.
@@ -146,15 +147,34 @@ func Prepare(options Options) (*Cluster, error) {
 	return c, nil
 }
 
+// minStoreCapacity is about twice what a store sets aside for itself.
+const minStoreCapacity = 1 << 20
+
+// check refuses what could never start, before a directory remembers it.
+func (l Layout) check(metas, stores int) error {
+	if err := errors.Join(
+		checkCount("metas", metas, 1, maxNodes),
+		checkCount("shards", l.Shards, 1, realm.MaxShards),
+		checkCount("stores", stores, placement.Replicas, maxNodes),
+		checkCount("mounts", l.Mounts, 0, maxNodes),
+	); err != nil {
+		return err
+	}
+	if l.StoreCapacity != 0 && l.StoreCapacity < minStoreCapacity {
+		return fmt.Errorf("a store needs a capacity of at least 1M, not %d bytes", l.StoreCapacity)
+	}
+	founders := make([]string, metas)
+	for i := range founders {
+		founders[i] = loopback(i + 1)
+	}
+	_, err := roster.Found(founders, l.Shards, l.Seats)
+	return err
+}
+
 func create(o Options) error {
 	metas, stores := cmp.Or(o.Metas, DefaultMetas), cmp.Or(o.Stores, DefaultStores)
 	layout := Layout{Version: layoutVersion, Shards: cmp.Or(o.Shards, DefaultShards), Seats: o.Seats, Mounts: o.Mounts, StoreCapacity: o.StoreCapacity}
-	if err := errors.Join(
-		checkCount("metas", metas, 1, maxNodes),
-		checkCount("shards", layout.Shards, 1, realm.MaxShards),
-		checkCount("stores", stores, placement.Replicas, maxNodes),
-		checkCount("mounts", o.Mounts, 0, maxNodes),
-	); err != nil {
+	if err := layout.check(metas, stores); err != nil {
 		return err
 	}
 	if o.Mounts > 0 {

@@ -44,10 +44,12 @@ func (c *Cluster) Up(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := each(servers, func(node Node) error {
-		return c.probeUntil(ctx, node, func(ctx context.Context) error { return listens(ctx, c.Address(node)) })
-	}); err != nil {
-		return err
+	for _, kind := range []Kind{Meta, Store} { // A store would wait for metas that have exited.
+		if err := each(slices.DeleteFunc(slices.Clone(servers), func(node Node) bool { return node.Kind != kind }), func(node Node) error {
+			return c.probeUntil(ctx, node, func(ctx context.Context) error { return listens(ctx, c.Address(node)) })
+		}); err != nil {
+			return err
+		}
 	}
 	if len(servers) == len(c.Nodes(Meta, Store)) {
 		if err := c.awaitColdStart(ctx, servers); err != nil {
