@@ -87,7 +87,7 @@ func (u *update) checkChanges(session realm.Session, changes *pb.Changes) error 
 				return syscall.EINVAL
 			}
 			numbers[version.Number] = true
-			durable = durable && (len(version.Inline) >= int(object.Length) || u.cluster.Durable(staged))
+			durable = durable && u.cluster.Durable(staged)
 		}
 	}
 	if !durable {

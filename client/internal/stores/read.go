@@ -46,9 +46,6 @@ func (a *Absence) Lasts(err error) bool {
 // Read returns up to length bytes of a version, and no fewer than least. It asks
 // each possible holder once, moving on when one fails or is slow.
 func (p *Pool) Read(ctx context.Context, version *pb.Version, offset, length, least int) ([]byte, error) {
-	if data := version.GetInline(); data != nil {
-		return data[min(offset, len(data)):min(offset+length, len(data))], nil
-	}
 	v := p.current.Load()
 	sources := p.sources(v, version)
 	if len(sources) == 0 {

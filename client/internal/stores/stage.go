@@ -27,8 +27,6 @@ const (
 	// that time. A write that was lost in a partition must be sent again soon after
 	// it ends, or a recall of the lease could fence the client meanwhile.
 	probeLimit = 2 * time.Second
-	// maxInline is the largest file that its shard keeps, in the object map.
-	maxInline = 4 << 10
 
 	// RoomPatience is how long a write that was accepted waits for room on some store.
 	// Nothing in the log may overtake it, not even the deletion that would make room,
@@ -95,11 +93,6 @@ func (s *Staged) Record() *pb.Staged {
 // a store refuses the write, the base is gone, or there has been no
 // room for RoomPatience.
 func (p *Pool) Stage(ctx context.Context, numbers *Numbers, w Write) (*Staged, error) {
-	if length := w.Extents.End(); w.Index == 0 && w.Keep == 0 && length <= maxInline {
-		version := &pb.Version{Shard: uint32(w.Shard), Session: uint64(numbers.Session), Number: numbers.last.Add(1), Inline: make([]byte, length)}
-		w.Extents.CopyTo(version.Inline, 0)
-		return &Staged{Object: &pb.Object{Version: version, Length: uint32(length), Sequence: w.Context.GetSequence()}}, nil
-	}
 	patience := minPatience + 4*p.typical(&p.writeTime)
 	var backoff wire.Backoff
 	var absence Absence

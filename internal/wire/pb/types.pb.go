@@ -260,7 +260,6 @@ type Version struct {
 	DigestHigh    uint64 `protobuf:"fixed64,5,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
 	DigestLow     uint64 `protobuf:"fixed64,6,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
 	Permit        []byte `protobuf:"bytes,7,opt,name=permit,proto3" json:"permit,omitempty"` // No part of the name, and never stored: the proof for stores.
-	Inline        []byte `protobuf:"bytes,8,opt,name=inline,proto3" json:"inline,omitempty"` // All of a tiny file, which is then in no group.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,13 +339,6 @@ func (x *Version) GetDigestLow() uint64 {
 func (x *Version) GetPermit() []byte {
 	if x != nil {
 		return x.Permit
-	}
-	return nil
-}
-
-func (x *Version) GetInline() []byte {
-	if x != nil {
-		return x.Inline
 	}
 	return nil
 }
@@ -1768,7 +1760,7 @@ const file_types_proto_rawDesc = "" +
 	"\bNO_SPACE\x10\a\";\n" +
 	"\aContext\x12\x14\n" +
 	"\x05realm\x18\x01 \x01(\x04R\x05realm\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xd7\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xbf\x01\n" +
 	"\aVersion\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
@@ -1778,8 +1770,7 @@ const file_types_proto_rawDesc = "" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
 	"digest_low\x18\x06 \x01(\x06R\tdigestLow\x12\x16\n" +
-	"\x06permit\x18\a \x01(\fR\x06permit\x12\x16\n" +
-	"\x06inline\x18\b \x01(\fR\x06inline\"~\n" +
+	"\x06permit\x18\a \x01(\fR\x06permit\"~\n" +
 	"\x06Object\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
 	"\aversion\x18\x02 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
