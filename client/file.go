@@ -153,9 +153,6 @@ func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*Fi
 		Mode: syscall.S_IFREG | options.Mode&^syscall.S_IFMT, Uid: options.UID, Gid: options.GID,
 		Lease: options.has(os.O_WRONLY | os.O_RDWR),
 	}
-	if request.Lease {
-		return c.createLater(ctx, at, request, options)
-	}
 	var f *File
 	began := time.Now()
 	err := c.make(ctx, at, request, true, func(e *entry, n *inode, outcome *pb.Outcome) {

@@ -32,7 +32,6 @@ const (
 type stretch struct {
 	changes       []*change // One for each file, in the order of their first writes.
 	releases      []*inode
-	create        *entry   // It comes before the changes.
 	blocked       []*entry // They follow it in the log, as soon as it can be cut.
 	cutWanted     bool
 	writes        uint64
@@ -73,7 +72,6 @@ type entry struct {
 	// or not. What it returns is the entry's error.
 	apply func(*pb.Outcome, stamp) error
 	pins  bool
-	with  *entry // A create waits until this is ready, to share its commit.
 
 	orphaned bool // Its caller was interrupted, and may have issued more since.
 	offered  bool // It is in a commit in flight.
@@ -91,7 +89,6 @@ func (e *entry) Traits() oplog.Traits {
 	for _, ch := range e.changes {
 		traits.Ready = traits.Ready && ch.running == 0 && !ch.deferred
 	}
-	traits.Ready = traits.Ready && (e.with == nil || e.with.Traits().Ready)
 	return traits
 }
 
@@ -157,16 +154,7 @@ func (c *Client) cut(s *session) {
 		ch.sealed, spans[i] = true, ch.span
 		c.stageRest(s, ch)
 	}
-	if open.create != nil {
-		s.queue = append(s.queue, open.create)
-	}
 	first := len(s.queue)
-	defer func() {
-		if open.create != nil && first < len(s.queue) {
-			open.create.with = s.queue[first]
-		}
-		c.dispatch(s)
-	}()
 	for _, count := range oplog.Split(spans) {
 		e := &entry{shard: open.changes[0].span.Shard, changes: open.changes[:count]}
 		for _, ch := range e.changes {
@@ -180,6 +168,7 @@ func (c *Client) cut(s *session) {
 	}
 	s.queue = append(s.queue, open.blocked...)
 	s.passMarks()
+	c.dispatch(s)
 	c.changed.raise()
 }
 

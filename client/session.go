@@ -43,7 +43,6 @@ type session struct {
 	// never be committed, until the shard has been told.
 	abandoned map[realm.Shard]uint64
 
-	made      uint64
 	nextClaim uint64
 	claims    []uint64 // Of the requests for leases that are in flight.
 

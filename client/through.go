@@ -39,7 +39,7 @@ func (f *File) noteWrites() {
 // and to be in somebody's way.
 func (f *File) seemsWhole() bool {
 	c, n := f.client, f.inode
-	return c.session.open.create == nil && c.wholeFiles == wholeStreak && c.waiters.count > 0 && len(c.holds) == 0 &&
+	return c.wholeFiles == wholeStreak && c.waiters.count > 0 && len(c.holds) == 0 &&
 		f.created && f.writes == 1 && !f.synchronous &&
 		n.writers == 1 && len(n.changes) == 1 && n.size() < realm.ObjectSize
 }

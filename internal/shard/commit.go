@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"syscall"
@@ -105,7 +104,7 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 	}
 	if made := plan.Made; made != nil {
 		u.totals.Serial++
-		made.Ino = uint64(realm.FileIno(u.id, cmp.Or(step.GetMake().Serial, u.totals.Serial)))
+		made.Ino = uint64(realm.FileIno(u.id, u.totals.Serial))
 		if step.GetMake().Lease && made.Mode&syscall.S_IFMT == syscall.S_IFREG {
 			made.Writer = uint64(session)
 		}
