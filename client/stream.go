@@ -23,9 +23,14 @@ const (
 type waiters struct {
 	count int
 	left  time.Time // When the last one did.
+	met   time.Time // When one last found another waiting.
 }
 
-func (w *waiters) enter() { w.count++ }
+func (w *waiters) enter() {
+	if w.count++; w.count > 1 {
+		w.met = time.Now()
+	}
+}
 
 func (w *waiters) leave() { w.count, w.left = w.count-1, time.Now() }
 

@@ -17,6 +17,8 @@ const (
 	// wholeStreak is how many new files in a row must have had one write, for the next
 	// to be taken for such a file. A wrong guess costs it a commit and a new lease.
 	wholeStreak = 8
+	// crowdedFor spans the moments when all the threads have been answered at once.
+	crowdedFor = 50 * time.Millisecond
 	// throughPatience bounds the wait, so that an outage holds up no write for long.
 	throughPatience = 250 * time.Millisecond
 	// createGap is how soon a create follows the last one's answer, if it was queued
@@ -39,7 +41,8 @@ func (f *File) noteWrites() {
 // and to be in somebody's way.
 func (f *File) seemsWhole() bool {
 	c, n := f.client, f.inode
-	return c.wholeFiles == wholeStreak && c.waiters.count > 0 && len(c.holds) == 0 &&
+	crowded := c.waiters.count > 0 || time.Since(c.waiters.met) < crowdedFor
+	return c.wholeFiles == wholeStreak && crowded && len(c.holds) == 0 &&
 		f.created && f.writes == 1 && !f.synchronous &&
 		n.writers == 1 && len(n.changes) == 1 && n.size() < realm.ObjectSize
 }
