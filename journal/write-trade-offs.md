@@ -39,10 +39,23 @@ copies. It was removed. With 180 saves in a run, the p99 is the second slowest, 
 
 ## 2. Create as a commit of its own
 
-Kept, and the other side was not built, since no figure could change the answer. It would save at most
-that commit, about 1.5 ms of 8. But a name whose create has returned must never be reported missing on
-another client, and O_EXCL must have one winner. A reservation in the leader's memory is lost with the
-leader. A lease on the directory makes readers wait for a paused writer. A durable one is the commit.
+Kept. In `6262628` the client chooses the inode's number, returns at once, and sends the create with the
+file's first commit. Three runs in turn, through FUSE, with 4 mounts for latency and 16 for rates:
+
+| | A commit of its own | Folded |
+|---|---|---|
+| Main job, 8 s: p50 save, ms | 10.1, 9.5, 8.4 | 7.5, 7.9, 7.7 |
+| p99 save, ms | 27.0, 19.6, 17.7 | 15.5, 17.6, 14.4 |
+| A lone file of 1,000 bytes, ms | 4.1, 4.0, 3.4 | 2.7, 2.4, 2.7 |
+| 64 KiB files a second, 2 s | 5,034, 4,932, 5,001 | 4,488, 4,282, 4,267 |
+| the same in one directory | 2,880, 2,924, 3,034 | 7,155, 7,287, 6,779 |
+| server CPU for each of those, ms | 2.28, 2.35, 2.21 | 1.23, 1.21, 1.23 |
+
+Folding is a fifth faster on the main job, and meets both targets for one directory. Across directories it is slower,
+probably because every create then has a place in the order, and the shards take turns. It loses all the same: another client
+misses a name whose create has returned, and O_EXCL can have two winners. These figures are the most that a correct
+version could gain. A reservation in the leader's memory is lost with the leader. A lease on the directory makes
+readers wait for a paused writer. A durable reservation is the commit.
 
 ## 3. The size of objects, and tiny files
 
@@ -52,9 +65,18 @@ writer's fsync in one run. The main job did not show it, and every map is four t
 one left filled its disk: the engine keeps an object's blocks in a 16-bit set, which 4 MiB overflows. So
 that side has no figure for large frames, and raising the constant alone no longer compiles. 1 MiB stays.
 
-Tiny files in the inode were not built. We measured the most that they could save: create, 1,000 bytes
-and fsync took 3.1 to 3.4 ms, and the same with a truncation, which stages nothing, 2.4 to 2.7. A fifth
-is not worth a second place for data, in the Raft log and in each old version of an inode.
+In `ac3fceb` a file of up to 4 KiB lives in its shard's object map, and no store hears of it. Three runs in turn:
+
+| | In the stores | In the shard |
+|---|---|---|
+| A lone file of 1,000 bytes, ms | 4.1, 4.0, 3.4 | 2.8, 2.8, 2.8 |
+| 4 KiB files a second, 16 mounts, 2 s | 5,531, 5,879, 5,970 | 6,226, 6,434, 5,836 |
+| the metas' CPU for each, ms | 1.09, 1.05, 1.02 | 1.61, 1.61, 1.68 |
+| the stores', ms | 0.75, 0.73, 0.72 | 0 |
+
+A lone tiny file is 30% quicker, where we had guessed a fifth, and a crowd of them 6%. But the work moves from the
+stores, of which there are hundreds, to the metas, which spend half as much again. No frame is that small, and data would
+have a second place, which the checks of the stores do not cover. It was removed.
 
 ## 4. A log that alternates between shards
 
