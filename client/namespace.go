@@ -9,9 +9,6 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// maxTarget is the longest target of a symbolic link.
-const maxTarget = 4095
-
 // operation returns the entry for a step. Under Client.mu, touched is called when
 // there is an outcome, to drop what is outdated, and then succeeded, if it did.
 func (c *Client) operation(step *pb.Step, touched func(), succeeded func(*pb.Outcome, stamp) error) *entry {
@@ -79,7 +76,7 @@ func (c *Client) Make(ctx context.Context, at Place, spec Spec) (Attr, error) {
 	case syscall.S_IFLNK:
 		if spec.Target == "" {
 			return Attr{}, syscall.ENOENT
-		} else if len(spec.Target) > maxTarget {
+		} else if len(spec.Target) > realm.MaxTarget {
 			return Attr{}, syscall.ENAMETOOLONG
 		}
 	case syscall.S_IFREG, syscall.S_IFCHR, syscall.S_IFBLK, syscall.S_IFIFO, syscall.S_IFSOCK:

@@ -47,7 +47,7 @@ func (c *Client) Rollback(ctx context.Context, at Place, to Snapshot, options Re
 			return Snapshot{}, err
 		}
 		now := time.Now()
-		name := cmp.Or(options.UndoName, UndoPrefix+now.UTC().Format("2006-01-02-150405.000000"))
+		name := cmp.Or(options.UndoName, UndoPrefix+TimeName(now))
 		job.Undo = &pb.Snapshot{Name: []byte(name), Created: now.UnixNano(), Uid: options.UID}
 		// Another has taken the name of the target, or that of the snapshot.
 		reply, err := c.restore(ctx, Ref{Node: at.Dir}, job, options)

@@ -37,6 +37,9 @@ func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
 	}
 }
 
+// TimeName is the name of a snapshot that was given none.
+func TimeName(t time.Time) string { return t.UTC().Format("2006-01-02-150405.000000") }
+
 type userKey struct{}
 
 // AsUser names, for the cluster's record, who asks for a change to snapshots whose

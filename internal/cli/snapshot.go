@@ -77,7 +77,7 @@ written, and warns of them. 'realmfs snapshot frames' looks at all of a large tr
 			if flush < 0 {
 				return errors.New("--flush cannot be negative")
 			}
-			dir, name := args[0], time.Now().UTC().Format("2006-01-02-150405.000000")
+			dir, name := args[0], client.TimeName(time.Now())
 			if len(args) > 1 {
 				name = args[1]
 			}

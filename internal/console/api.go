@@ -216,7 +216,7 @@ func (c *console) create(ctx context.Context, l *link, r *http.Request) (any, er
 	if err != nil {
 		return nil, err
 	}
-	name := cmp.Or(r.FormValue("name"), time.Now().UTC().Format("2006-01-02-150405.000000"))
+	name := cmp.Or(r.FormValue("name"), client.TimeName(time.Now()))
 	return changed(l.CreateSnapshot(ctx, dir, name, client.SnapshotOptions{UID: c.UID}))
 }
 

@@ -70,6 +70,8 @@ const (
 	MaxName = 255
 	// MaxSnapshotName leaves room for the form _NAME_INODE.
 	MaxSnapshotName = MaxName - len("__") - len("9223372036854775807")
+	// MaxTarget is the longest symbolic link that Linux follows.
+	MaxTarget = 4095
 	// MaxXattrName and MaxXattrValue are Linux's limits on an extended attribute.
 	MaxXattrName  = 255
 	MaxXattrValue = 64 << 10

@@ -16,9 +16,6 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// maxTarget is the longest symbolic link that Linux follows.
-const maxTarget = 4095
-
 // View is the live tree. A refusal is a wire error with an errno.
 type View interface {
 	// Entry returns nil if the directory has no such name.
@@ -166,7 +163,7 @@ func (p *Plan) make(op *pb.Make, view View) error {
 	case syscall.S_IFCHR, syscall.S_IFBLK:
 		p.Made.Rdev = op.Rdev
 	case syscall.S_IFLNK:
-		if len(op.Target) > maxTarget {
+		if len(op.Target) > realm.MaxTarget {
 			return wire.Refused(syscall.ENAMETOOLONG)
 		}
 		if len(op.Target) == 0 || bytes.IndexByte(op.Target, 0) >= 0 {
