@@ -79,15 +79,23 @@ func (t *Table) Newest(tree Tree, dir Ino, span Span) Position {
 
 // Holders returns all live snapshots in the span that hold the directory, in no
 // particular order.
-func (t *Table) Holders(tree Tree, dir Ino, span Span) []Position {
-	if !t.Any(span) {
-		return nil
-	}
-	holders := slices.Clone(during(t.byDir[dir], span))
-	for parent, part := range tree.Parents(dir, span) {
-		holders = append(holders, t.Holders(tree, parent, part)...)
-	}
+func (t *Table) Holders(tree Tree, dir Ino, span Span) (holders []Position) {
+	t.Ancestors(tree, dir, span, func(ancestor Ino, part Span) {
+		holders = append(holders, during(t.byDir[ancestor], part)...)
+	})
 	return holders
+}
+
+// Ancestors visits a directory and those that it has been under, each with the part
+// of the span for which that was so. It may leave out a part that has no live snapshot.
+func (t *Table) Ancestors(tree Tree, dir Ino, span Span, visit func(Ino, Span)) {
+	if !t.Any(span) {
+		return
+	}
+	visit(dir, span)
+	for parent, part := range tree.Parents(dir, span) {
+		t.Ancestors(tree, parent, part, visit)
+	}
 }
 
 func during(sequences []Position, span Span) []Position {

@@ -190,8 +190,8 @@ func (l *leader) snapshots(ctx context.Context, request *pb.SnapshotsRequest) (r
 		if !r.Follows(request.Trail) || s.checkTrail(request.Trail) != nil {
 			return wire.Refused(syscall.ESTALE)
 		}
-		reply.Snapshots = slices.DeleteFunc(r.Holders(dir), func(snapshot *pb.Snapshot) bool {
-			return len(request.Name) > 0 && !bytes.Equal(snapshot.Name, request.Name) || !s.hasDir(dir, realm.Position(snapshot.Sequence))
+		reply.Snapshots = slices.DeleteFunc(r.Holders(dir, request.Name), func(snapshot *pb.Snapshot) bool {
+			return !s.hasDir(dir, realm.Position(snapshot.Sequence))
 		})
 		return nil
 	})

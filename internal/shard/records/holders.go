@@ -95,9 +95,19 @@ func (r Reader) Path(dir realm.Ino) []byte {
 	return append([]byte("/"), bytes.Join(names, []byte("/"))...)
 }
 
-// Holders returns the live snapshots that hold a directory, oldest first.
-func (r Reader) Holders(dir realm.Ino) []*pb.Snapshot {
-	sequences := r.table.Holders(r, dir, realm.Span{Died: realm.Forever})
+// Holders returns the live snapshots that hold a directory, oldest first. Given a
+// name, it returns only those so called, at a cost that the others do not add to.
+func (r Reader) Holders(dir realm.Ino, name []byte) []*pb.Snapshot {
+	var sequences []realm.Position
+	if ever := (realm.Span{Died: realm.Forever}); len(name) == 0 {
+		sequences = r.table.Holders(r, dir, ever)
+	} else {
+		r.table.Ancestors(r, dir, ever, func(ancestor realm.Ino, part realm.Span) {
+			if sequence := r.named[snapshotName{ancestor, string(name)}]; part.Born < sequence && sequence <= part.Died {
+				sequences = append(sequences, sequence)
+			}
+		})
+	}
 	slices.Sort(sequences)
 	holders := make([]*pb.Snapshot, len(sequences))
 	for i, sequence := range sequences {

@@ -65,6 +65,7 @@ type Records struct {
 	shard     realm.Shard
 	table     realm.Table
 	snapshots map[realm.Position]*pb.Snapshot
+	named     map[snapshotName]realm.Position
 	filed     map[realm.Position]uint64 // Deleted snapshots included.
 	deleted   []realm.Position          // Those that wait for trimming, ascending.
 
@@ -79,6 +80,7 @@ func Load(state pebble.Reader, prefix kv.Key, shard realm.Shard) *Records {
 	r := &Records{
 		prefix: prefix, shard: shard,
 		snapshots: map[realm.Position]*pb.Snapshot{}, filed: map[realm.Position]uint64{}, links: map[realm.Ino]link{},
+		named: map[snapshotName]realm.Position{},
 	}
 	for _, value := range kv.Under(state, prefix.Byte(snapshotKeys)) {
 		r.remember(kv.Decode[pb.Snapshot](value))
@@ -92,7 +94,18 @@ func Load(state pebble.Reader, prefix kv.Key, shard realm.Shard) *Records {
 	return r
 }
 
+// snapshotName belongs to one live snapshot at most.
+type snapshotName struct {
+	dir  realm.Ino
+	name string
+}
+
+func nameOf(snapshot *pb.Snapshot) snapshotName {
+	return snapshotName{realm.Ino(snapshot.Dir), string(snapshot.Name)}
+}
+
 func (r *Records) remember(snapshot *pb.Snapshot) {
+	r.named[nameOf(snapshot)] = realm.Position(snapshot.Sequence)
 	r.snapshots[realm.Position(snapshot.Sequence)] = snapshot
 	r.table.Add(realm.Position(snapshot.Sequence), realm.Ino(snapshot.Dir))
 }

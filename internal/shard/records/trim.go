@@ -30,6 +30,7 @@ func (w *Writer) AmendSnapshot(snapshot *pb.Snapshot) {
 // DeleteSnapshot leaves what is filed under the snapshot for Trim.
 func (w *Writer) DeleteSnapshot(sequence realm.Position) {
 	w.table.Remove(sequence, realm.Ino(w.snapshots[sequence].Dir))
+	delete(w.named, nameOf(w.snapshots[sequence]))
 	delete(w.snapshots, sequence)
 	kv.Delete(w.batch, w.prefix.Byte(snapshotKeys).Uint(uint64(sequence)))
 	if w.filed[sequence] > 0 {
