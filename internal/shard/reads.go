@@ -228,18 +228,27 @@ func (m *Machine) verdict(state pebble.Reader, version *pb.Version) pb.JudgeRepl
 	return pb.JudgeReply_RELEASED
 }
 
-func (l *leader) named(ctx context.Context, request *pb.NamedRequest) (reply *pb.NamedReply, err error) {
-	reply = &pb.NamedReply{}
-	reply.Position, err = l.read(ctx, 0, func(r records.Reader) error {
-		for version := range r.Named(request.Group, request.After) {
-			if reply.More = len(reply.Versions) == wire.MaxVersionsPerPage; reply.More {
-				break
-			}
-			reply.Versions = append(reply.Versions, version)
-		}
+// named reads a frozen state, so that commits go on meanwhile: after much trimming,
+// a page may have to step over any number of deleted keys.
+func (l *leader) named(ctx context.Context, request *pb.NamedRequest) (*pb.NamedReply, error) {
+	var frozen *pebble.Snapshot
+	var state records.Reader
+	position, err := l.read(ctx, 0, func(r records.Reader) error {
+		frozen = r.Freeze()
+		state = r.Read(frozen) // Named uses nothing that is in memory and changes.
 		return nil
 	})
-	return reply, err
+	if err != nil {
+		return nil, err
+	}
+	reply := &pb.NamedReply{Position: position}
+	for version := range state.Named(request.Group, request.After) {
+		if reply.More = len(reply.Versions) == wire.MaxVersionsPerPage; reply.More {
+			break
+		}
+		reply.Versions = append(reply.Versions, version)
+	}
+	return reply, frozen.Close()
 }
 
 func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *pb.ShardStatus, err error) {
