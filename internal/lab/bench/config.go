@@ -48,6 +48,10 @@ type Config struct {
 	Rounds int `json:"rounds"` // How often phases take turns, in the scenarios where they can.
 	Group  int `json:"group"`  // Whose leader fails: 0 is the timeline, 1 and up are shards.
 
+	// Library is the share of a clone storm that clients of the library make. They
+	// cost less than mounts, so one machine can have a fiercer storm.
+	Library float64 `json:"library_share"`
+
 	Series    time.Duration `json:"series_ns"` // The step of the time series. 0: none.
 	KeepFiles bool          `json:"keep_files"`
 }
@@ -71,6 +75,8 @@ func (c Config) validate() error {
 	case !(min(c.Rate, c.Reads, c.Snapshots, c.Publishes) >= 0),
 		min(c.Retain, c.Frames, c.Held, c.Assets, c.Count, c.Group) < 0, min(c.Warmup, c.Series) < 0:
 		return errors.New("rates, counts and times cannot be negative")
+	case !(c.Library >= 0 && c.Library < 1):
+		return errors.New("--library must be at least 0, and under 1")
 	case c.Series > 0 && c.Series < 10*time.Millisecond:
 		return errors.New("--series must be at least 10ms")
 	case c.Reads > 0 && c.Assets == 0:

@@ -19,6 +19,7 @@ const (
 	opRead           = "read"
 	opPublish        = "publish"
 	opMkdir          = "mkdir"
+	opLibrary        = "library-save"
 	opUnlink         = "unlink"
 	opCreate         = "create"
 	opStream         = "stream"

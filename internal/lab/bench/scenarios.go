@@ -230,39 +230,6 @@ func coldRead(r *run, c Config) error {
 	return nil
 }
 
-// plainOverwrites is enough for a p99, and spares the clone storm half its time.
-const plainOverwrites = 200_000
-
-// cloneStorm's control comes last: it overwrites files whose clones have been made.
-func cloneStorm(r *run, c Config) error {
-	tree, files, err := r.newBulkTree("storm", max(c.Count, 1), c.Size)
-	if err != nil {
-		return err
-	}
-	var plainBytes float64
-	overwrite := func(name string, files []*file) {
-		phase := r.measure(name, c.idle(), stream{rate: c.saveRate(), workers: c.Workers, saves: true, count: len(files),
-			do: func(w *worker, i int) error { return w.save(c, files[i], wayOverwrite, opSave) }})
-		if bytes := float64(phase.Servers().DiskBytes) / float64(len(files)); plainBytes == 0 {
-			plainBytes = bytes
-		} else {
-			phase.Figures = map[string]float64{"disk_bytes_ratio": bytes / plainBytes}
-		}
-	}
-	some := files[:min(len(files), plainOverwrites)]
-	overwrite("no snapshot", some)
-	s, err := r.worker(0).takeSnapshot(tree, &r.stock, opUntimed)
-	if err != nil {
-		return err
-	}
-	overwrite("first writes after a snapshot", files)
-	if err := r.checkAll(files, nil, s); err != nil {
-		return err
-	}
-	overwrite(Control, some)
-	return r.checkAll(some, nil)
-}
-
 // manySnapshots keeps a stock of snapshots on the shots that are being saved into.
 func manySnapshots(r *run, c Config) error {
 	c.Retain = 0
