@@ -248,7 +248,11 @@ func (l *leader) named(ctx context.Context, request *pb.NamedRequest) (*pb.Named
 		}
 		reply.Versions = append(reply.Versions, version)
 	}
-	return reply, frozen.Close()
+	if err := frozen.Close(); err != nil || l.ctx.Err() == nil {
+		return reply, err
+	}
+	// A follower's state may be replaced, and that reaches even what is frozen.
+	return nil, wire.Unavailable("the leader of shard %d has changed", l.machine.id)
 }
 
 func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *pb.ShardStatus, err error) {
