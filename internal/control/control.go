@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	version    = 1
+	version    = 2
 	bufferSize = 16000 // An ioctl's number has 14 bits for it.
 	pageSize   = 24    // So many snapshots fit, with the longest names.
 
@@ -42,10 +42,10 @@ var (
 	ErrOtherVersion = errors.New("the mount and this command speak different versions of their protocol: use the realmfs that made the mount, or mount again with this one")
 )
 
-// Admit returns 0 for an ioctl of this package, and otherwise what a mount answers.
+// Admit returns 0 for this package's ioctl, and otherwise what a mount answers.
 func Admit(ioctl uint32) syscall.Errno {
 	switch {
-	case ioctl == Ioctl || ioctl == DeskIoctl || ioctl == KeepIoctl:
+	case ioctl == Ioctl:
 		return 0
 	case byte(ioctl>>8) == ioctlType:
 		return syscall.EPROTONOSUPPORT
@@ -61,18 +61,34 @@ const (
 	opCounters operation = "counters"
 )
 
-// Names travel as bytes, since JSON would mend those that are not UTF-8.
-type request struct {
+// message is a request or a reply. Each operation uses a few of its fields. Names
+// travel as bytes, since JSON would mend those that are not UTF-8.
+type message struct {
 	Operation operation
-	Name      []byte
-	Flush     time.Duration
-	After     uint64 // List the snapshots with a higher sequence.
-}
+	Name      []byte // Of a snapshot, or in the directory.
+	More      bool   // The reply is a page, and not the last.
 
-type reply struct {
+	Flush     time.Duration
+	After     uint64   // List the snapshots with a higher sequence.
+	Snapshot  snapshot `json:",omitzero"`
 	Snapshots []snapshot
-	More      bool
 	Counters  *client.Counters
+
+	// For the Desk.
+	Token    uint64
+	From, To uint64 // Sequences.
+	Offset   int
+	Chunk    []byte
+	Names    uint64
+	InTheWay []byte
+
+	Numbers  []uint64        // Sequences, or their bytes.
+	Schedule client.Schedule `json:",omitzero"`
+	Path     []byte          // The schedule's, as is the pattern.
+	Pattern  []byte
+	Entries  []byte       // For each: | flags | length of the name | name |
+	Quota    client.Quota `json:",omitzero"` // The limits to set, or in Dir where to go on.
+	Quotas   []quota
 }
 
 type snapshot struct {
@@ -90,56 +106,80 @@ type Directory interface {
 	CreateSnapshot(name string, options client.SnapshotOptions) (client.Snapshot, error)
 	Snapshots() ([]client.Snapshot, error)
 	Counters() client.Counters
+	Reviewer
+	Keeper
 }
 
 // Serve answers one message.
-func Serve(message, answer []byte, dir Directory) error {
-	var in request
-	if decode(message, &in) != nil || in.Flush < 0 {
+func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
+	var in, out message
+	if decode(request, &in) != nil || in.Flush < 0 || len(in.Numbers) > maxSequences {
 		return syscall.EINVAL
 	}
-	var out reply
-	var snapshots []client.Snapshot
-	var err error
-	switch in.Operation {
+	switch name := string(in.Name); in.Operation {
 	case opCreate:
-		snapshots = make([]client.Snapshot, 1)
-		snapshots[0], err = dir.CreateSnapshot(string(in.Name), client.SnapshotOptions{Flush: in.Flush})
+		out.Snapshot.Snapshot, err = dir.CreateSnapshot(name, client.SnapshotOptions{Flush: in.Flush})
+	case opFind:
+		out.Snapshot.Snapshot, err = dir.FindSnapshot(name)
+	case opHold:
+		out.Snapshot.Snapshot, err = dir.Hold(name)
+	case opRelease:
+		out.Snapshot.Snapshot, err = dir.Release(name)
 	case opList:
-		snapshots, err = dir.Snapshots()
-		snapshots = slices.DeleteFunc(snapshots, func(s client.Snapshot) bool { return s.Sequence <= in.After })
+		err = serveList(in, &out, dir)
 	case opCounters:
 		out.Counters = new(dir.Counters())
+	case opExclusive:
+		out.Numbers, err = dir.Exclusive(in.Numbers)
+	case opEntries:
+		var page client.Page
+		page, err = dir.List(name, maxEntries)
+		out.setEntries(page)
+	case opAddSchedule, opRemoveSchedule, opNextSchedule:
+		err = serveSchedules(in, &out, dir)
+	case opSetQuota, opQuotas, opQuotasBelow:
+		err = serveQuotas(in, &out, dir)
+	case opDiff, opRollback, opOffer, opClone:
+		err = d.work(folderKey{dir.UID(), in.Token}, in, &out, dir)
+	case opProgress, opFetch:
+		err = d.read(folderKey{dir.UID(), in.Token}, in, &out)
 	default:
 		err = syscall.EINVAL
 	}
 	if err != nil {
 		return err
 	}
+	out.Snapshot.Name = []byte(out.Snapshot.Snapshot.Name)
+	return encode(answer, out)
+}
+
+func serveList(in message, out *message, dir Directory) error {
+	snapshots, err := dir.Snapshots()
+	snapshots = slices.DeleteFunc(snapshots, func(s client.Snapshot) bool { return s.Sequence <= in.After })
 	out.More = len(snapshots) > pageSize
 	for _, s := range snapshots[:min(len(snapshots), pageSize)] {
 		out.Snapshots = append(out.Snapshots, snapshot{s, []byte(s.Name)})
 	}
-	return encode(answer, out)
+	return err
 }
 
 // CreateSnapshot takes a snapshot of a directory. If flush is not 0, reachable
 // writers first get that long to commit what they have not confirmed.
 func CreateSnapshot(dir, name string, flush time.Duration) (client.Snapshot, error) {
-	out, err := call(dir, request{Operation: opCreate, Name: []byte(name), Flush: flush})
+	out, err := call(dir, message{Operation: opCreate, Name: []byte(name), Flush: flush})
 	if err != nil {
 		return client.Snapshot{}, err
 	}
-	if len(out.Snapshots) != 1 {
+	if out.Snapshot.Sequence == 0 {
 		return client.Snapshot{}, ErrNotMounted
 	}
-	return out.Snapshots[0].unpack(), nil
+	return out.Snapshot.unpack(), nil
 }
 
 // Snapshots returns those that hold a directory, oldest first.
 func Snapshots(dir string) ([]client.Snapshot, error) {
 	var all []client.Snapshot
-	for in := (request{Operation: opList}); ; {
+	for in := (message{Operation: opList}); ; {
 		out, err := call(dir, in)
 		if err != nil {
 			return nil, err
@@ -155,7 +195,7 @@ func Snapshots(dir string) ([]client.Snapshot, error) {
 
 // Counters returns the counters of the mount that serves a directory.
 func Counters(dir string) (client.Counters, error) {
-	out, err := call(dir, request{Operation: opCounters})
+	out, err := call(dir, message{Operation: opCounters})
 	if err != nil {
 		return client.Counters{}, err
 	}
@@ -165,12 +205,12 @@ func Counters(dir string) (client.Counters, error) {
 	return *out.Counters, nil
 }
 
-func call(dir string, in request) (out reply, err error) {
-	err = exchange(dir, Ioctl, in, &out)
+func call(dir string, in message) (out message, err error) {
+	err = exchange(dir, in, &out)
 	return out, err
 }
 
-func exchange(dir string, ioctl uintptr, in, out any) error {
+func exchange(dir string, in message, out *message) error {
 	file, err := os.OpenFile(dir, os.O_RDONLY|syscall.O_DIRECTORY, 0)
 	if err != nil {
 		return errors.Unwrap(err) // The caller knows the path.
@@ -187,7 +227,7 @@ func exchange(dir string, ioctl uintptr, in, out any) error {
 	if err := encode(buffer, in); err != nil {
 		return err
 	}
-	_, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), ioctl, uintptr(unsafe.Pointer(&buffer[0])))
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), Ioctl, uintptr(unsafe.Pointer(&buffer[0])))
 	if errno == syscall.ENOTTY || errno == syscall.ENOSYS {
 		return ErrNotMounted
 	} else if errno == syscall.EPROTONOSUPPORT {

@@ -3,6 +3,7 @@ package control
 import (
 	"errors"
 	"math"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,9 +13,6 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
-// crowded has more snapshots than a reply holds, each as large as can be.
-type crowded struct{}
-
 func largest(sequence uint64) client.Snapshot {
 	return client.Snapshot{
 		Name: strings.Repeat("\xff", realm.MaxName), Sequence: sequence, Dir: math.MaxUint64,
@@ -22,37 +20,44 @@ func largest(sequence uint64) client.Snapshot {
 	}
 }
 
-func (crowded) CreateSnapshot(string, client.SnapshotOptions) (client.Snapshot, error) {
+func (visitor) CreateSnapshot(string, client.SnapshotOptions) (client.Snapshot, error) {
 	return largest(1), nil
 }
 
-func (crowded) Snapshots() (all []client.Snapshot, _ error) {
+func (visitor) Snapshots() (all []client.Snapshot, _ error) {
 	for i := range uint64(2 * pageSize) {
 		all = append(all, largest(math.MaxInt64+i))
 	}
 	return all, nil
 }
 
-func (crowded) Counters() client.Counters { return client.Counters{} }
+func (visitor) Counters() client.Counters { return client.Counters{} }
 
 // Any user can send any bytes to a mount that belongs to root.
 func FuzzEveryMessageGetsAReplyOrEINVAL(f *testing.F) {
-	for _, message := range []string{
+	for _, request := range []string{
 		`{"Operation":"list"}`, `{"Operation":"create","Name":"eA=="}`, `{"Operation":"counters"}`,
+		`{"Operation":"entries"}`, `{"Operation":"hold"}`, `{"Operation":"next-schedule"}`, `{"Operation":"quotas"}`,
 		`{"Operation":"create","Flush":-1}`, `{"Operation":"format"}`, `{"Name":7}`, `null`, "\x00", "",
 	} {
-		f.Add([]byte(message))
+		f.Add([]byte(request))
 	}
-	f.Fuzz(func(t *testing.T, message []byte) {
+	f.Fuzz(func(t *testing.T, request []byte) {
+		var in, out message
+		if decode(request, &in) == nil && slices.Contains([]operation{opClone, opProgress, opFetch}, in.Operation) {
+			return // These need a folder: see FuzzDeskAnswersOrGivesAnErrno.
+		}
 		answer := []byte(strings.Repeat("?", bufferSize))
-		if err := Serve(message, answer, crowded{}); errors.Is(err, syscall.EINVAL) {
+		if err := new(Desk).Serve(request, answer, visitor(1)); errors.Is(err, syscall.EINVAL) {
 			return
 		} else if err != nil {
 			t.Fatal(err)
 		}
-		var out reply
 		if err := decode(answer, &out); err != nil {
 			t.Fatal(err)
+		}
+		if in.Operation == opCreate {
+			out.Snapshots = append(out.Snapshots, out.Snapshot)
 		}
 		for _, s := range out.Snapshots {
 			if s.unpack().Name != largest(0).Name {
@@ -64,8 +69,8 @@ func FuzzEveryMessageGetsAReplyOrEINVAL(f *testing.F) {
 
 func TestAnotherVersionIsToldFromAnotherIoctl(t *testing.T) {
 	for ioctl, want := range map[uint32]syscall.Errno{
-		Ioctl: 0, DeskIoctl: 0, KeepIoctl: 0,
-		Ioctl + 1: syscall.EPROTONOSUPPORT, DeskIoctl + 1<<16: syscall.EPROTONOSUPPORT, // A newer number, a larger buffer.
+		Ioctl: 0, Ioctl - 1: syscall.EPROTONOSUPPORT,
+		Ioctl + 1: syscall.EPROTONOSUPPORT, Ioctl + 1<<16: syscall.EPROTONOSUPPORT, // A newer number, a larger buffer.
 		syscall.TCGETS: syscall.ENOTTY,
 	} {
 		if got := Admit(ioctl); got != want {

@@ -19,9 +19,6 @@ import (
 // them to a folder on the mount's Desk.
 
 const (
-	// DeskIoctl carries those messages.
-	DeskIoctl = Ioctl | 0x80
-
 	maxFolders = 64
 	folderLife = time.Minute
 	chunkSize  = 11000 // So much fits, in base 64.
@@ -37,30 +34,14 @@ const (
 	opFetch    operation = "fetch"
 )
 
-type deskRequest struct {
-	Operation operation
-	Token     uint64
-	Name      []byte // In the directory; of the snapshot for opFind.
-	From, To  uint64 // Sequences.
-	Offset    int
-}
-
-type deskReply struct {
-	Snapshot snapshot
-	InTheWay []byte
-	Names    uint64
-	Chunk    []byte
-	More     bool
-}
-
 // Source is what a clone is made from.
 type Source struct {
 	At       client.Place
 	Snapshot client.Snapshot
 }
 
-// Reviewer is the mount's side: an open directory, as its caller may use it. An
-// empty name means the directory itself.
+// Reviewer is the part of a Directory that compares and restores. An empty name
+// means the directory itself.
 type Reviewer interface {
 	UID() uint32
 	FindSnapshot(name string) (client.Snapshot, error)
@@ -70,7 +51,8 @@ type Reviewer interface {
 	Clone(source Source, name string, progress func(uint64)) error
 }
 
-// Desk keeps what must last from one message to the next. The zero value is ready.
+// Desk answers for a mount, and keeps what must last from one message to the next.
+// The zero value is ready.
 type Desk struct {
 	mu      sync.Mutex
 	folders map[folderKey]*folder
@@ -90,31 +72,7 @@ type folder struct {
 	result  []byte
 }
 
-// Serve answers one message.
-func (d *Desk) Serve(message, answer []byte, dir Reviewer) (err error) {
-	var in deskRequest
-	if decode(message, &in) != nil {
-		return syscall.EINVAL
-	}
-	var out deskReply
-	switch key := (folderKey{dir.UID(), in.Token}); in.Operation {
-	case opFind:
-		out.Snapshot.Snapshot, err = dir.FindSnapshot(string(in.Name))
-	case opProgress, opFetch:
-		err = d.read(key, in, &out)
-	case opDiff, opRollback, opOffer, opClone:
-		err = d.work(key, in, &out, dir)
-	default:
-		err = syscall.EINVAL
-	}
-	if err != nil {
-		return err
-	}
-	out.Snapshot.Name = []byte(out.Snapshot.Snapshot.Name)
-	return encode(answer, out)
-}
-
-func (d *Desk) work(key folderKey, in deskRequest, out *deskReply, dir Reviewer) (err error) {
+func (d *Desk) work(key folderKey, in message, out *message, dir Reviewer) (err error) {
 	f, offered := d.open(key)
 	if f == nil {
 		return syscall.EAGAIN
@@ -166,7 +124,7 @@ func (d *Desk) open(key folderKey) (f *folder, offered *Source) {
 	return d.folders[key], offered
 }
 
-func (d *Desk) read(key folderKey, in deskRequest, out *deskReply) error {
+func (d *Desk) read(key folderKey, in message, out *message) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	f := d.folders[key]

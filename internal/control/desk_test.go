@@ -12,7 +12,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 )
 
-// visitor is a user, in a directory whose diff fills several messages.
+// visitor is a user, in a directory whose diff, names and snapshots each fill several messages.
 type visitor uint32
 
 var longDiff = slices.Repeat([]client.Change{{Kind: client.Added, Path: strings.Repeat("\xff", 4000)}}, 9)
@@ -30,7 +30,21 @@ func (visitor) Rollback(string, uint64, func(uint64)) (client.Snapshot, error) {
 	return client.Snapshot{}, &client.InTheWay{Path: strings.Repeat("deep/", bufferSize)}
 }
 
-func (v visitor) send(desk *Desk, in deskRequest) (out deskReply, err error) {
+func (visitor) Hold(string) (client.Snapshot, error)                 { return largest(1), nil }
+func (visitor) Release(string) (client.Snapshot, error)              { return largest(1), nil }
+func (visitor) AddSchedule(client.Schedule) (client.Schedule, error) { return client.Schedule{}, nil }
+func (visitor) RemoveSchedule(uint64) error                          { return nil }
+func (visitor) Schedules() ([]client.Schedule, error)                { return nil, nil }
+func (visitor) Exclusive([]uint64) ([]uint64, error)                 { return nil, nil }
+func (visitor) SetQuota(uint64, uint64) error                        { return nil }
+func (visitor) Quotas() ([]client.Quota, error)                      { return nil, nil }
+func (visitor) QuotasBelow(uint64) ([]client.Quota, bool, error)     { return nil, false, nil }
+
+func (visitor) List(_ string, limit int) (client.Page, error) {
+	return client.Page{Entries: slices.Repeat([]client.Entry{{Name: largest(0).Name}}, limit)}, nil
+}
+
+func (v visitor) send(desk *Desk, in message) (out message, err error) {
 	buffer := make([]byte, bufferSize)
 	if err = encode(buffer, in); err == nil {
 		err = desk.Serve(slices.Clone(buffer), buffer, v)
@@ -43,15 +57,15 @@ func (v visitor) send(desk *Desk, in deskRequest) (out deskReply, err error) {
 
 func TestOnlyItsOwnerFetchesALongResult(t *testing.T) {
 	var desk Desk
-	if _, err := visitor(1).send(&desk, deskRequest{Operation: opDiff, Token: 7}); err != nil {
+	if _, err := visitor(1).send(&desk, message{Operation: opDiff, Token: 7}); err != nil {
 		t.Fatal(err)
 	}
-	if out, err := visitor(2).send(&desk, deskRequest{Operation: opFetch, Token: 7}); err == nil {
+	if out, err := visitor(2).send(&desk, message{Operation: opFetch, Token: 7}); err == nil {
 		t.Fatalf("another user got %d bytes", len(out.Chunk))
 	}
 	var result bytes.Buffer
 	for more := true; more; {
-		out, err := visitor(1).send(&desk, deskRequest{Operation: opFetch, Token: 7, Offset: result.Len()})
+		out, err := visitor(1).send(&desk, message{Operation: opFetch, Token: 7, Offset: result.Len()})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -67,25 +81,25 @@ func TestOnlyItsOwnerFetchesALongResult(t *testing.T) {
 func TestDeskIsBounded(t *testing.T) {
 	var desk Desk
 	for token := range uint64(maxFolders + 1) {
-		if _, err := visitor(1).send(&desk, deskRequest{Operation: opOffer, Token: token}); errors.Is(err, syscall.EAGAIN) != (token == maxFolders) {
+		if _, err := visitor(1).send(&desk, message{Operation: opOffer, Token: token}); errors.Is(err, syscall.EAGAIN) != (token == maxFolders) {
 			t.Fatalf("offer %d gave %v", token, err)
 		}
 	}
 }
 
 func FuzzDeskAnswersOrGivesAnErrno(f *testing.F) {
-	for _, message := range []string{
+	for _, request := range []string{
 		`{"Operation":"find"}`, `{"Operation":"rollback"}`, `{"Operation":"clone"}`, `{"Operation":"progress","Token":1}`,
 		`{"Operation":"fetch","Offset":-1}`, `{"Operation":"fetch","Offset":99999}`, `null`, "",
 	} {
-		f.Add([]byte(message))
+		f.Add([]byte(request))
 	}
-	f.Fuzz(func(t *testing.T, message []byte) {
+	f.Fuzz(func(t *testing.T, request []byte) {
 		var desk Desk
-		if _, err := visitor(1).send(&desk, deskRequest{Operation: opDiff}); err != nil {
+		if _, err := visitor(1).send(&desk, message{Operation: opDiff}); err != nil {
 			t.Fatal(err)
 		}
-		err := desk.Serve(message, make([]byte, bufferSize), visitor(1))
+		err := desk.Serve(request, make([]byte, bufferSize), visitor(1))
 		if err != nil && !slices.Contains([]syscall.Errno{syscall.EINVAL, syscall.EXDEV, syscall.ETIMEDOUT}, client.Errno(err)) {
 			t.Fatal(err)
 		}

@@ -2,17 +2,13 @@ package control
 
 import (
 	"slices"
-	"syscall"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/frames"
 )
 
+// So much fits in a message.
 const (
-	// KeepIoctl carries the messages about holds, schedules, quotas, space and frames.
-	KeepIoctl = Ioctl | 0x40
-
-	// So much fits in a message.
 	maxSequences = 256
 	maxEntries   = 400
 	maxPath      = 4096
@@ -28,22 +24,6 @@ const (
 	opEntries        operation = "entries"
 )
 
-// keepMessage is a request or a reply.
-type keepMessage struct {
-	Operation operation
-	Name      []byte
-	Numbers   []uint64 // Sequences, or their bytes.
-	Snapshot  snapshot
-	Schedule  client.Schedule
-	Path      []byte // The schedule's, as is the pattern.
-	Pattern   []byte
-	// Entries has, for each: | flags | length of the name | name |
-	Entries []byte
-	Quota   client.Quota // The limits to set, or in Dir where to go on.
-	Quotas  []quota
-	More    bool
-}
-
 // The flags of an entry.
 const (
 	isDir = 1 << iota
@@ -51,19 +31,19 @@ const (
 	isWriting
 )
 
-func (m *keepMessage) setSchedule(s client.Schedule) {
+func (m *message) setSchedule(s client.Schedule) {
 	m.Path, m.Pattern = []byte(s.Path[:min(len(s.Path), maxPath)]), []byte(s.Pattern)
 	s.Path, s.Pattern = "", ""
 	m.Schedule = s
 }
 
-func (m *keepMessage) schedule() client.Schedule {
+func (m *message) schedule() client.Schedule {
 	s := m.Schedule
 	s.Path, s.Pattern = string(m.Path), string(m.Pattern)
 	return s
 }
 
-func (m *keepMessage) setEntries(page client.Page) {
+func (m *message) setEntries(page client.Page) {
 	m.More = page.More
 	for _, entry := range page.Entries {
 		if len(m.Entries) > chunkSize {
@@ -84,7 +64,7 @@ func (m *keepMessage) setEntries(page client.Page) {
 	}
 }
 
-// Keeper is the mount's side: an open directory, as its caller may use it.
+// Keeper is the part of a Directory for holds, schedules, quotas, space and frames.
 type Keeper interface {
 	Hold(name string) (client.Snapshot, error)
 	Release(name string) (client.Snapshot, error)
@@ -98,83 +78,55 @@ type Keeper interface {
 	QuotasBelow(after uint64) (quotas []client.Quota, more bool, err error)
 }
 
-// ServeKeeper answers one message.
-func ServeKeeper(message, answer []byte, dir Keeper) (err error) {
-	var in, out keepMessage
-	if decode(message, &in) != nil || len(in.Numbers) > maxSequences {
-		return syscall.EINVAL
-	}
+func serveSchedules(in message, out *message, dir Keeper) (err error) {
 	var schedule client.Schedule
 	switch in.Operation {
-	case opHold:
-		out.Snapshot.Snapshot, err = dir.Hold(string(in.Name))
-	case opRelease:
-		out.Snapshot.Snapshot, err = dir.Release(string(in.Name))
 	case opAddSchedule:
 		schedule, err = dir.AddSchedule(in.schedule())
 	case opRemoveSchedule:
 		err = dir.RemoveSchedule(in.Schedule.ID)
-	case opNextSchedule:
+	default:
 		var all []client.Schedule
 		all, err = dir.Schedules()
 		if i := slices.IndexFunc(all, func(s client.Schedule) bool { return s.ID > in.Schedule.ID }); i >= 0 {
 			schedule = all[i]
 		}
-	case opExclusive:
-		out.Numbers, err = dir.Exclusive(in.Numbers)
-	case opSetQuota, opQuotas, opQuotasBelow:
-		err = serveQuotas(in, &out, dir)
-	case opEntries:
-		var page client.Page
-		page, err = dir.List(string(in.Name), maxEntries)
-		out.setEntries(page)
-	default:
-		err = syscall.EINVAL
-	}
-	if err != nil {
-		return err
 	}
 	out.setSchedule(schedule)
-	out.Snapshot.Name = []byte(out.Snapshot.Snapshot.Name)
-	return encode(answer, out)
-}
-
-func keep(dir string, in keepMessage) (out keepMessage, err error) {
-	err = exchange(dir, KeepIoctl, in, &out)
-	return out, err
+	return err
 }
 
 // Hold is client.Client.Hold, for whoever may write to the directory.
 func Hold(dir, name string) (client.Snapshot, error) {
-	out, err := keep(dir, keepMessage{Operation: opHold, Name: []byte(name)})
+	out, err := call(dir, message{Operation: opHold, Name: []byte(name)})
 	return out.Snapshot.unpack(), err
 }
 
 // Release is client.Client.Release, for root, the hold's owner and the directory's.
 func Release(dir, name string) (client.Snapshot, error) {
-	out, err := keep(dir, keepMessage{Operation: opRelease, Name: []byte(name)})
+	out, err := call(dir, message{Operation: opRelease, Name: []byte(name)})
 	return out.Snapshot.unpack(), err
 }
 
 // AddSchedule is client.Client.AddSchedule, for whoever may write to the directory.
 // A pattern reaches other people's directories, so it takes root or the owner.
 func AddSchedule(dir string, s client.Schedule) (client.Schedule, error) {
-	in := keepMessage{Operation: opAddSchedule}
+	in := message{Operation: opAddSchedule}
 	in.setSchedule(s)
-	out, err := keep(dir, in)
+	out, err := call(dir, in)
 	return out.schedule(), err
 }
 
 // RemoveSchedule is client.Client.RemoveSchedule, for root and whoever added it.
 func RemoveSchedule(dir string, id uint64) error {
-	_, err := keep(dir, keepMessage{Operation: opRemoveSchedule, Schedule: client.Schedule{ID: id}})
+	_, err := call(dir, message{Operation: opRemoveSchedule, Schedule: client.Schedule{ID: id}})
 	return err
 }
 
 // Schedules is client.Client.Schedules.
 func Schedules(dir string) (all []client.Schedule, _ error) {
-	for in := (keepMessage{Operation: opNextSchedule}); ; {
-		out, err := keep(dir, in)
+	for in := (message{Operation: opNextSchedule}); ; {
+		out, err := call(dir, in)
 		if err != nil || out.Schedule.ID == 0 {
 			return all, err
 		}
@@ -185,14 +137,14 @@ func Schedules(dir string) (all []client.Schedule, _ error) {
 // Exclusive is client.Client.Exclusive. It tells progress, unless that is nil.
 func Exclusive(dir string, snapshots []client.Snapshot, progress func(snapshots uint64)) (bytes []uint64, _ error) {
 	for page := range slices.Chunk(snapshots, maxSequences) {
-		in := keepMessage{Operation: opExclusive}
+		in := message{Operation: opExclusive}
 		for _, s := range page {
 			in.Numbers = append(in.Numbers, s.Sequence)
 		}
 		if progress != nil {
 			progress(uint64(len(bytes)))
 		}
-		out, err := keep(dir, in)
+		out, err := call(dir, in)
 		if err != nil {
 			return nil, err
 		}
@@ -203,7 +155,7 @@ func Exclusive(dir string, snapshots []client.Snapshot, progress func(snapshots 
 
 // Entries lists a directory for a survey. Unlike stat, it tells what is being written.
 func Entries(dir, after string) (entries []frames.Entry, more bool, err error) {
-	out, err := keep(dir, keepMessage{Operation: opEntries, Name: []byte(after)})
+	out, err := call(dir, message{Operation: opEntries, Name: []byte(after)})
 	for rest := out.Entries; len(rest) > 2 && len(rest) >= 2+int(rest[1]); rest = rest[2+int(rest[1]):] {
 		entries = append(entries, frames.Entry{
 			Name: string(rest[2:][:rest[1]]), Dir: rest[0]&isDir != 0, Empty: rest[0]&isEmpty != 0, Writing: rest[0]&isWriting != 0,

@@ -20,7 +20,7 @@ type quota struct {
 	Path []byte
 }
 
-func serveQuotas(in keepMessage, out *keepMessage, dir Keeper) (err error) {
+func serveQuotas(in message, out *message, dir Keeper) (err error) {
 	var quotas []client.Quota
 	switch in.Operation {
 	case opSetQuota:
@@ -45,7 +45,7 @@ func serveQuotas(in keepMessage, out *keepMessage, dir Keeper) (err error) {
 
 // SetQuota is client.Client.SetQuota, for root.
 func SetQuota(dir string, bytes, files uint64) error {
-	_, err := keep(dir, keepMessage{Operation: opSetQuota, Quota: client.Quota{Bytes: bytes, Files: files}})
+	_, err := call(dir, message{Operation: opSetQuota, Quota: client.Quota{Bytes: bytes, Files: files}})
 	return err
 }
 
@@ -56,8 +56,8 @@ func Quotas(dir string) ([]client.Quota, error) { return fetchQuotas(dir, opQuot
 func QuotasBelow(dir string) ([]client.Quota, error) { return fetchQuotas(dir, opQuotasBelow) }
 
 func fetchQuotas(dir string, op operation) (all []client.Quota, _ error) {
-	for in := (keepMessage{Operation: op}); ; {
-		out, err := keep(dir, in)
+	for in := (message{Operation: op}); ; {
+		out, err := call(dir, in)
 		for _, q := range out.Quotas {
 			q.Quota.Path = string(q.Path)
 			all, in.Quota.Dir = append(all, q.Quota), q.Dir

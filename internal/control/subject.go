@@ -15,13 +15,8 @@ const progressEvery = 200 * time.Millisecond
 // Subject is a directory in a mount, or one name in it if that is not empty.
 type Subject struct{ Dir, Name string }
 
-func ask(dir string, in deskRequest) (out deskReply, err error) {
-	err = exchange(dir, DeskIoctl, in, &out)
-	return out, err
-}
-
-// watch is ask, and meanwhile tells progress, unless that is nil.
-func watch(dir string, in deskRequest, progress func(names uint64)) (deskReply, error) {
+// watch is call, and meanwhile tells progress, unless that is nil.
+func watch(dir string, in message, progress func(names uint64)) (message, error) {
 	var watcher sync.WaitGroup
 	done := make(chan struct{})
 	defer watcher.Wait()
@@ -34,31 +29,31 @@ func watch(dir string, in deskRequest, progress func(names uint64)) (deskReply, 
 					return
 				case <-time.After(progressEvery):
 				}
-				if out, err := ask(dir, deskRequest{Operation: opProgress, Token: in.Token}); err == nil {
+				if out, err := call(dir, message{Operation: opProgress, Token: in.Token}); err == nil {
 					progress(out.Names)
 				}
 			}
 		})
 	}
-	return ask(dir, in)
+	return call(dir, in)
 }
 
 // FindSnapshot is client.Client.FindSnapshot.
 func FindSnapshot(dir, name string) (client.Snapshot, error) {
-	out, err := ask(dir, deskRequest{Operation: opFind, Name: []byte(name)})
+	out, err := call(dir, message{Operation: opFind, Name: []byte(name)})
 	return out.Snapshot.unpack(), err
 }
 
 // Diff is client.Client.Diff. It leaves out what is in directories that the caller
 // may not list.
 func (s Subject) Diff(from, to uint64, progress func(names uint64)) (changes []client.Change, err error) {
-	in := deskRequest{Operation: opDiff, Token: rand.Uint64(), Name: []byte(s.Name), From: from, To: to}
+	in := message{Operation: opDiff, Token: rand.Uint64(), Name: []byte(s.Name), From: from, To: to}
 	if _, err := watch(s.Dir, in, progress); err != nil {
 		return nil, err
 	}
 	var result bytes.Buffer
 	for more := true; more; {
-		out, err := ask(s.Dir, deskRequest{Operation: opFetch, Token: in.Token, Offset: result.Len()})
+		out, err := call(s.Dir, message{Operation: opFetch, Token: in.Token, Offset: result.Len()})
 		if err != nil {
 			return nil, err
 		}
@@ -71,7 +66,7 @@ func (s Subject) Diff(from, to uint64, progress func(names uint64)) (changes []c
 
 // Rollback is client.Client.Rollback, for root and the directory's owner.
 func (s Subject) Rollback(to uint64, progress func(names uint64)) (undo client.Snapshot, err error) {
-	out, err := watch(s.Dir, deskRequest{Operation: opRollback, Token: rand.Uint64(), Name: []byte(s.Name), From: to}, progress)
+	out, err := watch(s.Dir, message{Operation: opRollback, Token: rand.Uint64(), Name: []byte(s.Name), From: to}, progress)
 	if len(out.InTheWay) > 0 {
 		err = &client.InTheWay{Path: string(out.InTheWay)}
 	}
@@ -81,9 +76,9 @@ func (s Subject) Rollback(to uint64, progress func(names uint64)) (undo client.S
 // Clone is client.Client.Clone. Both must be in one mount, or it gives EXDEV.
 func (s Subject) Clone(from uint64, destination Subject, progress func(names uint64)) error {
 	token := rand.Uint64()
-	_, err := ask(s.Dir, deskRequest{Operation: opOffer, Token: token, Name: []byte(s.Name), From: from})
+	_, err := call(s.Dir, message{Operation: opOffer, Token: token, Name: []byte(s.Name), From: from})
 	if err == nil {
-		_, err = watch(destination.Dir, deskRequest{Operation: opClone, Token: token, Name: []byte(destination.Name)}, progress)
+		_, err = watch(destination.Dir, message{Operation: opClone, Token: token, Name: []byte(destination.Name)}, progress)
 	}
 	return err
 }

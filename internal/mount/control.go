@@ -20,31 +20,28 @@ func (f *fileSystem) Ioctl(interrupt <-chan struct{}, in *fuse.IoctlIn, message 
 	}
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	if in.Cmd == control.DeskIoctl {
-		return r.status(orMissing(f.desk.Serve(message, answer, reviewer{&r})))
-	}
-	if in.Cmd == control.KeepIoctl {
-		return r.status(orMissing(control.ServeKeeper(message, answer, keeper{reviewer{&r}})))
-	}
-	return r.status(orMissing(control.Serve(message, answer, &r)))
+	return r.status(orMissing(f.desk.Serve(message, answer, controlled{&r})))
 }
 
-func (r *request) CreateSnapshot(name string, options client.SnapshotOptions) (client.Snapshot, error) {
-	if _, err := (reviewer{r}).dir(fuse.W_OK | fuse.X_OK); err != nil { // As for mkdir in its .snap.
+// controlled implements control.Directory, and checks the permissions.
+type controlled struct{ *request }
+
+func (r controlled) CreateSnapshot(name string, options client.SnapshotOptions) (client.Snapshot, error) {
+	if _, err := r.dir(fuse.W_OK | fuse.X_OK); err != nil { // As for mkdir in its .snap.
 		return client.Snapshot{}, err
 	}
 	options.UID = r.caller.Uid
 	return r.client.CreateSnapshot(r.ctx, client.Ref{Node: r.node.id}, name, options)
 }
 
-func (r *request) Snapshots() ([]client.Snapshot, error) {
+func (r controlled) Snapshots() ([]client.Snapshot, error) {
 	if r.node.id.ReadOnly() {
 		return nil, syscall.EROFS
 	}
 	return r.client.Snapshots(r.ctx, client.Ref{Node: r.node.id})
 }
 
-func (r *request) Counters() client.Counters {
+func (r controlled) Counters() client.Counters {
 	counters := r.client.Counters()
 	counters.KernelInodes, _ = r.table.count()
 	return counters

@@ -10,83 +10,80 @@ import (
 	"github.com/realmfs/realmfs/client"
 )
 
-// keeper implements control.Keeper, and checks the permissions.
-type keeper struct{ reviewer }
+func (r controlled) here() client.Ref { return client.Ref{Node: r.node.id} }
 
-func (k keeper) here() client.Ref { return client.Ref{Node: k.node.id} }
+func (r controlled) isRootOr(uid uint32) bool { return r.caller.Uid == 0 || r.caller.Uid == uid }
 
-func (k keeper) isRootOr(uid uint32) bool { return k.caller.Uid == 0 || k.caller.Uid == uid }
-
-func (k keeper) Hold(name string) (client.Snapshot, error) {
-	if _, err := k.dir(fuse.W_OK | fuse.X_OK); err != nil {
+func (r controlled) Hold(name string) (client.Snapshot, error) {
+	if _, err := r.dir(fuse.W_OK | fuse.X_OK); err != nil {
 		return client.Snapshot{}, err
 	}
-	return k.client.Hold(k.ctx, k.here(), name, k.caller.Uid)
+	return r.client.Hold(r.ctx, r.here(), name, r.caller.Uid)
 }
 
 // Release takes more than the right to write, or a hold would keep nobody from deleting.
-func (k keeper) Release(name string) (client.Snapshot, error) {
-	dir, err := k.dir(fuse.X_OK)
+func (r controlled) Release(name string) (client.Snapshot, error) {
+	dir, err := r.dir(fuse.X_OK)
 	if err != nil {
 		return client.Snapshot{}, err
 	}
-	snapshot, err := k.FindSnapshot(name)
+	snapshot, err := r.FindSnapshot(name)
 	if err != nil || !snapshot.Held {
 		return snapshot, err
 	}
-	if !k.isRootOr(dir.UID) && !k.isRootOr(snapshot.HeldBy) {
+	if !r.isRootOr(dir.UID) && !r.isRootOr(snapshot.HeldBy) {
 		return client.Snapshot{}, syscall.EPERM
 	}
-	return k.client.Release(client.AsUser(k.ctx, k.caller.Uid), k.here(), name)
+	return r.client.Release(client.AsUser(r.ctx, r.caller.Uid), r.here(), name)
 }
 
-func (k keeper) AddSchedule(s client.Schedule) (client.Schedule, error) {
-	dir, err := k.dir(fuse.W_OK | fuse.X_OK)
+func (r controlled) AddSchedule(s client.Schedule) (client.Schedule, error) {
+	dir, err := r.dir(fuse.W_OK | fuse.X_OK)
 	if err != nil {
 		return client.Schedule{}, err
-	} else if s.Pattern != "" && !k.isRootOr(dir.UID) {
+	} else if s.Pattern != "" && !r.isRootOr(dir.UID) {
 		return client.Schedule{}, syscall.EPERM
 	}
-	s.UID = k.caller.Uid
-	return k.client.AddSchedule(k.ctx, k.here(), s)
+	s.UID = r.caller.Uid
+	return r.client.AddSchedule(r.ctx, r.here(), s)
 }
 
-func (k keeper) RemoveSchedule(id uint64) error {
-	all, err := k.Schedules()
+func (r controlled) RemoveSchedule(id uint64) error {
+	all, err := r.Schedules()
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(all, func(s client.Schedule) bool { return s.ID == id && k.isRootOr(s.UID) }) {
-		return k.client.RemoveSchedule(client.AsUser(k.ctx, k.caller.Uid), id)
+	if slices.ContainsFunc(all, func(s client.Schedule) bool { return s.ID == id && r.isRootOr(s.UID) }) {
+		return r.client.RemoveSchedule(client.AsUser(r.ctx, r.caller.Uid), id)
 	}
 	return syscall.EPERM
 }
 
-func (k keeper) Schedules() ([]client.Schedule, error) { return k.client.Schedules(k.ctx) }
+func (r controlled) Schedules() ([]client.Schedule, error) { return r.client.Schedules(r.ctx) }
 
-func (k keeper) Exclusive(sequences []uint64) ([]uint64, error) {
-	return k.client.Exclusive(k.ctx, sequences)
+func (r controlled) Exclusive(sequences []uint64) ([]uint64, error) {
+	return r.client.Exclusive(r.ctx, sequences)
 }
 
 // SetQuota is for root, and for the user of a mount that serves nobody else. The
 // timeline also demands that the mount has an administrator's credential.
-func (k keeper) SetQuota(bytes, files uint64) error {
-	if !k.isRootOr(uint32(os.Geteuid())) {
+func (r controlled) SetQuota(bytes, files uint64) error {
+	if !r.isRootOr(uint32(os.Geteuid())) {
 		return syscall.EPERM
 	}
-	return k.client.SetQuota(k.ctx, k.here(), bytes, files)
+	return r.client.SetQuota(r.ctx, r.here(), bytes, files)
 }
 
-func (k keeper) Quotas() ([]client.Quota, error) { return k.client.Quotas(k.ctx, k.node.id) }
+func (r controlled) Quotas() ([]client.Quota, error) { return r.client.Quotas(r.ctx, r.node.id) }
 
-func (k keeper) QuotasBelow(after uint64) ([]client.Quota, bool, error) {
-	return k.client.QuotasBelow(k.ctx, k.node.id, after)
+func (r controlled) QuotasBelow(after uint64) ([]client.Quota, bool, error) {
+	return r.client.QuotasBelow(r.ctx, r.node.id, after)
 }
 
 // List asks for what stat would.
-func (k keeper) List(after string, limit int) (client.Page, error) {
-	page, err := k.client.List(k.ctx, k.here(), after, limit, true)
-	if err == nil && !mayAccess(k.caller, page.Dir, fuse.X_OK) {
+func (r controlled) List(after string, limit int) (client.Page, error) {
+	page, err := r.client.List(r.ctx, r.here(), after, limit, true)
+	if err == nil && !mayAccess(r.caller, page.Dir, fuse.X_OK) {
 		return client.Page{}, syscall.EACCES
 	}
 	return page, err

@@ -11,15 +11,12 @@ import (
 	"github.com/realmfs/realmfs/internal/control"
 )
 
-// reviewer implements control.Reviewer, and checks the permissions.
-type reviewer struct{ *request }
+func (r controlled) UID() uint32 { return r.caller.Uid }
 
-func (r reviewer) UID() uint32 { return r.caller.Uid }
-
-func (r reviewer) at(name string) client.Place { return client.Place{Dir: r.node.id, Name: name} }
+func (r controlled) at(name string) client.Place { return client.Place{Dir: r.node.id, Name: name} }
 
 // dir returns the directory's attributes, if it is live and the caller has this access.
-func (r reviewer) dir(want uint32) (client.Attr, error) {
+func (r controlled) dir(want uint32) (client.Attr, error) {
 	if r.node.id.ReadOnly() {
 		return client.Attr{}, syscall.EROFS
 	}
@@ -30,14 +27,14 @@ func (r reviewer) dir(want uint32) (client.Attr, error) {
 	return attr, err
 }
 
-func (r reviewer) FindSnapshot(name string) (client.Snapshot, error) {
+func (r controlled) FindSnapshot(name string) (client.Snapshot, error) {
 	if _, err := r.dir(fuse.X_OK); err != nil {
 		return client.Snapshot{}, err
 	}
 	return r.client.FindSnapshot(r.ctx, client.Ref{Node: r.node.id}, name)
 }
 
-func (r reviewer) snapshot(sequence uint64) (client.Snapshot, error) {
+func (r controlled) snapshot(sequence uint64) (client.Snapshot, error) {
 	holders, err := r.client.Snapshots(r.ctx, client.Ref{Node: r.node.id})
 	if i := slices.IndexFunc(holders, func(s client.Snapshot) bool { return s.Sequence == sequence }); i >= 0 {
 		return holders[i], nil
@@ -47,7 +44,7 @@ func (r reviewer) snapshot(sequence uint64) (client.Snapshot, error) {
 	return client.Snapshot{}, err
 }
 
-func (r reviewer) Diff(name string, from, to uint64, progress func(uint64)) ([]client.Change, error) {
+func (r controlled) Diff(name string, from, to uint64, progress func(uint64)) ([]client.Change, error) {
 	if _, err := r.dir(fuse.X_OK); err != nil {
 		return nil, err
 	}
@@ -66,7 +63,7 @@ func (r reviewer) Diff(name string, from, to uint64, progress func(uint64)) ([]c
 }
 
 // Rollback takes more than the right to write, since it changes everyone's files.
-func (r reviewer) Rollback(name string, to uint64, progress func(uint64)) (client.Snapshot, error) {
+func (r controlled) Rollback(name string, to uint64, progress func(uint64)) (client.Snapshot, error) {
 	dir, err := r.dir(fuse.X_OK)
 	if err != nil {
 		return client.Snapshot{}, err
@@ -83,7 +80,7 @@ func (r reviewer) Rollback(name string, to uint64, progress func(uint64)) (clien
 
 // Offer asks for what reading the source through .snap would. The clone keeps all
 // owners and modes, so it shows nobody more than the snapshot does.
-func (r reviewer) Offer(name string, from uint64) (source control.Source, err error) {
+func (r controlled) Offer(name string, from uint64) (source control.Source, err error) {
 	if _, err := r.dir(fuse.X_OK); err != nil {
 		return source, err
 	}
@@ -97,7 +94,7 @@ func (r reviewer) Offer(name string, from uint64) (source control.Source, err er
 	return source, err
 }
 
-func (r reviewer) Clone(source control.Source, name string, progress func(uint64)) error {
+func (r controlled) Clone(source control.Source, name string, progress func(uint64)) error {
 	if _, err := r.dir(fuse.W_OK | fuse.X_OK); err != nil {
 		return err
 	}
@@ -108,7 +105,7 @@ func (r reviewer) Clone(source control.Source, name string, progress func(uint64
 // outdate makes the kernel ask again about all that it has cached below a directory,
 // so that a stat seldom lags behind this mount's own rollback. A directory that is
 // still there keeps its dentry, which may be somebody's working directory.
-func (r reviewer) outdate(top *node) {
+func (r controlled) outdate(top *node) {
 	r.forgetAttr(top)
 	for _, e := range r.table.followedBelow(top) {
 		if e.child.id.IsDir() {
