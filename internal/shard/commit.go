@@ -95,8 +95,7 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 	if err != nil {
 		return nil, err
 	}
-	ownDir := wire.LocalDirs && plan.Made != nil && len(plan.Moves) == 1 && u.deep(realm.Ino(plan.Moves[0].Parent))
-	if !plan.Local() && !ownDir {
+	if !plan.Local() {
 		return nil, errAcross
 	}
 	part := plan.Parts[u.id]
@@ -106,27 +105,11 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 	if made := plan.Made; made != nil {
 		u.totals.Serial++
 		made.Ino = uint64(realm.FileIno(u.id, u.totals.Serial))
-		if ownDir {
-			made.Ino = uint64(realm.DirIno(u.id, realm.Position(ownDirs+u.totals.Serial)))
-			plan.Moves[0].Dir = made.Ino
-			u.Move(plan.Moves[0])
-		}
 		if step.GetMake().Lease && made.Mode&syscall.S_IFMT == syscall.S_IFREG {
 			made.Writer = uint64(session)
 		}
 	}
 	return u.carryOut(session, part, plan.Made), nil
-}
-
-// ownDirs is above every position, so that a shard's own directories have new numbers.
-const ownDirs = 1 << 51
-
-// deep reports whether a directory's children would stay on its shard.
-func (u *update) deep(dir realm.Ino) bool {
-	for range 3 {
-		dir = u.Parent(dir, realm.Live)
-	}
-	return dir != 0
 }
 
 // localView is the live tree as far as one shard holds it.

@@ -52,7 +52,7 @@ func Crosses(step *pb.Step) bool {
 		return slices.ContainsFunc(op.Changes.GetFiles(), func(file *pb.FileChange) bool { return away(file.GetIno()) }) ||
 			slices.ContainsFunc(op.Changes.GetReleases(), away)
 	case *pb.Step_Make:
-		return op.Make.GetMode()&syscall.S_IFMT == syscall.S_IFDIR && !LocalDirs
+		return op.Make.GetMode()&syscall.S_IFMT == syscall.S_IFDIR
 	case *pb.Step_Remove:
 		return op.Remove.GetDir()
 	case *pb.Step_Link:
