@@ -60,7 +60,7 @@ func (l *leader) changedInodes(ctx context.Context, request *pb.ChangesRequest) 
 	if last != 0 {
 		reply.Resume = kv.Key(nil).Uint(uint64(last))
 	}
-	return reply, frozen.Close()
+	return reply, l.thaw(frozen)
 }
 
 func (l *leader) changedEntries(ctx context.Context, request *pb.ChangesRequest) (reply *pb.ChangedEntries, err error) {

@@ -36,5 +36,5 @@ func (l *leader) exclusive(ctx context.Context, request *pb.ExclusiveRequest) (*
 	m := l.machine
 	reply := records.Load(frozen, m.keys.records, m.id).Read(frozen).Exclusive(request, m.keys.orphans, exclusivePage)
 	reply.Position = position
-	return reply, frozen.Close()
+	return reply, l.thaw(frozen)
 }

@@ -248,11 +248,16 @@ func (l *leader) named(ctx context.Context, request *pb.NamedRequest) (*pb.Named
 		}
 		reply.Versions = append(reply.Versions, version)
 	}
+	return reply, l.thaw(frozen)
+}
+
+// thaw ends a read of a frozen state, and fails if that has outlasted the leadership.
+// A follower's state may be replaced, and that reaches even what is frozen.
+func (l *leader) thaw(frozen *pebble.Snapshot) error {
 	if err := frozen.Close(); err != nil || l.ctx.Err() == nil {
-		return reply, err
+		return err
 	}
-	// A follower's state may be replaced, and that reaches even what is frozen.
-	return nil, wire.Unavailable("the leader of shard %d has changed", l.machine.id)
+	return wire.Unavailable("the leader of shard %d has changed", l.machine.id)
 }
 
 func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *pb.ShardStatus, err error) {
@@ -293,5 +298,5 @@ func (l *leader) audit(ctx context.Context, _ *pb.AuditRequest) (*pb.AuditReply,
 	})
 	reply := records.Audit(frozen, l.machine.keys.records, l.machine.id)
 	reply.Position = position
-	return reply, frozen.Close()
+	return reply, l.thaw(frozen)
 }
