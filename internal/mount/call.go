@@ -60,44 +60,65 @@ func canInspectCallers() bool {
 	return os.Geteuid() == 0 || err != nil || bytes.HasPrefix(scope, []byte("0"))
 }
 
+// peekCall returns what procfs says of the thread at this instant, or nothing. It is
+// called under a directory's lock, where package os would add five system calls.
+func (t thread) peekCall() string {
+	fd, err := unix.Open(fmt.Sprintf("/proc/%d/syscall", t), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return ""
+	}
+	var line [256]byte // Nine numbers of 64 bits.
+	n, _ := unix.Read(fd, line[:])
+	_ = unix.Close(fd) // It was only read.
+	return string(line[:max(n, 0)])
+}
+
+// callLine is peekCall, once the thread has fallen asleep.
 func (t thread) callLine() string {
 	for range 1000 {
-		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", t))
-		if !bytes.HasPrefix(text, []byte("running")) { // It has yet to fall asleep.
-			return string(text)
+		if line := t.peekCall(); !strings.HasPrefix(line, "running") {
+			return line
 		}
 		time.Sleep(time.Millisecond)
 	}
 	return ""
 }
 
+// parseCall gives the number -1 if the line shows no system call.
+func parseCall(line string) (number int, arguments [6]uint64) {
+	words := strings.Fields(line)
+	if len(words) <= len(arguments) {
+		return -1, arguments
+	}
+	number, _ = strconv.Atoi(words[0])
+	for i := range arguments {
+		arguments[i], _ = strconv.ParseUint(words[1+i], 0, 64)
+	}
+	return number, arguments
+}
+
 func (t thread) systemCall() systemCall {
 	call := systemCall{line: t.callLine()}
-	words := strings.Fields(call.line)
-	if len(words) < 7 {
-		return call
-	}
-	number, _ := strconv.Atoi(words[0])
+	number, arguments := parseCall(call.line)
 	shape, ok := calls[number]
 	if !ok {
 		shape = oldCalls[number]
 	}
 	call.kind = shape.kind
 	for _, argument := range shape.paths {
-		address, _ := strconv.ParseInt(words[1+argument], 0, 64)
-		call.paths = append(call.paths, strings.Split(strings.TrimPrefix(path.Clean(t.readPath(address)), "/"), "/"))
+		call.paths = append(call.paths, strings.Split(strings.TrimPrefix(path.Clean(t.readPath(arguments[argument])), "/"), "/"))
 	}
 	return call
 }
 
-func (t thread) readPath(address int64) string {
+func (t thread) readPath(address uint64) string {
 	memory, err := os.Open(fmt.Sprintf("/proc/%d/mem", t))
 	if err != nil {
 		return ""
 	}
 	defer memory.Close()
 	path := make([]byte, unix.PathMax)
-	_, _ = memory.ReadAt(path, address) // It stops short at the end of a mapping.
+	_, _ = memory.ReadAt(path, int64(address)) // It stops short at the end of a mapping.
 	return unix.ByteSliceToString(path)
 }
 

@@ -1,9 +1,7 @@
 package mount
 
 import (
-	"fmt"
 	"path"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -39,23 +37,11 @@ func (r *request) precedesCreate(name string) bool {
 // createsExclusively returns the path if the thread is in such an open.
 func (t thread) createsExclusively() string {
 	const wanted = syscall.O_CREAT | syscall.O_EXCL
-	// This is under the directory's lock, and package os would add five system calls.
-	fd, err := unix.Open(fmt.Sprintf("/proc/%d/syscall", t), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
+	call, arguments := parseCall(t.peekCall())
+	if call != unix.SYS_OPENAT || arguments[2]&(wanted|unix.O_PATH) != wanted {
 		return ""
 	}
-	var line [128]byte
-	n, _ := unix.Read(fd, line[:])
-	_ = unix.Close(fd) // It was only read.
-	words := strings.Fields(string(line[:max(n, 0)]))
-	if len(words) < 4 || words[0] != strconv.Itoa(unix.SYS_OPENAT) {
-		return ""
-	}
-	address, _ := strconv.ParseInt(words[2], 0, 64)
-	if flags, _ := strconv.ParseUint(words[3], 0, 64); flags&(wanted|unix.O_PATH) != wanted {
-		return ""
-	}
-	return t.readPath(address)
+	return t.readPath(arguments[1])
 }
 
 // noteExclusive follows a create with O_EXCL. A name that was taken is looked up again
