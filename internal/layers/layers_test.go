@@ -27,7 +27,8 @@ var mayImport = map[string][]string{
 
 	// Servers reach the network only through what they are given, so that they
 	// also run in a simulation. They know nothing of the client.
-	"internal/replica":         nil,
+	"internal/replica":         {"internal/durable"},
+	"internal/durable":         nil,
 	"internal/kv":              nil,
 	"internal/placement/saved": {"internal/kv"},
 	"internal/schedule":        nil,
@@ -35,7 +36,7 @@ var mayImport = map[string][]string{
 	"internal/timeline":        {"internal/restore", "internal/compare", "internal/schedule", "internal/replica", "internal/kv", "internal/placement/saved"},
 	"internal/shard":           {"internal/replica", "internal/kv", "internal/placement/saved"},
 	"internal/meta":            {"internal/replica", "internal/timeline", "internal/shard"},
-	"internal/store":           nil,
+	"internal/store":           {"internal/durable"},
 
 	"internal/frames":  nil,
 	"internal/compare": nil,

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/realmfs/realmfs/internal/durable"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -99,7 +100,7 @@ func (g *Group) start(term uint64) (err error) {
 		PreVote:                   true,
 		ReadOnlyOption:            raft.ReadOnlySafe,
 		DisableProposalForwarding: true,
-		Logger:                    libraryLog{g.host.log.With("group", g.id)},
+		Logger:                    durable.Logger{Log: g.host.log.With("group", g.id)},
 	})
 	return err
 }

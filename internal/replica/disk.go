@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/realmfs/realmfs/internal/durable"
 	"github.com/realmfs/realmfs/internal/replica/scrub"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -102,7 +103,7 @@ func (d *disk) options(log *slog.Logger) *pebble.Options {
 		FS:                          d.fs,
 		FormatMajorVersion:          pebble.FormatNewest,
 		ErrorIfNotExists:            d.identity.Load().Cluster != 0,
-		Logger:                      libraryLog{log},
+		Logger:                      durable.Logger{Log: log},
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
 		EventListener: &pebble.EventListener{
@@ -156,26 +157,3 @@ func (d *disk) close() error {
 	close(d.identityTurn)
 	return errors.Join(d.state.Close(), d.log.Close())
 }
-
-// libraryLog is the logger of Pebble and of etcd raft. What they call fatal is
-// a broken invariant or a failed sync, and neither expects the call to return.
-type libraryLog struct{ log *slog.Logger }
-
-func (l libraryLog) printf(level slog.Level, format string, args []any) {
-	if ctx := context.Background(); l.log.Enabled(ctx, level) {
-		l.log.Log(ctx, level, fmt.Sprintf(format, args...))
-	}
-}
-
-func (l libraryLog) Debug(...any)                        {}
-func (l libraryLog) Debugf(string, ...any)               {}
-func (l libraryLog) Info(args ...any)                    { l.Infof("%s", fmt.Sprint(args...)) }
-func (l libraryLog) Infof(format string, args ...any)    { l.printf(slog.LevelDebug, format, args) }
-func (l libraryLog) Warning(args ...any)                 { l.Warningf("%s", fmt.Sprint(args...)) }
-func (l libraryLog) Warningf(format string, args ...any) { l.printf(slog.LevelWarn, format, args) }
-func (l libraryLog) Error(args ...any)                   { l.Errorf("%s", fmt.Sprint(args...)) }
-func (l libraryLog) Errorf(format string, args ...any)   { l.printf(slog.LevelError, format, args) }
-func (l libraryLog) Fatal(args ...any)                   { panic(fmt.Sprint(args...)) }
-func (l libraryLog) Fatalf(format string, args ...any)   { panic(fmt.Sprintf(format, args...)) }
-func (l libraryLog) Panic(args ...any)                   { l.Fatal(args...) }
-func (l libraryLog) Panicf(format string, args ...any)   { l.Fatalf(format, args...) }

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/realmfs/realmfs/internal/durable"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/replica/scrub"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -247,7 +248,7 @@ func TestOpenRefusesWhatIsNotItsOwn(t *testing.T) {
 			config.FS = c.copyDisk(0)
 			future := []byte{0, 0, 0, 99, '?'}
 			d := &disk{fs: scrub.Wrap(config.FS), dir: config.Dir + "/" + dataDir}
-			if err := d.writeFile(identityFile, binary.BigEndian.AppendUint32(future, crc32.ChecksumIEEE(future))); err != nil {
+			if err := durable.WriteFile(d.fs, d.dir, identityFile, binary.BigEndian.AppendUint32(future, crc32.ChecksumIEEE(future))); err != nil {
 				c.t.Fatal(err)
 			}
 		})

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/durable"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
@@ -138,7 +138,7 @@ func (d *disk) takeSeat(log *slog.Logger) error {
 	}
 	// The roster is stored, so after a crash this begins again.
 	if err := errors.Join(d.fs.RemoveAll(d.path("log")), d.fs.RemoveAll(d.path("state")), d.fs.RemoveAll(d.path(markFile)),
-		syncDir(d.fs, d.dir)); err != nil {
+		durable.SyncDir(d.fs, d.dir)); err != nil {
 		return err
 	}
 	return d.storeIdentity(&pb.MetaIdentity{Roster: old.Roster, Address: old.Address, Tenure: tenure, Blank: tenure != 0})
@@ -147,7 +147,7 @@ func (d *disk) takeSeat(log *slog.Logger) error {
 func (d *disk) storeIdentity(id *pb.MetaIdentity) error {
 	data, err := encodeIdentity(id)
 	if err == nil {
-		err = d.writeFile(identityFile, data)
+		err = durable.WriteFile(d.fs, d.dir, identityFile, data)
 	}
 	if err != nil {
 		return fmt.Errorf("writing the identity file: %w", err)
@@ -194,7 +194,7 @@ func (d *disk) meetRot(reason string) {
 // recordDamage returns ErrDamaged once the directory says so, whoever wrote that.
 func (d *disk) recordDamage(reason string) error {
 	if !d.condemned.Swap(true) {
-		d.unrecorded = d.writeFile(damagedFile, []byte(reason))
+		d.unrecorded = durable.WriteFile(d.fs, d.dir, damagedFile, []byte(reason))
 		close(d.recorded)
 	}
 	if <-d.recorded; d.unrecorded != nil {
@@ -220,7 +220,7 @@ func setAside(config Config, reason error) error {
 		if err := files.Rename(files.PathJoin(config.Dir, dataDir), aside); err != nil {
 			return err
 		}
-		return syncDir(files, config.Dir)
+		return durable.SyncDir(files, config.Dir)
 	}
 }
 
@@ -256,15 +256,7 @@ func makeDir(files vfs.FS, dir string) error {
 	if err := files.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return syncDir(files, parent)
-}
-
-func syncDir(files vfs.FS, dir string) error {
-	file, err := files.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return durable.SyncDir(files, parent)
 }
 
 func (d *disk) readFile(name string) ([]byte, error) {
@@ -274,21 +266,4 @@ func (d *disk) readFile(name string) ([]byte, error) {
 	}
 	data, err := io.ReadAll(io.LimitReader(file, maxFileBytes))
 	return data, errors.Join(err, file.Close())
-}
-
-// writeFile replaces a file, whole or not at all.
-func (d *disk) writeFile(name string, data []byte) error {
-	temporary := d.path(name + ".new")
-	file, err := d.fs.Create(temporary, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(bytes.Clone(data)) // A vfs.File may scribble on what it is given.
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := d.fs.Rename(temporary, d.path(name)); err != nil {
-		return err
-	}
-	return syncDir(d.fs, d.dir)
 }

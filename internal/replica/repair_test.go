@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/realmfs/realmfs/internal/durable"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -47,7 +48,7 @@ func TestR15TwoRottenLogsDoNotAgreeOnAShorterOne(t *testing.T) {
 		"the last write": {3 * restAfter, func(c *cluster, m int) { c.rot(m, "log/*.log", 0.999) }},
 		// Rot in the manifest can do this, though it mostly leaves plainer traces.
 		"a lost table": {0, func(c *cluster, m int) {
-			db, err := pebble.Open("/data/meta/raft/log", &pebble.Options{FS: c.disks[m], Logger: libraryLog{slog.New(slog.DiscardHandler)}})
+			db, err := pebble.Open("/data/meta/raft/log", &pebble.Options{FS: c.disks[m], Logger: durable.Logger{Log: slog.New(slog.DiscardHandler)}})
 			if err != nil {
 				c.t.Fatal(err)
 			}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/durable"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -69,7 +70,7 @@ func (d *disk) proveSynced() (stamp, error) {
 	data, err := d.readFile(markFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		mark := stamp{salt: nonce()}
-		return mark, d.writeFile(markFile, mark.encode())
+		return mark, durable.WriteFile(d.fs, d.dir, markFile, mark.encode())
 	} else if err != nil {
 		return stamp{}, err
 	}
@@ -98,7 +99,7 @@ func (d *disk) proveSynced() (stamp, error) {
 		}
 	}
 	if mark.number > marked {
-		err = d.writeFile(markFile, mark.encode())
+		err = durable.WriteFile(d.fs, d.dir, markFile, mark.encode())
 	}
 	return mark, err
 }
@@ -134,7 +135,7 @@ func (h *Host) checkShape() error {
 }
 
 func (d *disk) writeMark(synced uint64) error {
-	return d.writeFile(markFile, stamp{salt: d.opened.salt, number: synced}.encode())
+	return durable.WriteFile(d.fs, d.dir, markFile, stamp{salt: d.opened.salt, number: synced}.encode())
 }
 
 // keepMark lets the mark file follow the log.

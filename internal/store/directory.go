@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/realmfs/realmfs/internal/durable"
 	"github.com/realmfs/realmfs/internal/store/engine"
 )
 
@@ -139,7 +140,7 @@ func (d *directory) claim(cluster uint64, log *slog.Logger) error {
 	}
 	// The directory itself, and those above it, may be new too.
 	for path := d.path; ; path = d.fs.PathDir(path) {
-		if err := engine.SyncDir(d.fs, path); err != nil && path == d.path {
+		if err := durable.SyncDir(d.fs, path); err != nil && path == d.path {
 			return err
 		} else if path == d.fs.PathDir(path) {
 			break
@@ -158,17 +159,8 @@ func (d *directory) setStore(id uint32) error {
 }
 
 func (d *directory) writeStamp(s stamp) error {
-	temporary := d.fs.PathJoin(d.path, stampFile+".new")
 	for _, name := range []string{stampFile, stampCopy} {
-		file, err := d.fs.Create(temporary, vfs.WriteCategoryUnspecified)
-		if err == nil {
-			_, err = file.Write(s.encode())
-			err = errors.Join(err, file.Sync(), file.Close())
-		}
-		if err == nil {
-			err = errors.Join(d.fs.Rename(temporary, d.fs.PathJoin(d.path, name)), engine.SyncDir(d.fs, d.path))
-		}
-		if err != nil {
+		if err := durable.WriteFile(d.fs, d.path, name, s.encode()); err != nil {
 			return fmt.Errorf("stamping %s: %w", d.path, err)
 		}
 	}

@@ -199,12 +199,3 @@ func (e *Engine) path(name string) string { return e.config.FS.PathJoin(e.config
 func (e *Engine) segmentPath(id segmentID) string {
 	return e.config.FS.PathJoin(e.config.Dir, segmentsDir, fmt.Sprintf("%08x.seg", id))
 }
-
-// SyncDir makes a directory's entries durable.
-func SyncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/realmfs/realmfs/internal/durable"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
@@ -71,7 +72,7 @@ func TestPowerCutAtEveryStep(t *testing.T) {
 		cuts := make(chan cut, 1000)
 		r = newRig(t, injecting(disk, func(kind, _ string) error {
 			if recording.Load() && (kind == "sync segment" || kind == "remove segment" || kind == "write segment") {
-				must(t, SyncDir(disk, segmentsDir)) // Removals may reach the disk unasked.
+				must(t, durable.SyncDir(disk, segmentsDir)) // Removals may reach the disk unasked.
 				for _, percent := range []int{0, 60} {
 					c := cut{disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: r.random}), map[ID][]byte{}}
 					for id, data := range r.model {

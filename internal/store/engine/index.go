@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/realmfs/realmfs/internal/durable"
 )
 
 func (e *Engine) openIndex() error {
@@ -21,7 +22,7 @@ func (e *Engine) openIndex() error {
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
 		MaxManifestFileSize:         256 << 10,
-		Logger:                      indexLogger{e.config.Log},
+		Logger:                      durable.Logger{Log: e.config.Log.With("part", "index")},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { _ = e.indexFailed(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = e.damagedIndex(info.Details) },
@@ -101,19 +102,4 @@ func (e *Engine) scan(lower, upper []byte, visit func(key, value []byte) (bool, 
 		}
 	}
 	return e.indexFailed(errors.Join(err, iter.Close()))
-}
-
-type indexLogger struct{ log *slog.Logger }
-
-func (l indexLogger) Infof(format string, args ...any) {
-	l.log.Debug("index", "says", fmt.Sprintf(format, args...))
-}
-
-func (l indexLogger) Errorf(format string, args ...any) {
-	l.log.Error("index", "says", fmt.Sprintf(format, args...))
-}
-
-// Fatalf may not return: pebble calls it when it cannot tell what is on the disk.
-func (indexLogger) Fatalf(format string, args ...any) {
-	panic("the store's index failed: " + fmt.Sprintf(format, args...))
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/realmfs/realmfs/internal/durable"
 )
 
 const (
@@ -265,7 +267,7 @@ func (e *Engine) startSegment() (err error) {
 	e.mu.Lock()
 	e.segments[id] = &segment{size: spare.size, changed: time.Now()}
 	e.mu.Unlock()
-	if err := SyncDir(fs, e.path(segmentsDir)); err != nil {
+	if err := durable.SyncDir(fs, e.path(segmentsDir)); err != nil {
 		e.fail(fmt.Errorf("syncing %s: %w", e.path(segmentsDir), err))
 		return e.err()
 	}

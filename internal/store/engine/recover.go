@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/realmfs/realmfs/internal/durable"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
@@ -25,7 +26,7 @@ func (e *Engine) recover() (err error) {
 		return err
 	}
 	// A process that was killed may have left entries that are not durable yet.
-	if err := errors.Join(SyncDir(e.config.FS, e.path(segmentsDir)), SyncDir(e.config.FS, e.config.Dir)); err != nil {
+	if err := errors.Join(durable.SyncDir(e.config.FS, e.path(segmentsDir)), durable.SyncDir(e.config.FS, e.config.Dir)); err != nil {
 		return err
 	}
 	from, cut := e.head.next, false
