@@ -65,7 +65,7 @@ type Client struct {
 
 	position atomic.Uint64 // The furthest that any server has told of (R3).
 	limited  atomic.Bool   // The cluster has had a quota.
-	holding  atomic.Int32  // len(holds), for Returned.
+	tied     atomic.Int32  // len(ties), for Returned.
 
 	// mu guards the fields below, and every session, inode, change and File. The
 	// unexported methods that take no context expect it held.
@@ -77,11 +77,11 @@ type Client struct {
 	space    Space
 	saves    []byte // For the next heartbeat.
 	counters Counters
-	changed  signal // The session, the backlog or the holds have changed.
+	changed  signal // The session, the backlog or the ties have changed.
 	ticks    uint64 // See stamp.
 	backlog  backlog
 	waiters  waiters
-	holds    map[*File]*hold
+	ties     map[*File]*tie
 	silent   map[*File]bool // Handles that lost a write and have yet to say so.
 
 	wholeFiles int // See wholeStreak.
@@ -105,7 +105,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		config: config, cache: cache.New(config.CacheBytes),
 		poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
 		backlog: backlog{window: initialWindow},
-		holds:   map[*File]*hold{}, silent: map[*File]bool{},
+		ties:    map[*File]*tie{}, silent: map[*File]bool{},
 		inodes: map[Node]*inode{}, names: map[name]named{}, snapshots: map[uint64]time.Time{},
 		interests: map[realm.Shard]*interest{},
 	}
@@ -149,8 +149,8 @@ func (c *Client) Close(ctx context.Context) error {
 	}
 	c.closed = true
 	c.changed.raise()
-	for f := range c.holds {
-		c.endHold(f)
+	for f := range c.ties {
+		c.endTie(f)
 	}
 	err := interrupted(ctx)
 	if err == nil {

@@ -78,7 +78,7 @@ func (c *Client) answered(s *session, batch []*entry, request *pb.CommitRequest,
 	c.counters.Steps += uint64(len(outcomes))
 	s.queue = slices.DeleteFunc(s.queue, func(e *entry) bool { return e.over })
 	if err == nil {
-		s.passMarks()
+		s.passWaypoints()
 		c.changed.raise()
 	}
 	// The rest stay offered meanwhile, which keeps them from being sent again.

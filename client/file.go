@@ -205,7 +205,7 @@ func (f *File) confirm(ctx context.Context, done bool) error {
 	if done && !f.closed && n.writers == 1 && n.lease.state == held {
 		n.lease.yield = true
 	}
-	c.endHold(f)
+	c.endTie(f)
 	if err := f.check(); err != nil {
 		return err
 	}
@@ -270,7 +270,7 @@ func (f *File) drop() {
 		n.writers--
 	}
 	n.unfinished = n.unfinished && n.writers > 0
-	c.endHold(f)
+	c.endTie(f)
 	c.reported(f)
 	c.review(n)
 	c.track(n)

@@ -90,7 +90,7 @@ func (c *Client) review(n *inode) {
 	if l.state != held || !l.used && l.waiters > 0 || !l.yield && n.writers > 0 {
 		return
 	}
-	for f := range c.holds {
+	for f := range c.ties {
 		if f.inode == n {
 			return
 		}

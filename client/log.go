@@ -57,7 +57,7 @@ type change struct {
 }
 
 // entry is an element of the log: changes to contents with lease releases, or an
-// operation with a step of its own, or a mark, which has neither.
+// operation with a step of its own, or a waypoint, which has neither.
 type entry struct {
 	shard    realm.Shard
 	changes  []*change
@@ -144,7 +144,7 @@ func (c *Client) cutIfLong(s *session) {
 
 // cut ends the open stretch, as soon as that would split no write().
 func (c *Client) cut(s *session) {
-	if s.open.cutWanted = true; len(c.holds) > 0 || s.ended {
+	if s.open.cutWanted = true; len(c.ties) > 0 || s.ended {
 		return
 	}
 	open := s.open
@@ -167,7 +167,7 @@ func (c *Client) cut(s *session) {
 		s.addRelease(first, n)
 	}
 	s.queue = append(s.queue, open.blocked...)
-	s.passMarks()
+	s.passWaypoints()
 	c.dispatch(s)
 	c.changed.raise()
 }
@@ -185,8 +185,8 @@ func (s *session) addRelease(first int, n *inode) {
 	s.queue = append(s.queue, &entry{shard: shard, releases: []*inode{n}, bytes: recordBytes})
 }
 
-// passMarks completes the marks that have nothing ahead of them to wait for.
-func (s *session) passMarks() {
+// passWaypoints completes the waypoints that have nothing ahead of them to wait for.
+func (s *session) passWaypoints() {
 	blocked := false
 	s.queue = slices.DeleteFunc(s.queue, func(e *entry) bool {
 		if blocked = blocked || e.ordered(); blocked || e.shard != 0 {

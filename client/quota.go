@@ -174,10 +174,10 @@ func (c *Client) askRoom(ctx context.Context, s *session, n *inode, fresh bool) 
 }
 
 // prepareToGrow is prepare for a change that leaves the file with the given size.
-func (f *File) prepareToGrow(ctx context.Context, mayHold bool, size func(now uint64) uint64) (*session, error) {
+func (f *File) prepareToGrow(ctx context.Context, mayTie bool, size func(now uint64) uint64) (*session, error) {
 	c, n := f.client, f.inode
 	for asked := false; ; asked = true {
-		s, err := f.prepare(ctx, mayHold)
+		s, err := f.prepare(ctx, mayTie)
 		if err != nil || len(n.quotas) == 0 || s.fits(n, size(n.size())) {
 			return s, err
 		} else if asked {
@@ -187,7 +187,7 @@ func (f *File) prepareToGrow(ctx context.Context, mayHold bool, size func(now ui
 		// stretch is left as it is, since a cut might split a write().
 		drained := &entry{done: make(chan struct{})}
 		s.queue = append(s.queue, drained)
-		s.passMarks()
+		s.passWaypoints()
 		if err := c.await(ctx, drained.done); err != nil {
 			return nil, err
 		}

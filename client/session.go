@@ -245,8 +245,8 @@ func (c *Client) abandon(s *session) {
 	if s.tender != nil {
 		s.tender.Stop()
 	}
-	for f := range c.holds {
-		c.endHold(f)
+	for f := range c.ties {
+		c.endTie(f)
 	}
 	failure := errAgain
 	for _, n := range c.inodes {

@@ -41,7 +41,7 @@ func (f *File) giveWay(ctx context.Context, bytes int) {
 	c, before := f.client, f.unconfirmed
 	f.unconfirmed += int64(bytes)
 	// Those who wait may be waiting for the end of this very write().
-	if before < streamBytes || before/realm.ObjectSize == f.unconfirmed/realm.ObjectSize || c.holds[f] != nil {
+	if before < streamBytes || before/realm.ObjectSize == f.unconfirmed/realm.ObjectSize || c.ties[f] != nil {
 		return
 	}
 	for start := time.Now(); c.waiters.about() && time.Since(start) < maxGiveWay && ctx.Err() == nil; {

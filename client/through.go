@@ -42,7 +42,7 @@ func (f *File) noteWrites() {
 func (f *File) seemsWhole() bool {
 	c, n := f.client, f.inode
 	crowded := c.waiters.count > 0 || time.Since(c.waiters.met) < crowdedFor
-	return c.wholeFiles == wholeStreak && crowded && len(c.holds) == 0 &&
+	return c.wholeFiles == wholeStreak && crowded && len(c.ties) == 0 &&
 		f.created && f.writes == 1 && !f.synchronous &&
 		n.writers == 1 && len(n.changes) == 1 && n.size() < realm.ObjectSize
 }

@@ -14,8 +14,8 @@ const (
 	// MaxWholeWrite is the longest write, or run of continued writes, that is sure
 	// to be committed, and so to be in a snapshot, whole or not at all.
 	MaxWholeWrite = 32 << 20
-	// holdFor is the silence after which a continuation clearly won't come.
-	holdFor = 100 * time.Millisecond
+	// tieFor is the silence after which a continuation clearly won't come.
+	tieFor = 100 * time.Millisecond
 	// smallWrite is the size below which writes share buffers.
 	smallWrite = 32 << 10
 )
@@ -40,8 +40,8 @@ func (w *Write) sizeAfter(size uint64) uint64 {
 	return max(size, uint64(w.Offset)+uint64(len(w.Data)))
 }
 
-// hold keeps the log from being cut inside a write().
-type hold struct {
+// tie keeps the log from being cut inside a write().
+type tie struct {
 	caller uint64
 	next   uint64 // Where the continuation would start.
 	bytes  int
@@ -97,10 +97,10 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer c.review(n)
-	if h := c.holds[f]; h != nil && (h.caller != w.Caller || !w.Append && h.next != uint64(w.Offset)) {
-		c.endHold(f)
-	} else if h != nil {
-		h.busy = true
+	if t := c.ties[f]; t != nil && (t.caller != w.Caller || !w.Append && t.next != uint64(w.Offset)) {
+		c.endTie(f)
+	} else if t != nil {
+		t.busy = true
 	}
 	f.giveWay(ctx, len(w.Data))
 	s, err := f.prepareToGrow(ctx, w.More, w.sizeAfter)
@@ -116,17 +116,17 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	default:
 		c.record(s, f, offset, w.Data, pieces)
 		if w.More {
-			c.extendHold(f, w.Caller, offset, len(w.Data))
+			c.extendTie(f, w.Caller, offset, len(w.Data))
 		}
 		if f.seemsWhole() {
 			return offset, f.writeThrough(ctx, s)
 		}
 		c.cutIfLong(s)
-		if h := c.holds[f]; w.More && h.bytes < MaxWholeWrite {
+		if t := c.ties[f]; w.More && t.bytes < MaxWholeWrite {
 			return offset, nil
 		}
 	}
-	c.endHold(f)
+	c.endTie(f)
 	return offset, err
 }
 
@@ -153,7 +153,7 @@ func (c *Client) record(s *session, f *File, offset uint64, data []byte, pieces 
 
 // prepare waits, with Client.mu held, until the handle may log a change: there is
 // a session, room in the backlog, and the lease, in that order.
-func (f *File) prepare(ctx context.Context, mayHold bool) (*session, error) {
+func (f *File) prepare(ctx context.Context, mayTie bool) (*session, error) {
 	c, n := f.client, f.inode
 	if !f.writable {
 		return nil, syscall.EBADF
@@ -169,7 +169,7 @@ func (f *File) prepare(ctx context.Context, mayHold bool) (*session, error) {
 		case err != nil:
 		case n.record.Voided > f.opened:
 			err = errVoided
-		case !admitted && !c.hasRoom(s, f, mayHold):
+		case !admitted && !c.hasRoom(s, f, mayTie):
 			err = c.await(ctx, c.changed.next())
 		case n.lease.state == held:
 			return s, nil
@@ -183,11 +183,11 @@ func (f *File) prepare(ctx context.Context, mayHold bool) (*session, error) {
 	}
 }
 
-func (c *Client) hasRoom(s *session, f *File, mayHold bool) bool {
-	// Holds that overlap could put off a cut for ever, so new ones wait for it.
-	full := c.backlog.dirty >= c.config.DirtyBytes || s.open.cutWanted && (mayHold || s.open.cost >= maxStretchCost)
+func (c *Client) hasRoom(s *session, f *File, mayTie bool) bool {
+	// Ties that overlap could put off a cut for ever, so new ones wait for it.
+	full := c.backlog.dirty >= c.config.DirtyBytes || s.open.cutWanted && (mayTie || s.open.cost >= maxStretchCost)
 	// A continuation must not wait for a commit, which waits for it.
-	if full && c.holds[f] == nil {
+	if full && c.ties[f] == nil {
 		return false
 	}
 	// The window holds back the files that fill it, not a frame beside them.
@@ -208,7 +208,7 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	c := f.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.endHold(f)
+	c.endTie(f)
 	s, err := f.prepareToGrow(ctx, false, func(uint64) uint64 { return size })
 	if err == nil && (mayShorten || size > f.inode.size()) {
 		was, ch := f.inode.size(), c.change(s, f)
@@ -228,44 +228,44 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	return err
 }
 
-func (c *Client) extendHold(f *File, caller, offset uint64, length int) {
-	h := c.holds[f]
-	if h == nil {
-		h = &hold{caller: caller}
-		h.timer = time.AfterFunc(holdFor, func() { c.expireHold(f, h) })
-		c.holds[f] = h
-		c.holding.Add(1)
+func (c *Client) extendTie(f *File, caller, offset uint64, length int) {
+	t := c.ties[f]
+	if t == nil {
+		t = &tie{caller: caller}
+		t.timer = time.AfterFunc(tieFor, func() { c.expireTie(f, t) })
+		c.ties[f] = t
+		c.tied.Add(1)
 	}
-	h.next, h.bytes = offset+uint64(length), h.bytes+length
-	h.due, h.busy = time.Now().Add(holdFor), false
+	t.next, t.bytes = offset+uint64(length), t.bytes+length
+	t.due, t.busy = time.Now().Add(tieFor), false
 }
 
-// expireHold takes Client.mu.
-func (c *Client) expireHold(f *File, h *hold) {
+// expireTie takes Client.mu.
+func (c *Client) expireTie(f *File, t *tie) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch late := time.Since(h.due); {
-	case c.holds[f] != h:
+	switch late := time.Since(t.due); {
+	case c.ties[f] != t:
 	case late < 0:
-		h.timer.Reset(-late)
-	case h.busy || late > holdFor/4:
+		t.timer.Reset(-late)
+	case t.busy || late > tieFor/4:
 		// If this process was held up, the continuation may be waiting to be read.
-		h.due = time.Now().Add(holdFor)
-		h.timer.Reset(holdFor)
+		t.due = time.Now().Add(tieFor)
+		t.timer.Reset(tieFor)
 	default:
-		c.endHold(f)
+		c.endTie(f)
 	}
 }
 
-// endHold lets a handle's last write be committed.
-func (c *Client) endHold(f *File) {
-	h := c.holds[f]
-	if h == nil {
+// endTie lets a handle's last write be committed.
+func (c *Client) endTie(f *File) {
+	t := c.ties[f]
+	if t == nil {
 		return
 	}
-	h.timer.Stop()
-	delete(c.holds, f)
-	c.holding.Add(-1)
+	t.timer.Stop()
+	delete(c.ties, f)
+	c.tied.Add(-1)
 	if s := c.session; !s.ended {
 		if c.review(f.inode); s.open.cutWanted {
 			c.cut(s)
@@ -276,14 +276,14 @@ func (c *Client) endHold(f *File) {
 // Returned tells the client that a thread's write() is over, since the thread has
 // asked for something else. It costs nearly nothing while no write may continue.
 func (c *Client) Returned(caller uint64) {
-	if c.holding.Load() == 0 {
+	if c.tied.Load() == 0 {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for f, h := range c.holds {
-		if h.caller == caller {
-			c.endHold(f)
+	for f, t := range c.ties {
+		if t.caller == caller {
+			c.endTie(f)
 		}
 	}
 }
