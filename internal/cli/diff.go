@@ -73,41 +73,24 @@ func diff(cmd *cobra.Command, subject control.Subject, from, to uint64) ([]clien
 
 // printChanges folds frames, prints so many lines at most, and then the totals.
 func printChanges(out io.Writer, changes []client.Change, limit int, verb func(client.ChangeKind) string) {
-	type line struct{ text, verb string }
-	var lines []line
-	var totals []string
-	for _, kind := range []client.ChangeKind{client.Added, client.Changed, client.Removed, client.Renamed} {
-		var paths []string
-		count := 0
-		for _, change := range changes {
-			if change.Kind != kind {
-				continue
-			}
-			if count++; change.Dir {
-				change.Path, change.From = change.Path+"/", change.From+"/"
-			}
-			if kind == client.Renamed {
-				lines = append(lines, line{printable(change.From) + " -> " + printable(change.Path), verb(kind)})
-			} else {
-				paths = append(paths, change.Path)
-			}
-		}
-		for _, run := range frames.Fold(paths) {
-			if run.Text = printable(run.Text); run.Count > 1 {
-				run.Text += fmt.Sprintf("  (%d frames)", run.Count)
-			}
-			lines = append(lines, line{run.Text, verb(kind)})
-		}
-		if count > 0 {
-			totals = append(totals, fmt.Sprint(count, " ", verb(kind)))
+	lines, counts := frames.FoldChanges(changes, func(from, to string) string { return printable(from) + " -> " + printable(to) })
+	for i, l := range lines {
+		if lines[i].Text = printable(l.Text); l.Count > 1 {
+			lines[i].Text += fmt.Sprintf("  (%d frames)", l.Count)
 		}
 	}
-	slices.SortStableFunc(lines, func(a, b line) int { return cmp.Compare(a.text, b.text) })
+	slices.SortStableFunc(lines, func(a, b frames.Line) int { return cmp.Compare(a.Text, b.Text) })
 	for _, l := range lines[:min(len(lines), limit)] {
-		fmt.Fprintf(out, "%-9s %s\n", l.verb, l.text)
+		fmt.Fprintf(out, "%-9s %s\n", verb(l.Kind), l.Text)
 	}
 	if len(lines) > limit {
 		fmt.Fprintf(out, "and %d more lines; see 'realmfs snapshot diff'\n", len(lines)-limit)
+	}
+	var totals []string
+	for _, kind := range []client.ChangeKind{client.Added, client.Changed, client.Removed, client.Renamed} {
+		if counts[kind] > 0 {
+			totals = append(totals, fmt.Sprint(counts[kind], " ", verb(kind)))
+		}
 	}
 	fmt.Fprintln(out, cmp.Or(strings.Join(totals, ", "), "No changes")+".")
 }

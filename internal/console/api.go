@@ -182,21 +182,10 @@ func diff(ctx context.Context, s subject) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	lines, paths, totals := []diffLine{}, map[client.ChangeKind][]string{}, map[client.ChangeKind]int{}
-	for _, change := range changes {
-		if totals[change.Kind]++; change.Dir {
-			change.Path, change.From = change.Path+"/", change.From+"/"
-		}
-		if change.Kind == client.Renamed {
-			lines = append(lines, diffLine{change.Kind, change.From + " → " + change.Path, 1})
-		} else {
-			paths[change.Kind] = append(paths[change.Kind], change.Path)
-		}
-	}
-	for kind, unfolded := range paths {
-		for _, run := range frames.Fold(unfolded) {
-			lines = append(lines, diffLine{kind, run.Text, run.Count})
-		}
+	folded, totals := frames.FoldChanges(changes, func(from, to string) string { return from + " → " + to })
+	lines := make([]diffLine, len(folded))
+	for i, l := range folded {
+		lines[i] = diffLine{l.Kind, l.Text, l.Count}
 	}
 	slices.SortFunc(lines, func(a, b diffLine) int { return cmp.Or(cmp.Compare(a.Text, b.Text), cmp.Compare(a.Kind, b.Kind)) })
 	shown := min(len(lines), maxDiffLines)

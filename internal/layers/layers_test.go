@@ -38,7 +38,7 @@ var mayImport = map[string][]string{
 	"internal/meta":            {"internal/replica", "internal/timeline", "internal/shard"},
 	"internal/store":           {"internal/durable"},
 
-	"internal/frames":  nil,
+	"internal/frames":  {"internal/compare"},
 	"internal/compare": nil,
 	"client":           {"internal/compare", "internal/schedule", "internal/wire/transport"},
 	"internal/control": {"client", "internal/frames"},
