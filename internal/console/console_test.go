@@ -163,6 +163,29 @@ func testReview(t *testing.T, b *browser, fs *client.FS) {
 	b.await("#frees", "6 B")
 }
 
+// awaitSaves keeps saving, since the timeline may change leaders at any time, and a
+// new one has heard of no earlier save.
+func awaitSaves(t *testing.T, b *browser, fs *client.FS) {
+	var saving sync.WaitGroup
+	done := make(chan struct{})
+	defer saving.Wait()
+	defer close(done)
+	saving.Go(func() {
+		for {
+			if err := fs.WriteFile(t.Context(), "/saved", []byte("pixels")); err != nil {
+				t.Error(err)
+				return
+			}
+			select {
+			case <-done:
+				return
+			case <-time.After(time.Second):
+			}
+		}
+	})
+	b.await("#saves-brief", "p99")
+}
+
 func testScale(t *testing.T, b *browser, fs *client.FS) {
 	var taking errgroup.Group
 	taking.SetLimit(64)
@@ -191,7 +214,7 @@ func testScale(t *testing.T, b *browser, fs *client.FS) {
 	b.click("#tab-cluster")
 	b.await("#figures", "599 of 600")
 	b.await("#problems", "store.417")
-	b.await("#saves-brief", "p99")
+	awaitSaves(t, b, fs)
 	b.click("#stores .silent[title='store.417']")
 	b.await("#store", "store.417")
 	b.photograph("many-stores")
