@@ -63,6 +63,8 @@ The stream pays for it, while there are saves. The first change was not measured
 
 ## What we left
 
+[A later round](small-files-and-the-tail.md) took up the monitor, the lookup and the one directory.
+
 - GOMAXPROCS of 2 or 4, and GOGC of 400, changed no call's median.
 - Go's system monitor is 37% of a mount's CPU on the main job. It polls every 20 µs after each blocking
   read of /dev/fuse. It is on no save's path, and avoiding it takes a FUSE loop of our own.

@@ -10,9 +10,9 @@ import (
 
 const (
 	sysmonSlack = time.Millisecond
-	// With fewer processors than this, a goroutine may have to wait until the monitor
-	// has taken one from a thread that is in a system call.
-	sysmonMinProcs = 8
+	// A thread that blocks keeps its processor until the monitor takes it, and 17 of a
+	// mount's may wait for the kernel. Only with this many are some sure to be left.
+	sysmonMinProcs = 24
 )
 
 // calmSysmon lets the kernel wake Go's monitor thread late. After each blocking system
