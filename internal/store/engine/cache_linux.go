@@ -24,6 +24,12 @@ func forgetCache(file vfs.File) {
 	}
 }
 
+// shorten reports whether it could cut a file down to a size.
+func shorten(file vfs.File, size int64) bool {
+	fd := file.Fd()
+	return fd != vfs.InvalidFd && unix.Ftruncate(int(fd), size) == nil
+}
+
 // allocated returns what a file takes on the disk, past its end too, or 0.
 func allocated(info fs.FileInfo) int64 {
 	if stat, ok := info.Sys().(*syscall.Stat_t); ok {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -27,6 +29,9 @@ const (
 	maxSpares = 8
 	// sparesFor is how much writing, at the present rate, the spares should last for.
 	sparesFor = 2 * time.Second
+	// While clients write, space goes back so much at a time, with a rest that is so
+	// many times as long as that took.
+	whittleBytes, whittleRest, maxWhittleRest = 2 << 20, 8, 10 * time.Millisecond
 )
 
 // keeper is the state of Run.
@@ -105,7 +110,7 @@ func (e *Engine) tend(ctx context.Context) (compacted bool, err error) {
 		}
 		k.checkpointed, k.changes, k.written = time.Now(), plan.changes, written
 	}
-	if err := e.remove(plan.dead); err != nil {
+	if err := e.remove(ctx, plan.dead); err != nil {
 		return false, err
 	}
 	if plan.drops-k.drops > max(plan.versions, 1000) && !e.wroteWithin(settleFor) {
@@ -164,24 +169,50 @@ func (e *Engine) survey(full bool) chores {
 }
 
 // remove gives up segments that the durable index does not need.
-func (e *Engine) remove(dead []segmentID) error {
+func (e *Engine) remove(ctx context.Context, dead []segmentID) error {
 	e.mu.Lock()
 	for _, id := range dead {
 		e.keeper.addSpare(spare{id, e.segments[id].size})
 		delete(e.segments, id)
 	}
 	e.mu.Unlock()
-	for keep := e.sparesWanted(); ; {
+	// The rest wait for the next turn, so that much to remove holds up no other chore.
+	for keep, start := e.sparesWanted(), time.Now(); time.Since(start) < tendEvery; {
 		s, ok := e.keeper.takeSpareBeyond(keep)
 		if !ok {
-			return nil
+			break
 		}
+		s = e.whittle(ctx, s)
 		if err := e.config.FS.Remove(e.segmentPath(s.id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			e.keeper.addSpare(s)
 			return err
 		}
 		e.space.took(-s.size)
 	}
+	return nil
+}
+
+// whittle shortens a spare in steps while clients write. A disk that is told of
+// freed blocks may sync nothing meanwhile, which for a whole segment is 10 ms or more.
+func (e *Engine) whittle(ctx context.Context, s spare) spare {
+	if !e.Busy() {
+		return s
+	}
+	file, err := e.config.FS.OpenReadWrite(e.segmentPath(s.id), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return s // Removing it will tell what is wrong.
+	}
+	defer file.Close()
+	for s.size > whittleBytes && e.Busy() && !e.Full() && ctx.Err() == nil {
+		start := time.Now()
+		if !shorten(file, s.size-whittleBytes) {
+			break
+		}
+		s.size -= whittleBytes
+		e.space.took(-whittleBytes)
+		_ = wire.Sleep(ctx, min(whittleRest*time.Since(start), maxWhittleRest))
+	}
+	return s
 }
 
 func (e *Engine) sparesWanted() int {
