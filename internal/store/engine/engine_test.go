@@ -457,3 +457,28 @@ func TestABatchOfLargeAndSmallRecordsCanBeReplayed(t *testing.T) {
 	r.open()
 	r.check()
 }
+
+func TestASpareThatWasPartlyGivenBackHarmsNoRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, vfs.Default, t.TempDir(), 512<<20)
+		for range 8 { // Fills the first segment.
+			r.drop(r.create(realm.ObjectSize))
+		}
+		r.create(10)
+		must(t, r.checkpoint(t.Context()))
+		whole, before := spare{1, r.segments[1].size}, r.space.segments
+		left := r.whittle(t.Context(), whole)
+		info, err := r.config.FS.Stat(r.segmentPath(1))
+		must(t, err)
+		if left.size > whittleBytes || info.Size() != left.size || before-r.space.segments != whole.size-left.size {
+			t.Errorf("of %d bytes, %d are left, the file has %d, and %d count as freed", whole.size, left.size, info.Size(), before-r.space.segments)
+		}
+		r.close()
+		r.open()
+		r.check()
+		r.idle(2 * settleFor)
+		if r.segments[1] != nil {
+			t.Error("the rest of the spare is still there")
+		}
+	})
+}
