@@ -1,5 +1,7 @@
 package bench
 
+import "errors"
+
 // plainOverwrites is enough for a p99, and spares the clone storm half its time.
 const plainOverwrites = 100_000
 
@@ -26,7 +28,7 @@ func cloneStorm(r *run, c Config) error {
 	if err != nil {
 		return err
 	}
-	return r.checkAll(files, nil, s)
+	return errors.Join(r.checkAll(files, s), r.checkAll(files, nil))
 }
 
 // overwrite measures a phase that saves over each file once.
