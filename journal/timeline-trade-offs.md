@@ -41,7 +41,25 @@ an empty file is one, and shows the most that a mkdir inside one shard could rea
 
 So the ceiling is about 9,000 a second here (4,300 to 5,500 on a busy machine), and more shards
 will not raise it. A farm makes a directory for each pass of a shot, which is hundreds of frames, so
-its files reach their limit long
-before its directories do. **We keep the timeline**, and did not build the other side: shards would no
-longer all know the tree (R1), and a rename or a snapshot would first have to publish a directory.
-Unpacking a source tree from one client is what pays for that.
+its files reach their limit long before its directories do.
+
+We thought that unpacking a source tree would pay for this, so we built the other side's fast path.
+In commit `a4e84ed`, with `REALMFS_TRIAL_LOCAL_DIRS=1`, a shard makes a directory below the third level
+in one commit of its own. **That is half of the design**: the timeline never hears of such a directory, so
+it cannot be moved, removed or given a snapshot. The figures are thus the most that could be gained.
+They are through one mount, one run each; the tree is Go's `go`, `net` and `crypto`.
+
+| | Through the timeline | In the shard |
+|---|--:|--:|
+| 500 mkdirs in turn: p50, p99, ms | 4.7, 6.2 | 1.7, 2.4 |
+| the same on a busy machine | 6.6, 14.8 | 2.0, 9.9 |
+| `tar x` of 194 directories and 2,137 files, s | 10.0 | 8.5 |
+| the same on a busy machine | 17.3 | 15.0 |
+
+**We keep the timeline.** A mkdir would be three times as fast, but the job with the most of them gains a
+seventh, and a save nothing. For that, shards would no longer all know the tree (R1). A rename, a link
+from another shard, a snapshot, a quota and a rollback would each first have to publish a directory and
+its ancestors, and survive a crash in between.
+
+Nor did we find a safe way to drop one of the three commits. The prepare holds the name, the decision
+orders it against snapshots, and only the third lets the shard answer a lookup.
