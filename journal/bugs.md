@@ -512,3 +512,9 @@ the call, where no file system could answer otherwise. `TestJudge` shows that a 
 
 A second reader accepted af3739b: a second release does nothing, so the audit must have one deed, and still may not have
 none. The same reader accepted that a test of stores puts its rot at byte 5,000, where the data now is.
+
+## Second readings of two tests that were adapted
+
+Accepted, by reading. The console's test keeps saving until it sees save times, which a new leader of the timeline
+forgets; it asserts the same. The fuzz tests of the control messages have the same seeds and more. Three operations that
+the first now passes over were unknown to its dispatcher before, and the second covers them.
