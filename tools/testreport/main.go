@@ -25,6 +25,8 @@ func main() {
 
 func report(in io.Reader, out io.Writer) (ok bool) {
 	output := map[string]map[string][]string{} // By package, then by unfinished test.
+	// What a crash prints is put down to the test that ended last, even if it passed.
+	latest := map[string][]string{}
 	counts := map[string]int{}
 	for events := json.NewDecoder(in); ; {
 		var e event
@@ -47,6 +49,7 @@ func report(in io.Reader, out io.Writer) (ok bool) {
 			if counts[e.Action]++; e.Action != "pass" {
 				fmt.Fprint(out, strings.Join(tests[e.Test], ""))
 			}
+			latest[e.Package] = tests[e.Test]
 			delete(tests, e.Test)
 		case e.Action == "pass":
 			fmt.Fprintf(out, "ok  \t%s\t%.3fs\n", e.Package, e.Elapsed)
@@ -55,6 +58,9 @@ func report(in io.Reader, out io.Writer) (ok bool) {
 			counts["fail"]++
 			for _, lines := range tests {
 				fmt.Fprint(out, strings.Join(lines, ""))
+			}
+			if len(tests) > 1 {
+				fmt.Fprint(out, strings.Join(latest[e.Package], ""))
 			}
 		}
 	}
