@@ -80,6 +80,17 @@ With the fix for the missed write (`bd0f831`), on a fresh machine:
 | Large frames, 1.5 GiB: MiB/s | 713, 955, 1,004 | 992, 980, 990 |
 | server CPU for a GiB, s | 6.33, 4.73, 4.59 | 3.89, 3.88, 3.62 |
 
+The main job once more, for 9 s, on a third machine. `bdcfd36` has other work too, such as confirming a path in one go:
+
+| | Before (`e2834a2`) | After (`bdcfd36`) |
+|---|---|---|
+| Close only: p50 save, ms | 11.7, 11.3, 11.1 | 9.0, 10.1, 10.3 |
+| p99 save, ms | 27.3, 22.2, 21.3 | 17.7, 19.5, 20.1 |
+| With fsync: p50 save, ms | 10.9, 11.9, 12.1 | 10.0, 10.4, 11.3 |
+| p99 save, ms | 22.3, 24.6, 24.4 | 20.0, 21.3, 24.6 |
+
+That is about an eighth less. A p99 here rests on 640 saves, and with fsync the ranges overlap.
+
 ## What is left
 
 Small files now keep most of the 32 cores busy, half of that in the mounts, and the profiles are flat: a fifth is the
