@@ -518,3 +518,13 @@ none. The same reader accepted that a test of stores puts its rot at byte 5,000,
 Accepted, by reading. The console's test keeps saving until it sees save times, which a new leader of the timeline
 forgets; it asserts the same. The fuzz tests of the control messages have the same seeds and more. Three operations that
 the first now passes over were unknown to its dispatcher before, and the second covers them.
+
+## The race detector crashes (a bug in Go)
+
+**Symptom.** Under `-race`, the client's tests died without a word in 2 of 21 runs.
+**Cause.** The word was "ThreadSanitizer: CHECK failed", which our test report swallowed. Go 1.26 gives all timers of
+one simulated clock a single context in the detector, and two threads can use it at once (go.dev/issue/78156). Sixteen
+goroutines that only wait for timers show it, with none of our code.
+**Fix.** CI runs each test that has such a clock in a process of its own, with one thread. The tests, their seeds and
+their simulated times are the same, and the detector judges by order, not by overlap. Without `-race` they still run
+on many threads.
