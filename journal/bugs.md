@@ -528,3 +528,7 @@ goroutines that only wait for timers show it, with none of our code.
 **Fix.** CI runs each test that has such a clock in a process of its own, with one thread. The tests, their seeds and
 their simulated times are the same, and the detector judges by order, not by overlap. Without `-race` they still run
 on many threads.
+
+A second reader accepted this, by reading: every package falls in one of the two halves, and a failure in either fails
+the step. Two things are weaker. One thread tries fewer orders, and tests no longer share a process. And a hang is now
+called after 45 minutes for each test, not 15 for each package.
