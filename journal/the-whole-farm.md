@@ -52,15 +52,69 @@ the other two all along. Moving the leader would only move the problem. A caller
 for 1.5 s now asks another member to pass its calls on (`wire/relay.go`). With that link cut on purpose
 for 45 s, the longest save took 2.0 s and nobody was fenced.
 
-## What is still slow
+## What was still slow
 
 **An idle mount.** Library clients save as fast among 4,000 as among 40. But a mount among 4,000 saves once
 in six seconds or more, so the kernel has let its cached names expire, and its `open` takes 30 ms longer:
 about what a round trip or two for each element of the path would cost. The mounts are 5% of the clients,
-so they are the p99. Checking a whole cached path in one call would cure it. That is not built.
+so they are the p99.
 
 **A launch.** All the assets of one directory are looked up at one shard's leader, and small ones from one
 writer lie in one group of stores. 4,000 clients fill that for a second. 10,000 overload it for 17 s.
+
+## The second round
+
+**The path.** One call cannot confirm a whole path: every shard knows the edges, but the kernel also wants
+each directory's mode, which only its own shard has. Renewing whatever was lately used below a directory
+would waste calls on a busy mount. So the mount reads the path of the open or stat from procfs, and asks all
+its directories' shards at once (`mount/ahead.go`). About nine round trips become one. Those answers count as
+cached, so the call's last request checks them. A mount's median save went from 3.1 times a library client's
+to 1.9. It still pays for that round trip, and for the kernel's lookups before a create and a rename.
+
+**The launch.** The old records showed that the slow saves were those of half of the trees, on any machine:
+one meta, with both of its shards. But that meta used only 60% of its cores. Its machine took in 130,000 packets a
+second, and by the heartbeats' count a call is six there: about 22,000 calls. Clients that had waited 200 ms
+probed it, up to 10,000 times a second, and polls took 5,000 more. Little was left for lookups.
+
+- A crowd now waits longer before it probes: 0.8 s at 4,000 clients, and 2 s at 10,000. The price: with a
+  leader cut off, the longest save went from 1.1 to 1.9 s.
+- Readers share a barrier. Each had been an event in the queue that all of a host's groups use.
+- Only so many read one inode at once, and the rest wait in the server, not in the network.
+
+10,000 clients with TLS, one launch for each line, and about 400 saves in its first 6 s:
+
+| Readers at once | Probes | p99 launch | p90 save | p99 save |
+|---|---|---|---|---|
+| any, and no shared barrier | early | 8.0 s | 2.4 s | 3.2 s |
+| any | early | 15.9 s | 4.5 s | 6.1 s |
+| 512 | early | 4.6 s | 1.1 s | 1.7 s |
+| 128 | early | 12.8 s | 1.3 s | 2.1 s |
+| 32 | early | 29 s | 1.2 s | 1.9 s |
+| any | late | 5.0 s | 0.9 s | 1.6 s |
+| 1,024 | late | 4.2 s | 0.4 s | 1.2 s |
+| 512 | late | 5.5 s | 0.7 s | 1.7 s |
+| **256** | **late** | **5.3 s** | **0.08 s** | **0.3 s** |
+
+These are rough. Lines 2 to 5 came just after the metas had been restarted, so every client also had to dial,
+and the launch at 32 ran into the next restart. In the last four the assets' leader also led the timeline. We took
+256 for the saves' sake. At 4,000 clients the launch went from 1.0 to 1.6 s, and its saves are now as fast as usual.
+A launch over very many directories at once is not held back by this.
+
+Followers do not answer reads. They would triple the rate at best, bring the launch to every meta's network, and
+have to send each open's pin to the leader anyway. A follower that only gathers lookups into batches for the leader
+would need no new reasoning about pins or freshness, and is what we would try next.
+
+**Dials.** With TLS, a client that saves once a minute often finds its connections closed. We left that: keeping
+them longer lets connections grow as clients times stores.
+
+**What we could not settle.** The second long run had slower machines, and the 40-client run on the same ones
+failed to start, through a clash of ports. On others, 15 s of 700 saves a second gave this median and p99:
+
+| The first round's code | Just before these changes, TLS | With them, no TLS | With them, TLS |
+|---|---|---|---|
+| 28 and 64 ms | 32 and 91 ms | 31 and 101 ms | 34 and 99 ms |
+
+So most of the doubling is the machines'. The tail may have grown with other changes, and one run each cannot tell.
 
 ## Wrong guesses
 
@@ -69,4 +123,5 @@ writer lie in one group of stores. 4,000 clients fill that for a second. 10,000 
   only 5 ms allowed, there were none.
 - That 2,000 snapshots at once would need batching. Raft's own was enough.
 - That the stores' reconciling, groups times shards, would show. It is not in the metas' profile.
+- That a launch ran the leader out of CPU, and then that it was the three stores. It was the leader's network.
 - That the first scaling series had found a hang. Two of its runs overlapped, on the same ports.
