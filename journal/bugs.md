@@ -532,3 +532,11 @@ on many threads.
 A second reader accepted this, by reading: every package falls in one of the two halves, and a failure in either fails
 the step. Two things are weaker. One thread tries fewer orders, and tests no longer share a process. And a hang is now
 called after 45 minutes for each test, not 15 for each package.
+
+## A link that never returns
+
+**Symptom.** In a campaign, a `link` hung for good, with its directory locked.
+**Cause.** It had waited in the log until its replaced source was reaped, so the shard said ESTALE. The mount looked for
+a stale name on the way, found only true ones, and tried again for as long as any name was in doubt. None ever ceased
+to be, since the waiting request itself held back the horizon. The loop was as old as the check of paths.
+**Fix.** A request examines each name once.

@@ -72,7 +72,8 @@ func (r *request) place(dir *node, name string) client.Place {
 // its ESTALE: either the caller came the wrong way, or what it wants is gone.
 func (r *request) checked(operation func() error, nodes ...*node) error {
 	// If no edge proves stale, the one at fault has expired or come true again,
-	// or was this mount's own doing.
+	// or was this mount's own doing. Each is examined once, or a node that has gone
+	// would keep this going for ever.
 	for quiet := 0; quiet < 2; {
 		err := operation()
 		if _, wrong := errors.AsType[*wrongWay](err); wrong || client.Errno(err) != syscall.ESTALE {
@@ -104,6 +105,7 @@ func (r *request) examine(edges []*edge) error {
 	if stale = r.table.condemn(stale); len(stale) > 0 {
 		return &wrongWay{stale}
 	}
+	r.examined = append(r.examined, edges...)
 	return nil
 }
 

@@ -52,6 +52,9 @@ type walker struct {
 	// arriving is set for the request with which the call ends. Its retry's lookups
 	// have checked the way, and what has changed since then overlaps the call.
 	arriving bool
+	// examined are edges that have held at some moment of this request, which is all
+	// that a walk would have shown.
+	examined []*edge
 	// unasked is set if its answer may be from before the call.
 	unasked bool
 }

@@ -39,7 +39,7 @@ func (t *table) suspects(w walker, nodes ...*node) []*edge {
 }
 
 func (t *table) mayHaveFollowed(w walker, e *edge) bool {
-	return t.isSuspect(e) && !slices.Contains(e.cleared, w.thread) && !w.retry.excuses(e)
+	return t.isSuspect(e) && !slices.Contains(e.cleared, w.thread) && !slices.Contains(w.examined, e) && !w.retry.excuses(e)
 }
 
 // changing returns a file's suspect names that this mount is renaming or removing.

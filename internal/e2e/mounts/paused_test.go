@@ -3,6 +3,7 @@ package mounts
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -177,4 +178,38 @@ func testHeldUpWalk(t *testing.T, cluster *local.Cluster) {
 	time.Sleep(3500 * time.Millisecond)
 	check(t, cluster.Resume(node))
 	wantErrno(t, <-opened, syscall.ENOENT)
+}
+
+// testLinkToReaped has a link wait behind a write until its source has been replaced
+// and reaped, while the kernel has the directories above it cached.
+func testLinkToReaped(t *testing.T, cluster *local.Cluster) {
+	a, b := cluster.MountPath(0)+"/reaped", cluster.MountPath(1)+"/reaped"
+	check(t, os.Mkdir(b, 0o755))
+	for _, name := range []string{"/source", "/second", "/third"} {
+		write(t, b+name, name)
+	}
+	wantFile(t, a+"/source", "/source")
+	check(t, os.Rename(b+"/second", b+"/source"))
+	wantFile(t, a+"/source", "/second") // A name that has just changed is not cached.
+	ahead := open(t, a+"/ahead", os.O_CREATE|os.O_WRONLY)
+	stores := func(do func(local.Node) error) {
+		for i := range 6 {
+			check(t, do(local.Node{Kind: local.Store, Index: i}))
+		}
+	}
+	stores(cluster.Pause)
+	_, err := ahead.WriteString("x")
+	linked := make(chan error, 1)
+	go func() { linked <- os.Link(a+"/source", a+"/link") }()
+	time.Sleep(300 * time.Millisecond)
+	err = errors.Join(err, os.Rename(b+"/third", b+"/source"))
+	time.Sleep(5 * time.Second)
+	stores(cluster.Resume)
+	check(t, err)
+	select {
+	case err := <-linked:
+		check(t, errors.Join(err, ahead.Close()))
+	case <-time.After(time.Minute):
+		t.Fatal("the link has not returned")
+	}
 }
