@@ -540,3 +540,9 @@ called after 45 minutes for each test, not 15 for each package.
 a stale name on the way, found only true ones, and tried again for as long as any name was in doubt. None ever ceased
 to be, since the waiting request itself held back the horizon. The loop was as old as the check of paths.
 **Fix.** A request examines each name once.
+
+## Two more changes to tests
+
+A second reader accepted both, by reading. The benchmark's test expects four phases, since a control phase was added, and
+still demands an unhealthy cluster while the store is dead. The hostile babbler opens a new session every 15 s. It sends as
+many calls, has the same least number accepted, and ends with the same check; it no longer babbles from a fenced session.
