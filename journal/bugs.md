@@ -546,3 +546,12 @@ to be, since the waiting request itself held back the horizon. The loop was as o
 A second reader accepted both, by reading. The benchmark's test expects four phases, since a control phase was added, and
 still demands an unhealthy cluster while the store is dead. The hostile babbler opens a new session every 15 s. It sends as
 many calls, has the same least number accepted, and ends with the same check; it no longer babbles from a fenced session.
+
+## A link beside its own mount's rename
+
+**Symptom.** Once in about 17,000 links, the new name led to a file that another client had replaced 30 ms before the call.
+**Cause.** The link passed the stale name, and then waited for the directory's lock, which this mount's own
+rename onto that name held. The rename made the mount forget the name, so nothing was left to check. Opens had been
+guarded against half of this, and links not at all.
+**Fix.** A file's name that this mount removes stays in doubt like any other, and a link or a `truncate` that meets a
+change under way walks again. The same race on a directory's name is left, and is in docs/semantics.md.

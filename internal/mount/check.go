@@ -100,12 +100,13 @@ func (r *request) examine(edges []*edge) error {
 		}
 		if err != nil || attr.Node != e.child.id {
 			stale = append(stale, e)
+		} else {
+			r.examined = append(r.examined, e)
 		}
 	}
 	if stale = r.table.condemn(stale); len(stale) > 0 {
 		return &wrongWay{stale}
 	}
-	r.examined = append(r.examined, edges...)
 	return nil
 }
 
@@ -117,6 +118,9 @@ func (r *request) verify(n *node) error {
 
 // checkNames fails with ESTALE unless all suspect ways to a node lead there.
 func (r *request) checkNames(n *node) error {
+	if changing := r.table.changing(r.walker, n); len(changing) > 0 {
+		return &wrongWay{changing}
+	}
 	for _, e := range r.names(n) {
 		attr, err := r.client.Lookup(r.ctx, r.place(e.parent, e.name), client.Latest)
 		if isGone(err) || err == nil && attr.Node != n.id {

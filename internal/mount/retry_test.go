@@ -81,6 +81,14 @@ func TestANameThatIsBeingChangedTurnsAnOpenBackOnce(t *testing.T) {
 	}
 }
 
+func TestANameThatThisMountHasReplacedIsStillChecked(t *testing.T) {
+	b := newTurnedBack()
+	b.change(place{b.root, "tmp"}, place{b.root, "old"}).finish(true, 1)
+	if len(b.suspects(walker{thread: 3}, b.file)) != 1 {
+		t.Error("a link that passed the name just before would not be checked")
+	}
+}
+
 func TestWhichLookupIsForTheNewName(t *testing.T) {
 	for _, c := range []struct {
 		paths, way string

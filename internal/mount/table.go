@@ -338,12 +338,18 @@ func (c change) finish(done bool, moved int) {
 		if e == nil {
 			continue
 		}
-		if e.busy--; done {
-			if e.isHeld() {
-				delete(e.parent.dentries, e.name)
-			}
-			e.child.edges = slices.DeleteFunc(e.child.edges, func(other *edge) bool { return other == e })
+		if e.busy--; !done {
+			continue
 		}
+		if i >= moved && !e.child.id.IsDir() {
+			// A walk may have passed it, and it may have been stale by then.
+			c.table.drop(e, time.Now())
+			continue
+		}
+		if e.isHeld() {
+			delete(e.parent.dentries, e.name)
+		}
+		e.child.edges = slices.DeleteFunc(e.child.edges, func(other *edge) bool { return other == e })
 	}
 	for i, e := range c.edges[:moved] {
 		if done && e != nil && e.child.lookups > 0 {
