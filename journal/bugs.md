@@ -553,5 +553,7 @@ many calls, has the same least number accepted, and ends with the same check; it
 **Cause.** The link passed the stale name, and then waited for the directory's lock, which this mount's own
 rename onto that name held. The rename made the mount forget the name, so nothing was left to check. Opens had been
 guarded against half of this, and links not at all.
-**Fix.** A file's name that this mount removes stays in doubt like any other, and a link or a `truncate` that meets a
-change under way walks again. The same race on a directory's name is left, and is in docs/semantics.md.
+**Fix.** A name that this mount removes stays in doubt like any other. The first fix (8932e6d) left the same race on a
+directory's name, as too narrow to matter. It is not: a rename that waits behind a write keeps it open, and a test showed it
+at once. Names with a change under way had been exempt from the check so that no retry would fail on them. Retries are now
+safe by themselves, so the exemption is gone, and the special case for opens with it.

@@ -66,7 +66,7 @@ func (t *table) way(dir *node, names []string) (way []client.Edge) {
 	now := time.Now()
 	for _, name := range names {
 		e := dir.dentries[name]
-		if e == nil || !e.child.id.IsDir() || e.child.id.ReadOnly() || e.busy > 0 || !t.mayCache(e, now) {
+		if e == nil || !e.child.id.IsDir() || e.child.id.ReadOnly() || !t.mayCache(e, now) {
 			break
 		}
 		way, dir = append(way, client.Edge{Parent: dir.id, Name: name, Dir: e.child.id}), e.child

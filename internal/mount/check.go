@@ -118,9 +118,6 @@ func (r *request) verify(n *node) error {
 
 // checkNames fails with ESTALE unless all suspect ways to a node lead there.
 func (r *request) checkNames(n *node) error {
-	if changing := r.table.changing(r.walker, n); len(changing) > 0 {
-		return &wrongWay{changing}
-	}
 	for _, e := range r.names(n) {
 		attr, err := r.client.Lookup(r.ctx, r.place(e.parent, e.name), client.Latest)
 		if isGone(err) || err == nil && attr.Node != n.id {

@@ -37,9 +37,6 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 // name, the path and the contents in one round trip.
 func (r *request) open(flags int) (*client.File, error) {
 	options := client.OpenOptions{Flags: flags}
-	if changing := r.table.changing(r.walker, r.node); len(changing) > 0 {
-		return nil, &wrongWay{changing}
-	}
 	names := r.names(r.node)
 	if len(names) > 1 {
 		if err := r.checkNames(r.node); err != nil {

@@ -62,7 +62,7 @@ func TestOnlyTheRetryIsExcused(t *testing.T) {
 		b := newTurnedBack()
 		c.then(b)
 		w := b.walker(c.call, place{}, true)
-		if checked := len(b.suspects(w, b.file))+len(b.changing(w, b.file)) > 0; checked != c.checked {
+		if checked := len(b.suspects(w, b.file)) > 0; checked != c.checked {
 			t.Errorf("%s: checked is %v", c.name, checked)
 		}
 	}
@@ -72,11 +72,11 @@ func TestANameThatIsBeingChangedTurnsAnOpenBackOnce(t *testing.T) {
 	b := newTurnedBack()
 	b.endRetry(2)
 	b.change(place{b.root, "old"})
-	changing := b.changing(b.walker("open", place{}, true), b.file)
-	if len(changing) != 1 {
-		t.Fatalf("%d names are in doubt", len(changing))
+	stale := b.condemn(b.suspects(b.walker("open", place{}, true), b.file))
+	if len(stale) != 1 {
+		t.Fatalf("%d names are in doubt", len(stale))
 	}
-	if b.turnBack(2, systemCall{line: "open"}, "", changing); len(b.changing(b.walker("open", place{}, true), b.file)) != 0 {
+	if b.turnBack(2, systemCall{line: "open"}, "", stale); len(b.suspects(b.walker("open", place{}, true), b.file)) != 0 {
 		t.Error("the retry would be turned back too")
 	}
 }

@@ -26,9 +26,7 @@ func (t *table) suspects(w walker, nodes ...*node) []*edge {
 			if !t.mayHaveFollowed(w, e) {
 				continue
 			}
-			if e.busy == 0 {
-				found = append(found, e)
-			}
+			found = append(found, e)
 			climb(e.parent)
 		}
 	}
@@ -42,20 +40,6 @@ func (t *table) mayHaveFollowed(w walker, e *edge) bool {
 	return t.isSuspect(e) && !slices.Contains(e.cleared, w.thread) && !slices.Contains(w.examined, e) && !w.retry.excuses(e)
 }
 
-// changing returns a file's suspect names that this mount is renaming or removing.
-// No answer of the shard's could tell whether they were true before, so whoever may
-// have used one walks again, behind that change.
-func (t *table) changing(w walker, n *node) (found []*edge) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, e := range n.edges {
-		if e.busy > 0 && !w.hasChecked(n) && t.mayHaveFollowed(w, e) {
-			found = append(found, e)
-		}
-	}
-	return found
-}
-
 // hasOtherName reports whether the kernel may just have reached a node by another name.
 func (t *table) hasOtherName(dir *node, name string, id client.Node) bool {
 	t.mu.Lock()
@@ -66,13 +50,13 @@ func (t *table) hasOtherName(dir *node, name string, id client.Node) bool {
 	})
 }
 
-// condemn marks the edges as stale, and returns those that this mount has not
-// changed itself meanwhile: a request that overlaps such a change may come first.
+// condemn keeps the names of stale edges from being cached, and returns the edges, less
+// those that this mount has moved meanwhile: their successors are checked instead.
 func (t *table) condemn(edges []*edge) []*edge {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
-	edges = slices.DeleteFunc(edges, func(e *edge) bool { return e.busy > 0 || !slices.Contains(e.child.edges, e) })
+	edges = slices.DeleteFunc(edges, func(e *edge) bool { return !slices.Contains(e.child.edges, e) })
 	for _, e := range edges {
 		t.heat(e, now)
 	}

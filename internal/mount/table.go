@@ -66,7 +66,6 @@ type edge struct {
 
 	// The table's lock guards the rest.
 	expires time.Time // Until when the kernel follows it without asking.
-	busy    int       // Renames and removals of it that this mount has under way.
 	// Threads that have since looked up the directory to which it leads.
 	cleared []thread
 	// Threads whose ESTALE the kernel has swallowed. See swallows.
@@ -319,11 +318,7 @@ func (t *table) change(places ...place) change {
 	defer t.mu.Unlock()
 	c := change{table: t, places: places}
 	for _, at := range places {
-		e := at.dir.dentries[at.name]
-		if e != nil {
-			e.busy++
-		}
-		c.edges = append(c.edges, e)
+		c.edges = append(c.edges, at.dir.dentries[at.name])
 	}
 	return c
 }
@@ -335,13 +330,10 @@ func (c change) finish(done bool, moved int) {
 	defer c.table.mu.Unlock()
 	for i, e := range c.edges {
 		c.places[i].dir.changes++
-		if e == nil {
+		if e == nil || !done {
 			continue
 		}
-		if e.busy--; !done {
-			continue
-		}
-		if i >= moved && !e.child.id.IsDir() {
+		if i >= moved {
 			// A walk may have passed it, and it may have been stale by then.
 			c.table.drop(e, time.Now())
 			continue

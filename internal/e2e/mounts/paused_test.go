@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/realmfs/realmfs/internal/control"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/lab/local"
@@ -192,24 +194,52 @@ func testLinkToReaped(t *testing.T, cluster *local.Cluster) {
 	check(t, os.Rename(b+"/second", b+"/source"))
 	wantFile(t, a+"/source", "/second") // A name that has just changed is not cached.
 	ahead := open(t, a+"/ahead", os.O_CREATE|os.O_WRONLY)
-	stores := func(do func(local.Node) error) {
-		for i := range 6 {
-			check(t, do(local.Node{Kind: local.Store, Index: i}))
-		}
-	}
-	stores(cluster.Pause)
+	eachStore(t, cluster, cluster.Pause)
 	_, err := ahead.WriteString("x")
 	linked := make(chan error, 1)
 	go func() { linked <- os.Link(a+"/source", a+"/link") }()
 	time.Sleep(300 * time.Millisecond)
 	err = errors.Join(err, os.Rename(b+"/third", b+"/source"))
 	time.Sleep(5 * time.Second)
-	stores(cluster.Resume)
+	eachStore(t, cluster, cluster.Resume)
 	check(t, err)
 	select {
 	case err := <-linked:
 		check(t, errors.Join(err, ahead.Close()))
 	case <-time.After(time.Minute):
 		t.Fatal("the link has not returned")
+	}
+}
+
+// testBesideOwnRename opens a path whose directory another client has swapped, while
+// this mount's own rename of that name waits behind a write.
+func testBesideOwnRename(t *testing.T, cluster *local.Cluster) {
+	a, b := cluster.MountPath(0)+"/beside", cluster.MountPath(1)+"/beside"
+	for _, tree := range []string{"/shot", "/next"} {
+		check(t, os.MkdirAll(b+tree, 0o755))
+		write(t, b+tree+tree, "")
+	}
+	ahead := open(t, a+"/ahead", os.O_CREATE|os.O_WRONLY)
+	wantFile(t, a+"/shot/shot", "")
+	eachStore(t, cluster, cluster.Pause)
+	_, err := ahead.WriteString("x")
+	renamed := make(chan error, 1)
+	go func() { renamed <- syscall.Rename(a+"/shot", a+"/retired") }()
+	time.Sleep(100 * time.Millisecond)
+	err = errors.Join(err, unix.Renameat2(unix.AT_FDCWD, b+"/shot", unix.AT_FDCWD, b+"/next", unix.RENAME_EXCHANGE))
+	opened := make(chan error, 1)
+	go func() {
+		_, err := os.ReadFile(a + "/shot/shot")
+		opened <- err
+	}()
+	time.Sleep(100 * time.Millisecond)
+	eachStore(t, cluster, cluster.Resume)
+	check(t, errors.Join(err, <-renamed, ahead.Close()))
+	wantErrno(t, <-opened, syscall.ENOENT)
+}
+
+func eachStore(t *testing.T, cluster *local.Cluster, do func(local.Node) error) {
+	for _, store := range cluster.Nodes(local.Store) {
+		check(t, do(store))
 	}
 }
