@@ -557,3 +557,6 @@ guarded against half of this, and links not at all.
 directory's name, as too narrow to matter. It is not: a rename that waits behind a write keeps it open, and a test showed it
 at once. Names with a change under way had been exempt from the check so that no retry would fail on them. Retries are now
 safe by themselves, so the exemption is gone, and the special case for opens with it.
+
+A second reader accepted the port of `retry_test.go` to that: it still demands that a name under change is in doubt for
+the first try and not for the retry. Scripts that showed both bugs in `link` every time pass on adebd7a.
