@@ -19,7 +19,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
-	"github.com/realmfs/realmfs/internal/lab/local"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
 // rot flips a bit of the given bytes wherever a node's disk has them.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/lab/bench"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
-	"github.com/realmfs/realmfs/internal/lab/local"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
 // The command fails on a wrong answer or a failed operation, so each run is also a test of the file system.

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
-	"github.com/realmfs/realmfs/internal/lab/local"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
 // helperMount is a mount point that is served as mount(8) would have it served.

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
-	"github.com/realmfs/realmfs/internal/lab/local"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
 // Package hostile has the attacks. This is what the limits look like to a program.

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
-	"github.com/realmfs/realmfs/internal/lab/local"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
 func up(t *testing.T, dir string, flags ...string) *local.Cluster {

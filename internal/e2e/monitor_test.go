@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
-	"github.com/realmfs/realmfs/internal/lab/local"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
 func get(address, path string) (string, error) {

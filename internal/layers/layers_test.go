@@ -46,15 +46,16 @@ var mayImport = map[string][]string{
 	"internal/console": {"client", "internal/admin", "internal/frames"},
 	"internal/admin":   {"internal/replica"},
 	"internal/monitor": {"client", "internal/replica"},
+	"internal/local":   {"internal/admin", "internal/wire/transport"},
 
 	"internal/lab": {
-		"client", "internal/admin", "internal/control", "internal/lab/history",
+		"client", "internal/admin", "internal/control", "internal/lab/history", "internal/local",
 		"internal/meta", "internal/replica", "internal/store", "internal/wire/transport",
 	},
 	// The judge shares no code with what it judges.
 	"internal/lab/history": nil,
 	"internal/cli": {
-		"client", "internal/admin", "internal/control", "internal/lab", "internal/lab/history",
+		"client", "internal/admin", "internal/control", "internal/lab", "internal/lab/history", "internal/local",
 		"internal/console", "internal/frames", "internal/meta", "internal/monitor", "internal/mount", "internal/store", "internal/wire/transport",
 	},
 	"cmd":   {"internal/cli"},

@@ -12,7 +12,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/control"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
-	"github.com/realmfs/realmfs/internal/lab/local"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
 func TestAMountForgetsTheInodesOfDeletedSnapshots(t *testing.T) {

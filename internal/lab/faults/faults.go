@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/history"
-	"github.com/realmfs/realmfs/internal/lab/local"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
 // blow is one fault in the making. Its node has been claimed.

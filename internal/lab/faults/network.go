@@ -8,7 +8,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/realmfs/realmfs/internal/lab/local"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
 // enterNamespace brings up the loopback device of a namespace that is still as

@@ -16,7 +16,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/history"
-	"github.com/realmfs/realmfs/internal/lab/local"
+	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )

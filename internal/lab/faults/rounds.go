@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/history"
-	"github.com/realmfs/realmfs/internal/lab/local"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
 // calm outlasts the time for which the judge lets the last round's faults settle.

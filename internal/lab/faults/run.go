@@ -33,7 +33,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/lab/history"
-	"github.com/realmfs/realmfs/internal/lab/local"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
 // Config describes a run.
