@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/realmfs/realmfs/internal/monitor"
+	"github.com/realmfs/realmfs/internal/tuning"
 )
 
 // daemonFlags are shared by the nodes of a cluster.
@@ -29,7 +30,7 @@ func (f *daemonFlags) run(cmd *cobra.Command, node monitor.Source, serve func(*s
 	}
 	slog.SetDefault(log)
 	log.Info("starting", "node", cmd.Name(), "version", release())
-	calmSysmon()
+	tuning.CalmSysmon()
 	if f.http != "" {
 		stop, err := monitor.Serve(f.http, release(), node, log)
 		if err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/realmfs/realmfs/internal/meta"
 	"github.com/realmfs/realmfs/internal/monitor"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/tuning"
 )
 
 func newMeta() *cobra.Command {
@@ -53,7 +54,7 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 				config.Listen, config.Advertise, config.Metas = flags.listen, flags.advertise, flags.metas
 				config.HandOverLimit = meta.DefaultHandOverLimit
 				config.Restart = restarter(log)
-				defer steerGarbage(cmd.Context(), metaGarbage)()
+				defer tuning.SteerGarbage(cmd.Context(), tuning.MetaGarbage)()
 				err := meta.Run(cmd.Context(), config)
 				if errors.Is(err, meta.ErrRemoved) {
 					log.Info("stopping", "reason", err)

@@ -17,6 +17,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/monitor"
 	"github.com/realmfs/realmfs/internal/mount"
+	"github.com/realmfs/realmfs/internal/tuning"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -104,7 +105,7 @@ func (m *mounter) serve(ctx context.Context) error {
 		m.config.Log.Warn("the cluster does not answer yet; calls will wait until it does", "error", err)
 		trying.Go(func() { m.persist(mounted, clients) })
 	}
-	stopSteering := steerGarbage(ctx, mountGarbage)
+	stopSteering := tuning.SteerGarbage(ctx, tuning.MountGarbage)
 	err := mount.Run(ctx, m.config)
 	stopSteering()
 	unmounted()

@@ -1,4 +1,4 @@
-package cli
+package tuning
 
 import (
 	"fmt"
@@ -15,11 +15,11 @@ const (
 	sysmonMinProcs = 24
 )
 
-// calmSysmon lets the kernel wake Go's monitor thread late. After each blocking system
+// CalmSysmon lets the kernel wake Go's monitor thread late. After each blocking system
 // call that thread polls every 20 µs, which took a fifth of a busy store's CPU and a
 // third of a mount's. Go has no setting for it, and does not name the thread, but it is
 // the first that Go starts. This takes CAP_SYS_NICE, and a node works without.
-func calmSysmon() {
+func CalmSysmon() {
 	tasks, err := os.Open("/proc/self/task")
 	if err != nil {
 		return

@@ -1,6 +1,6 @@
 //go:build cgo
 
-package cli
+package tuning
 
 // Pebble takes its caches from malloc. Glibc gives threads arenas of their own and
 // goroutines wander between threads, so in time each arena keeps its own share of
