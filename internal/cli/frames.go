@@ -13,7 +13,6 @@ import (
 
 	"github.com/realmfs/realmfs/internal/control"
 	"github.com/realmfs/realmfs/internal/frames"
-	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // The look that create takes at a new snapshot ends after glanceTime, unless it has
@@ -70,7 +69,7 @@ func surveyFrames(cmd *cobra.Command, dir, name string) (*frames.Report, error) 
 	progress, erase := showProgress(cmd, "Checking", 0)
 	defer erase()
 	shown := time.Now()
-	return surveySnapshot(dir, snapshot.Name, func(names uint64) error {
+	return control.Survey(dir, snapshot.Name, func(names uint64) error {
 		if progress != nil && time.Since(shown) > 200*time.Millisecond {
 			shown = time.Now()
 			progress(names)
@@ -79,27 +78,10 @@ func surveyFrames(cmd *cobra.Command, dir, name string) (*frames.Report, error) 
 	})
 }
 
-// surveySnapshot asks before each page whether to go on.
-func surveySnapshot(dir, name string, goOn func(names uint64) error) (*frames.Report, error) {
-	const pageCost = 10 // Or empty directories would cost nothing.
-	var names uint64
-	return frames.Survey(func(below, after string) ([]frames.Entry, bool, error) {
-		if err := goOn(names); err != nil {
-			return nil, false, err
-		}
-		entries, more, err := control.Entries(dir+"/"+realm.SnapDir+"/"+name+"/"+below, after)
-		if err != nil {
-			return nil, false, fmt.Errorf("%s: %w", printable(below), err)
-		}
-		names += max(uint64(len(entries)), pageCost)
-		return entries, more, nil
-	})
-}
-
 // frameWarnings takes a bounded look at a new snapshot.
 func frameWarnings(dir, name string) (warnings []string) {
 	began := time.Now()
-	report, err := surveySnapshot(dir, name, func(names uint64) error {
+	report, err := control.Survey(dir, name, func(names uint64) error {
 		if names >= glanceNames && time.Since(began) > glanceTime {
 			return frames.ErrEnough
 		}

@@ -6,16 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/realmfs/realmfs/internal/control"
 	"github.com/realmfs/realmfs/internal/lab/faults"
 	"github.com/realmfs/realmfs/internal/lab/history"
 	"github.com/realmfs/realmfs/internal/lab/history/load"
+	"github.com/realmfs/realmfs/internal/lab/supervisor"
 )
 
 const crowdsHelp = "also save small files in bursts, from many threads at once"
@@ -85,21 +84,6 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().BoolVar(&config.Crowds, "crowds", false, crowdsHelp)
 }
 
-// builtFrom names the commit, which "go build" records and "go run" does not.
-func builtFrom() string {
-	commit, changed := "unknown", ""
-	if info, ok := debug.ReadBuildInfo(); ok {
-		for _, setting := range info.Settings {
-			if setting.Key == "vcs.revision" {
-				commit = setting.Value[:min(10, len(setting.Value))]
-			} else if setting.Key == "vcs.modified" && setting.Value == "true" {
-				changed = " with changes"
-			}
-		}
-	}
-	return commit + changed
-}
-
 func printVerdict(cmd *cobra.Command, report *history.Report, asJSON bool) (err error) {
 	if asJSON {
 		err = printJSON(cmd, report)
@@ -150,28 +134,8 @@ func (f *recordFlags) run(ctx context.Context, config load.Config, args []string
 	if err != nil {
 		return err
 	}
-	config.Mounts, config.Recorder, config.Restorer, config.Keeper = namedMounts(args), recorder, restorer{}, tortureKeeper{}
+	config.Mounts, config.Recorder, config.Restorer, config.Keeper = namedMounts(args), recorder, supervisor.Requests{}, supervisor.Requests{}
 	return errors.Join(run(ctx, config), recorder.Close())
-}
-
-// restorer asks a mount as "realmfs snapshot" does. The load must not start that.
-type restorer struct{}
-
-func (restorer) Rollback(dir, name, snapshot string) (string, error) {
-	to, err := control.FindSnapshot(dir, snapshot)
-	if err != nil {
-		return "", err
-	}
-	undo, err := control.Subject{Dir: dir, Name: name}.Rollback(to.Sequence, nil)
-	return undo.Name, err
-}
-
-func (restorer) Clone(dir, name, snapshot, toDir, toName string) error {
-	from, err := control.FindSnapshot(dir, snapshot)
-	if err != nil {
-		return err
-	}
-	return control.Subject{Dir: dir, Name: name}.Clone(from.Sequence, control.Subject{Dir: toDir, Name: toName}, nil)
 }
 
 // namedMounts calls a mount without a name after its host and path.
@@ -238,7 +202,7 @@ func newTortureClear() *cobra.Command {
 		Short: "Delete the files and snapshots that the loads left, through the first mount",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			return load.Clear(namedMounts(args)[0].Dir, tortureKeeper{})
+			return load.Clear(namedMounts(args)[0].Dir, supervisor.Requests{})
 		},
 	}
 }

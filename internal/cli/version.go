@@ -21,6 +21,21 @@ func release() string {
 	return stamped
 }
 
+// builtFrom names the commit, which "go build" records and "go run" does not.
+func builtFrom() string {
+	commit, changed := "unknown", ""
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				commit = setting.Value[:min(10, len(setting.Value))]
+			} else if setting.Key == "vcs.modified" && setting.Value == "true" {
+				changed = " with changes"
+			}
+		}
+	}
+	return commit + changed
+}
+
 func newVersion() *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{

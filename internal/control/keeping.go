@@ -1,10 +1,12 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/frames"
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // So much fits in a message.
@@ -153,8 +155,25 @@ func Exclusive(dir string, snapshots []client.Snapshot, progress func(snapshots 
 	return bytes, nil
 }
 
-// Entries lists a directory for a survey. Unlike stat, it tells what is being written.
-func Entries(dir, after string) (entries []frames.Entry, more bool, err error) {
+// Survey finds the frame sequences in a snapshot. It asks before each page whether to go on.
+func Survey(dir, name string, goOn func(names uint64) error) (*frames.Report, error) {
+	const pageCost = 10 // Or empty directories would cost nothing.
+	var names uint64
+	return frames.Survey(func(below, after string) ([]frames.Entry, bool, error) {
+		if err := goOn(names); err != nil {
+			return nil, false, err
+		}
+		entries, more, err := listEntries(dir+"/"+realm.SnapDir+"/"+name+"/"+below, after)
+		if err != nil {
+			return nil, false, fmt.Errorf("%q: %w", below, err)
+		}
+		names += max(uint64(len(entries)), pageCost)
+		return entries, more, nil
+	})
+}
+
+// listEntries lists a directory for a survey. Unlike stat, it tells what is being written.
+func listEntries(dir, after string) (entries []frames.Entry, more bool, err error) {
 	out, err := call(dir, message{Operation: opEntries, Name: []byte(after)})
 	for rest := out.Entries; len(rest) > 2 && len(rest) >= 2+int(rest[1]); rest = rest[2+int(rest[1]):] {
 		entries = append(entries, frames.Entry{

@@ -50,7 +50,7 @@ var mayImport = map[string][]string{
 	"internal/local":   {"internal/admin", "internal/wire/transport"},
 
 	"internal/lab": {
-		"client", "internal/admin", "internal/control", "internal/lab/history", "internal/local",
+		"client", "internal/admin", "internal/control", "internal/frames", "internal/lab/history", "internal/local",
 		"internal/meta", "internal/replica", "internal/store", "internal/wire/transport",
 	},
 	// The judge shares no code with what it judges.

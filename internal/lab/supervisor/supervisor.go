@@ -1,4 +1,7 @@
-package cli
+// Package supervisor makes, for a recorded load, the requests that no plain system call
+// makes. It asks a mount as "realmfs snapshot" does, since a load may start no process
+// and the judge's packages import nothing of what they judge. It keeps no state.
+package supervisor
 
 import (
 	"fmt"
@@ -12,10 +15,27 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/history"
 )
 
-// tortureKeeper asks a mount as "realmfs snapshot" does, like restorer.
-type tortureKeeper struct{}
+// Requests is a load.Restorer and a load.Keeper.
+type Requests struct{}
 
-func (tortureKeeper) Snapshots(dir string) (map[string]bool, error) {
+func (Requests) Rollback(dir, name, snapshot string) (string, error) {
+	to, err := control.FindSnapshot(dir, snapshot)
+	if err != nil {
+		return "", err
+	}
+	undo, err := control.Subject{Dir: dir, Name: name}.Rollback(to.Sequence, nil)
+	return undo.Name, err
+}
+
+func (Requests) Clone(dir, name, snapshot, toDir, toName string) error {
+	from, err := control.FindSnapshot(dir, snapshot)
+	if err != nil {
+		return err
+	}
+	return control.Subject{Dir: dir, Name: name}.Clone(from.Sequence, control.Subject{Dir: toDir, Name: toName}, nil)
+}
+
+func (Requests) Snapshots(dir string) (map[string]bool, error) {
 	all, err := control.Snapshots(dir)
 	held := map[string]bool{}
 	for _, s := range all {
@@ -26,18 +46,18 @@ func (tortureKeeper) Snapshots(dir string) (map[string]bool, error) {
 	return held, err
 }
 
-func (tortureKeeper) Hold(dir, snapshot string) error {
+func (Requests) Hold(dir, snapshot string) error {
 	_, err := control.Hold(dir, snapshot)
 	return err
 }
 
-func (tortureKeeper) Release(dir, snapshot string) error {
+func (Requests) Release(dir, snapshot string) error {
 	_, err := control.Release(dir, snapshot)
 	return err
 }
 
-func (tortureKeeper) Frames(dir, snapshot string) (map[string]history.Entry, error) {
-	report, err := surveySnapshot(dir, snapshot, func(uint64) error { return nil })
+func (Requests) Frames(dir, snapshot string) (map[string]history.Entry, error) {
+	report, err := control.Survey(dir, snapshot, func(uint64) error { return nil })
 	if err != nil {
 		return nil, err
 	}
@@ -62,17 +82,17 @@ func (tortureKeeper) Frames(dir, snapshot string) (map[string]history.Entry, err
 	return found, nil
 }
 
-func (tortureKeeper) Schedule(dir, name string, every time.Duration, keep int) error {
+func (Requests) Schedule(dir, name string, every time.Duration, keep int) error {
 	_, err := control.AddSchedule(dir, client.Schedule{Name: name, Every: every, Last: uint32(keep)})
 	return err
 }
 
-func (tortureKeeper) IsScheduled(dir, name string) (bool, error) {
+func (Requests) IsScheduled(dir, name string) (bool, error) {
 	all, err := control.Schedules(dir)
 	return slices.ContainsFunc(all, func(s client.Schedule) bool { return s.Name == name }), err
 }
 
-func (tortureKeeper) Unschedule(dir, name string) error {
+func (Requests) Unschedule(dir, name string) error {
 	all, err := control.Schedules(dir)
 	if i := slices.IndexFunc(all, func(s client.Schedule) bool { return s.Name == name }); i >= 0 {
 		return control.RemoveSchedule(dir, all[i].ID)
@@ -80,11 +100,11 @@ func (tortureKeeper) Unschedule(dir, name string) error {
 	return err
 }
 
-func (tortureKeeper) SetQuota(dir string, limit history.Amount) error {
+func (Requests) SetQuota(dir string, limit history.Amount) error {
 	return control.SetQuota(dir, limit.Bytes, limit.Files)
 }
 
-func (tortureKeeper) Quota(dir, of string) (used, limit history.Amount, _ error) {
+func (Requests) Quota(dir, of string) (used, limit history.Amount, _ error) {
 	quotas, err := control.Quotas(dir)
 	for _, q := range quotas {
 		if strings.HasSuffix(q.Path, "/"+of) {
