@@ -1,66 +1,41 @@
 package cli
 
 import (
-	"bytes"
-	"context"
-	"fmt"
-	"io"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"slices"
 	"strings"
-	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/realmfs/realmfs/internal/local"
-	"github.com/realmfs/realmfs/internal/wire"
-)
-
-// helperName is the name under which mount(8) runs this program.
-const helperName = "mount.realmfs"
-
-const (
-	mountLogs = "/var/log/realmfs"
-	// firstTry is long enough for a refusal to come back, and too short to hold up a boot.
-	firstTry = time.Second
-)
-
-// What becomes of the options in fstab.
-var (
-	flagOptions   = []string{"credential", "cache", "dirty", "strict-paths", "connect-timeout", "http", "log-level", "log-format"}
-	kernelOptions = []string{"ro", "suid", "nosuid", "dev", "nodev", "exec", "noexec"}
-	// These speak to mount(8) or systemd, or ask for what is so anyway.
-	idleOptions = []string{"", "defaults", "rw", "auto", "noauto", "_netdev", "nofail", "nouser", "comment", "noatime", "nodiratime", "relatime"}
+	"github.com/realmfs/realmfs/internal/fstab"
 )
 
 func newMountHelper() *cobra.Command {
 	var options string
 	var fake, sloppy bool
 	cmd := &cobra.Command{
-		Use:   helperName + " HOST:PORT,... MOUNTPOINT",
+		Use:   fstab.Helper + " HOST:PORT,... MOUNTPOINT",
 		Short: "Mount realmfs for mount(8) and /etc/fstab",
 		Long: `Start 'realmfs mount' in the background, for mount(8) and /etc/fstab.
 
 If no server answers within a second it mounts all the same, and calls wait until one
-does. It logs to a file in ` + mountLogs + `, or to log=FILE. These options become
+does. It logs to a file in ` + fstab.Logs + `, or to log=FILE. These options become
 the flags of the same names (see 'realmfs mount --help'):
-  ` + strings.Join(flagOptions, " ") + `
+  ` + strings.Join(fstab.FlagOptions, " ") + `
 These go to the kernel:
-  ` + strings.Join(kernelOptions, " "),
+  ` + strings.Join(fstab.KernelOptions, " "),
 		Example: `  mount -t realmfs meta1:7100,meta2:7100 /farm -o credential=/etc/realmfs/render.pem
   meta1:7100,meta2:7100  /farm  realmfs  _netdev,nofail,credential=/etc/realmfs/render.pem  0 0`,
 		Args:          cobra.ExactArgs(2),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			job, err := planMount(args[0], args[1], options, sloppy)
+			if err := checkAddresses("the source must be the meta nodes", strings.Split(args[0], ",")...); err != nil {
+				return err
+			}
+			job, err := fstab.Plan(args[0], args[1], options, sloppy)
 			if err != nil || fake {
 				return err
 			}
-			return job.start(cmd.Context(), cmd.ErrOrStderr())
+			return job.Start(cmd.Context(), cmd.ErrOrStderr())
 		},
 	}
 	flags := cmd.Flags()
@@ -70,90 +45,4 @@ These go to the kernel:
 	flags.BoolP("no-mtab", "n", false, "ignored")
 	flags.BoolP("verbose", "v", false, "ignored")
 	return cmd
-}
-
-// mountJob is a mount that is to run in the background.
-type mountJob struct {
-	dir, log string
-	args     []string
-}
-
-func planMount(metas, dir, options string, sloppy bool) (job mountJob, err error) {
-	if err := checkAddresses("the source must be the meta nodes", strings.Split(metas, ",")...); err != nil {
-		return job, err
-	}
-	if job.dir, err = filepath.Abs(dir); err != nil {
-		return job, err
-	}
-	// With the source as it was given, 'mount -a' knows that this one is done.
-	job.args = []string{"mount", job.dir, "--metas", metas, "--source", metas, "--keep-trying", "--connect-timeout", firstTry.String()}
-	job.log = filepath.Join(mountLogs, "mount"+strings.ReplaceAll(job.dir, "/", "-")+".log")
-	for option := range strings.SplitSeq(options, ",") {
-		switch name, value, _ := strings.Cut(option, "="); {
-		case name == "log":
-			job.log = value
-		case slices.Contains(flagOptions, name):
-			job.args = append(job.args, "--"+option)
-		case slices.Contains(kernelOptions, option):
-			job.args = append(job.args, "--options", option)
-		case name == "remount":
-			return job, fmt.Errorf("the options of a mount cannot be changed: unmount %s and mount it again", dir)
-		case !sloppy && !slices.Contains(idleOptions, name) && !strings.HasPrefix(strings.ToLower(name), "x-"):
-			return job, fmt.Errorf("there is no mount option %q (see '%s --help')", name, helperName)
-		}
-	}
-	return job, nil
-}
-
-// start returns once the kernel has the mount, and passes on what the process has
-// had to complain of by then.
-func (job mountJob) start(ctx context.Context, complaints io.Writer) (err error) {
-	if is, err := local.Mounted(job.dir); err != nil {
-		return err
-	} else if is {
-		return fmt.Errorf("%s is mounted already; if that mount is dead, run 'umount -l %[1]s' first", job.dir)
-	}
-	if job.dir, err = filepath.EvalSymlinks(job.dir); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(filepath.Dir(job.log), 0o755); err != nil {
-		return err
-	}
-	log, err := os.OpenFile(job.log, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o640)
-	if err != nil {
-		return fmt.Errorf("%w (log=FILE names another)", err)
-	}
-	defer log.Close()
-	began, _ := log.Seek(0, io.SeekEnd) // A device has no end, and nothing to read back.
-	defer func() {
-		text, _ := io.ReadAll(io.NewSectionReader(log, began, 64<<10))
-		for line := range bytes.Lines(text) {
-			if !bytes.Contains(line, []byte("level=INFO")) && !bytes.Contains(line, []byte(`"level":"INFO"`)) {
-				fmt.Fprintf(complaints, "%s", line)
-			}
-		}
-	}()
-	return job.launch(ctx, log)
-}
-
-func (job mountJob) launch(ctx context.Context, log *os.File) error {
-	program, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	cmd := exec.Command(program, job.args...)
-	cmd.Args[0], cmd.Stdout, cmd.Stderr = "realmfs", log, log
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	waiting, exited := context.WithCancel(ctx)
-	go func() { _ = cmd.Wait(); exited() }() // It outlives this process, if all goes well.
-	for wire.Sleep(waiting, 10*time.Millisecond) == nil {
-		if is, err := local.Mounted(job.dir); is || err != nil {
-			return err
-		}
-	}
-	_ = cmd.Process.Signal(syscall.SIGTERM) // If it was we who were told to stop.
-	return fmt.Errorf("%s was not mounted", job.dir)
 }

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/realmfs/realmfs/internal/fstab"
 )
 
 // The headings under which the help lists commands.
@@ -35,7 +37,7 @@ func Main(args []string) int {
 	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
 
 	root := newRoot()
-	if filepath.Base(args[0]) == helperName {
+	if filepath.Base(args[0]) == fstab.Helper {
 		root = newMountHelper()
 	}
 	root.SetArgs(args[1:])

@@ -46,6 +46,7 @@ var mayImport = map[string][]string{
 	"internal/console": {"client", "internal/admin", "internal/frames"},
 	"internal/admin":   {"internal/replica"},
 	"internal/monitor": {"client", "internal/replica"},
+	"internal/fstab":   {"internal/local"},
 	"internal/tuning":  nil,
 	"internal/local":   {"internal/admin", "internal/wire/transport"},
 
@@ -58,7 +59,7 @@ var mayImport = map[string][]string{
 	"internal/cli": {
 		"client", "internal/admin", "internal/control", "internal/lab", "internal/lab/history", "internal/local",
 		"internal/console", "internal/frames", "internal/meta", "internal/monitor", "internal/mount", "internal/store",
-		"internal/tuning", "internal/wire/transport",
+		"internal/fstab", "internal/tuning", "internal/wire/transport",
 	},
 	"cmd":   {"internal/cli"},
 	"tools": nil,
