@@ -56,6 +56,9 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 			if config.Crowds {
 				run += ", with crowds"
 			}
+			if config.Harsh {
+				run += ", harsh"
+			}
 			cmd.PrintErrln(run)
 			report, err := faults.Campaign(cmd.Context(), config, clusters)
 			if report == nil {
@@ -82,6 +85,8 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().BoolVar(&config.TLS, "tls", false, "have the nodes use TLS")
 	cmd.Flags().BoolVar(&config.Operator, "operator", false, "also use quotas, drain and restart servers, and with --tls limit and revoke credentials")
 	cmd.Flags().BoolVar(&config.Crowds, "crowds", false, crowdsHelp)
+	cmd.Flags().BoolVar(&config.Harsh, "harsh", false, "also use locks, make disks and links slow or faulty, fence mounts, and drain metas if there is a spare")
+	cmd.Flags().IntVar(&config.Metas, "metas", 3, "meta processes; four are a crew and a spare")
 }
 
 func printVerdict(cmd *cobra.Command, report *history.Report, asJSON bool) (err error) {
@@ -177,6 +182,8 @@ same time. A mount may be killed and mounted again meanwhile, and so may the loa
 	cmd.Flags().Uint64Var(&config.Seed, "seed", 1, "give each load its own")
 	cmd.Flags().BoolVar(&config.Quotas, "quotas", false, "also set and fill quotas, through the first mount")
 	cmd.Flags().BoolVar(&config.Crowds, "crowds", false, crowdsHelp)
+	cmd.Flags().BoolVar(&config.Locks, "locks", false, "also raise counters under advisory locks")
+	cmd.Flags().StringVar(&config.RenderNode, "render-node", "", "the `NAME` of a mount, not the first, that has a render node's role")
 	cmd.Flags().DurationVar(&duration, "duration", time.Minute, "0 means until interrupted")
 	return cmd
 }

@@ -32,13 +32,19 @@ func (r *rig) issue(holder credential.Holder) error {
 }
 
 // limitMounts leaves the first mount an administrator, since it sets quotas. The others
-// get the least role that the load needs, and the last has every path checked too.
-func (r *rig) limitMounts() error {
-	all := r.Nodes(local.Mount)
-	return errors.Join(
-		r.issue(credential.Holder{Name: all[0].String(), Role: credential.Administrator}),
-		r.issue(credential.Holder{Name: all[1].String(), Role: credential.Supervisor}),
-		r.issue(credential.Holder{Name: all[2].String(), Role: credential.Supervisor, Subtrees: []realm.Ino{realm.Root}}))
+// get the least role that the load needs, and the last two have every path checked too.
+func (r *rig) limitMounts() (err error) {
+	holders := []credential.Holder{
+		{Role: credential.Administrator},
+		{Role: credential.Supervisor},
+		{Role: credential.Supervisor, Subtrees: []realm.Ino{realm.Root}},
+		{Role: credential.Render, Subtrees: []realm.Ino{realm.Root}},
+	}
+	for i, node := range r.Nodes(local.Mount) {
+		holders[i].Name = node.String()
+		err = errors.Join(err, r.issue(holders[i]))
+	}
+	return err
 }
 
 // revokeInTurn issues one credential after another and revokes it, whatever faults are

@@ -20,6 +20,8 @@ const (
 	diskSize = 4 << 30
 	// EXT4_IOC_SHUTDOWN, and its flag to write nothing more, not even the journal.
 	shutdown, noFlush = 0x8004587d, 2
+	// FIFREEZE and FITHAW.
+	freeze, thaw = 0xc0045877, 0xc0045878
 )
 
 // dropOthersMounts tidies a new mount namespace. A copy of a mount keeps its file
@@ -89,9 +91,29 @@ func (d *disks) withRoot(node local.Node, do func(fd int) error) error {
 
 // cutPower drops what a node that has just been killed had not synced.
 func (d *disks) cutPower(node local.Node) error {
-	if err := d.withRoot(node, func(fd int) error { return unix.IoctlSetPointerInt(fd, shutdown, noFlush) }); err != nil {
+	if err := d.fail(node); err != nil {
 		return err
 	}
+	return d.remount(node)
+}
+
+// fail makes a disk answer EIO until it is mounted again.
+func (d *disks) fail(node local.Node) error {
+	return d.withRoot(node, func(fd int) error { return unix.IoctlSetPointerInt(fd, shutdown, noFlush) })
+}
+
+// hang holds up every write to a disk meanwhile. Not even SIGKILL ends such a wait.
+func (d *disks) hang(node local.Node, meanwhile func()) error {
+	return d.withRoot(node, func(fd int) error {
+		if err := unix.IoctlSetInt(fd, freeze, 0); err != nil {
+			return err
+		}
+		meanwhile()
+		return unix.IoctlSetInt(fd, thaw, 0)
+	})
+}
+
+func (d *disks) remount(node local.Node) error {
 	if err := d.unmount(node); err != nil {
 		return err
 	}

@@ -62,11 +62,12 @@ func bothWays(a, b []local.Node) []link { return append(links(a, b), links(b, a)
 type network struct {
 	cluster *local.Cluster
 	mu      sync.Mutex
-	cuts    map[link]int // How many faults cut it.
+	cuts    map[link]int          // How many faults cut it.
+	spoilt  map[local.Node]string // What nftables does to its packets.
 }
 
 func newNetwork(cluster *local.Cluster) *network {
-	return &network{cluster: cluster, cuts: map[link]int{}}
+	return &network{cluster: cluster, cuts: map[link]int{}, spoilt: map[local.Node]string{}}
 }
 
 // change cuts some links and mends others, at one instant.
@@ -84,17 +85,35 @@ func (n *network) change(cut, mend []link) error {
 	return n.apply()
 }
 
+// spoil applies a rule to all of a node's packets. An empty one ends that.
+func (n *network) spoil(node local.Node, rule string) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.spoilt[node] = rule; rule == "" {
+		delete(n.spoilt, node)
+	}
+	return n.apply()
+}
+
 func (n *network) apply() error {
 	var marks, drops strings.Builder
 	for _, node := range n.cluster.Nodes() {
 		fmt.Fprintf(&marks, "ct state new meta skgid %d ct mark set %[1]d\n", groupOf(node))
 	}
-	for l := range n.cuts {
+	treat := func(l link, rule string) {
 		if _, port, err := net.SplitHostPort(n.cluster.Address(l.to)); err == nil {
-			fmt.Fprintf(&drops, "tcp dport %s ct mark %d drop\n", port, groupOf(l.from))
+			fmt.Fprintf(&drops, "tcp dport %s ct mark %d %s\n", port, groupOf(l.from), rule)
 		}
 		if _, port, err := net.SplitHostPort(n.cluster.Address(l.from)); err == nil {
-			fmt.Fprintf(&drops, "tcp sport %s ct mark %d drop\n", port, groupOf(l.to))
+			fmt.Fprintf(&drops, "tcp sport %s ct mark %d %s\n", port, groupOf(l.to), rule)
+		}
+	}
+	for l := range n.cuts {
+		treat(l, "drop")
+	}
+	for node, rule := range n.spoilt {
+		for _, l := range bothWays([]local.Node{node}, n.cluster.Nodes()) {
+			treat(l, rule)
 		}
 	}
 	// The table is flushed and not replaced, so that connections stay tracked.

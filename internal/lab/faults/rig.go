@@ -39,6 +39,7 @@ type rig struct {
 	// starved holds the nodes whose disks have been full since they started.
 	starved map[local.Node]bool
 	saved   map[local.Kind]local.Node // Whose disk was copied last.
+	joined  map[local.Node]bool       // Metas that have taken a founder's address.
 	broken  error                     // Of the rig itself: the run proves nothing.
 }
 
@@ -48,7 +49,7 @@ func newRig(config Config) (*rig, error) {
 	}
 	r := &rig{
 		config: config, busy: map[local.Node]bool{}, starved: map[local.Node]bool{},
-		rotten: map[local.Node]func(){}, saved: map[local.Kind]local.Node{},
+		rotten: map[local.Node]func(){}, saved: map[local.Kind]local.Node{}, joined: map[local.Node]bool{},
 	}
 	if err := enterNamespace(); err != nil {
 		return nil, err
@@ -56,8 +57,12 @@ func newRig(config Config) (*rig, error) {
 	if err := dropOthersMounts(); err != nil {
 		return nil, err
 	}
+	options := local.Options{Dir: config.Dir, Metas: config.Metas, Mounts: mounts, TLS: config.TLS, Prepare: r.prepare}
+	if config.Harsh && config.Operator && config.TLS {
+		options.Mounts++
+	}
 	var err error
-	if r.Cluster, err = local.Prepare(local.Options{Dir: config.Dir, Mounts: mounts, TLS: config.TLS, Prepare: r.prepare}); err != nil {
+	if r.Cluster, err = local.Prepare(options); err != nil {
 		return nil, err
 	}
 	if config.Operator && config.TLS {
@@ -79,6 +84,11 @@ func (r *rig) prepare(node local.Node, cmd *exec.Cmd) {
 	r.setStarved(node, false)
 	cmd.SysProcAttr.Credential = &syscall.Credential{Gid: groupOf(node)}
 	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.joined[node] {
+		cmd.Args = append(cmd.Args, "--join")
+	}
 	if node.Kind == local.Mount {
 		cmd.Args = append(cmd.Args, "--cache", "16MiB") // So that reading again reaches the stores.
 		if r.config.Operator && r.config.TLS {

@@ -40,7 +40,7 @@ func rounds() []round {
 
 // Rounds names the kinds of round.
 func Rounds() (names []string) {
-	for _, r := range append(rounds(), operatorRounds()...) {
+	for _, r := range slices.Concat(rounds(), operatorRounds(), harshRounds()) {
 		names = append(names, r.name)
 	}
 	return names
@@ -50,6 +50,9 @@ func deck(config Config) (cards []round, err error) {
 	names, all := config.Rounds, rounds()
 	if config.Operator || len(names) > 0 {
 		all = append(all, operatorRounds()...)
+	}
+	if config.Harsh || len(names) > 0 {
+		all = append(all, harshRounds()...)
 	}
 	for _, name := range names {
 		if !slices.Contains(Rounds(), name) {

@@ -45,6 +45,9 @@ type Config struct {
 	TLS      bool
 	// Operator adds quotas and an operator's rounds, and with TLS lesser and revoked credentials.
 	Operator bool
+	// Harsh adds locks, partial faults, fences and drains of metas, and with Operator and TLS a render node.
+	Harsh    bool
+	Metas    int  // 0 means the default.
 	Crowds   bool // See load.Config.
 	Progress io.Writer
 }
@@ -57,7 +60,7 @@ const (
 )
 
 const (
-	mounts = 3
+	mounts = 3 // Without the render node's.
 	// healLimit is how long a cluster gets to be healthy once faults have ended.
 	healLimit = 2 * time.Minute
 	// freeLimit is how long it gets to free everything that has been deleted.
@@ -96,7 +99,8 @@ func Campaign(ctx context.Context, config Config, clusters int) (*history.Report
 		dir := filepath.Join(config.Dir, "seed-"+seed)
 		running.Go(func() {
 			cmd := self(ctx, "cluster", "--dir", dir, "--seed", seed, "--duration", config.Duration.String(), "--rounds", strings.Join(config.Rounds, ","),
-				"--tls="+strconv.FormatBool(config.TLS), "--operator="+strconv.FormatBool(config.Operator), "--crowds="+strconv.FormatBool(config.Crowds))
+				"--tls="+strconv.FormatBool(config.TLS), "--operator="+strconv.FormatBool(config.Operator), "--crowds="+strconv.FormatBool(config.Crowds),
+				"--harsh="+strconv.FormatBool(config.Harsh), "--metas", strconv.Itoa(config.Metas))
 			cmd.SysProcAttr.Cloneflags, cmd.SysProcAttr.Pdeathsig, cmd.Stderr = syscall.CLONE_NEWNET, syscall.SIGTERM, config.Progress
 			cmd.SysProcAttr.Unshareflags = syscall.CLONE_NEWNS
 			output, err := cmd.Output()
@@ -162,7 +166,8 @@ func (r *rig) torture(ctx context.Context) error {
 	loading, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
 	load := r.onMounts(loading, "load", "--record", r.record("load"), "--seed", strconv.FormatUint(r.config.Seed, 10), "--duration", "0",
-		"--quotas="+strconv.FormatBool(r.config.Operator), "--crowds="+strconv.FormatBool(r.config.Crowds))
+		"--quotas="+strconv.FormatBool(r.config.Operator), "--crowds="+strconv.FormatBool(r.config.Crowds),
+		"--locks="+strconv.FormatBool(r.config.Harsh))
 	if err := load.Start(); err != nil {
 		return err
 	}
@@ -189,6 +194,12 @@ func (r *rig) torture(ctx context.Context) error {
 // onMounts prepares a process that works on the mounts. If they hang, it is killed.
 func (r *rig) onMounts(ctx context.Context, args ...string) *exec.Cmd {
 	for _, node := range r.Nodes(local.Mount) {
+		if node.Index == mounts {
+			if args[0] != "load" {
+				continue
+			}
+			args = append(args, "--render-node", node.String())
+		}
 		args = append(args, node.String()+"="+r.MountPath(node.Index))
 	}
 	cmd := self(ctx, args...)

@@ -104,6 +104,7 @@ func Judge(events []*Event, options Options) (*Report, error) {
 	}
 	j.judgeKnocks()
 	j.judgeTallies()
+	j.judgeIncrements()
 	slices.SortStableFunc(j.report.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
 	return &j.report, nil
 }
@@ -122,7 +123,7 @@ func (j *judge) index() error {
 		switch e.Kind {
 		case Snapshot:
 			j.snapshots[e.Name] = &snapshot{request: e, doomed: never, gone: never, final: never}
-		case Delete, Review, List, Peek, Readdir, Audit, Retire, Fault, Death, Alarm, Deeds, Revoke, Knock, Tally, Grow, Shrink:
+		case Delete, Review, List, Peek, Readdir, Audit, Retire, Fault, Death, Alarm, Deeds, Revoke, Knock, Tally, Grow, Shrink, Increment:
 		default:
 			calls[e.Who] = append(calls[e.Who], e)
 			j.report.Checked[checkedCalls]++

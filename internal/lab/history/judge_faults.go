@@ -9,13 +9,14 @@ import (
 // The faults whose names mean something to the judge. Any other fault counts as
 // making its nodes unreachable, more or less.
 const (
-	KillMount   = "kill mount"
-	KillAll     = "kill everything"
-	PowerCutAll = "power cut of everything"
-	LongPause   = "pause mount over 30 s"
-	LongCut     = "cut off mount over 30 s"
-	LongMetaCut = "cut mount from the metas over 30 s"
-	FullPrefix  = "full disk"
+	KillMount     = "kill mount"
+	KillAll       = "kill everything"
+	PowerCutAll   = "power cut of everything"
+	LongPause     = "pause mount over 30 s"
+	LongCut       = "cut off mount over 30 s"
+	LongMetaCut   = "cut mount from the metas over 30 s"
+	OperatorFence = "fence of a mount by an operator"
+	FullPrefix    = "full disk"
 	// RollingPrefix starts the name of a fault without Nodes, which so excuses
 	// no call. Detail has the server.
 	RollingPrefix = "rolling restart of a "
@@ -116,7 +117,7 @@ func (s spans) settled() spans {
 }
 
 // fences returns when a mount may refuse calls because it was fenced: from 30
-// seconds into a fault until the calls that were held up have had their errors.
+// seconds into a fault, or from an operator's command, until the calls that were held up have had their errors.
 func fences(mount string, afflicted spans, events []*Event) spans {
 	var out spans
 	for _, fault := range afflicted.merged(fenceAfter - mayFenceAfter) {
@@ -124,6 +125,11 @@ func fences(mount string, afflicted spans, events []*Event) spans {
 			continue
 		}
 		out = append(out, span{fault.from.add(mayFenceAfter), max(fault.to, lastError(mount, fault.to.add(settle), events))})
+	}
+	for _, e := range events {
+		if e.Kind == Fault && e.Name == OperatorFence && slices.Contains(e.Nodes, mount) {
+			out = append(out, span{e.Start, max(e.End, lastError(mount, e.End.add(settle), events))})
+		}
 	}
 	return out.settled()
 }
@@ -197,7 +203,7 @@ func (f *faults) troubles(mount string) (notCalm, notMinor spans) {
 // minority of the servers.
 func (j *judge) judgeDelay(e *Event) {
 	f := j.faults
-	if w := j.byName[e.Who]; j.UnknownFaults || w != nil && w.shares {
+	if w := j.byName[e.Who]; j.UnknownFaults || w != nil && w.shares || e.Kind == Increment {
 		return
 	}
 	notCalm, notMinor := f.troubles(e.Mount)

@@ -302,6 +302,32 @@ var stories = []struct {
 		s.now += either[Time](bad, 30, 1) * second
 		s.open("b", 1).Err = "EIO"
 	}},
+	{Errors, "EIO after an operator has fenced another mount", func(s *story, bad bool) {
+		s.saved("a")
+		s.fault(OperatorFence, 1, map[bool]string{false: "mount.0", true: "mount.1"}[bad])
+		s.write("a", 1, 20).Err = "EIO"
+	}},
+	{Errors, "EIO long after an operator's fence", func(s *story, bad bool) {
+		s.saved("a")
+		s.fault(OperatorFence, 1, "mount.0")
+		if s.now += 8 * second; bad {
+			s.now += 4 * second
+		}
+		s.write("a", 1, 20).Err = "EIO"
+	}},
+	{Locks, "two holders read one number", func(s *story, bad bool) {
+		s.fault(OperatorFence, 1, "mount.2")
+		if first := s.add(Event{Kind: Increment, Offset: 7}); !bad {
+			first.Err = "EIO"
+		}
+		s.add(Event{Kind: Increment, Offset: 7})
+	}},
+	{Locks, "a holder reads an old number", func(s *story, bad bool) {
+		if first := s.add(Event{Kind: Increment, Offset: 7}); !bad {
+			first.End += 2 * second
+		}
+		s.add(Event{Kind: Increment, Offset: 6})
+	}},
 	{Errors, "a fence takes an open file that still has a name", func(s *story, bad bool) {
 		s.saved("a")
 		s.call("a", Event{Kind: either(bad, Chmod, Unlink), Path: "a.f1"})

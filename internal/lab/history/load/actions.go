@@ -207,6 +207,7 @@ func (w *writer) tendDirs() {
 		}
 	case luck < 18:
 		w.removeBelow(dir)
+	case w.Name == w.load.RenderNode: // It could not delete a snapshot.
 	case len(w.own) < 2:
 		s, ok := w.snapshot(dir)
 		w.own, w.failed = append(w.own, s), !ok

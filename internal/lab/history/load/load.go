@@ -47,6 +47,10 @@ type Config struct {
 	Quotas bool
 	// Crowds adds bursts in which eight more writers on a mount save small files.
 	Crowds bool
+	// Locks adds counters that all mounts raise under advisory locks.
+	Locks bool
+	// RenderNode names a mount, not the first, whose role lets it delete no snapshot.
+	RenderNode string
 }
 
 // pace is the mean rest between two things that a busy writer does.
@@ -56,19 +60,24 @@ const lullLength, lullPeriod = 1500 * time.Millisecond, 6 * time.Second
 
 type load struct {
 	Config
-	name      string
-	changes   atomic.Int64
-	mounts    []*mount
-	reel      *reel
-	snapshots agenda[snapshot] // To be deleted.
-	remains   agenda[string]   // Writers that failed, to be cleared away.
-	stages    agenda[string]   // To be inspected and removed.
+	name        string
+	changes     atomic.Int64
+	mounts      []*mount
+	renderNodes []*mount // Apart from those: nobody hands them work.
+	reel        *reel
+	snapshots   agenda[snapshot] // To be deleted.
+	remains     agenda[string]   // Writers that failed, to be cleared away.
+	stages      agenda[string]   // To be inspected and removed.
 }
 
 func newLoad(config Config) *load {
 	l := &load{Config: config, name: uniqueID().String(), reel: &reel{name: uniqueID().String()}}
 	for i, m := range config.Mounts {
-		l.mounts = append(l.mounts, &mount{
+		list := &l.mounts
+		if m.Name == config.RenderNode {
+			list = &l.renderNodes
+		}
+		*list = append(*list, &mount{
 			Mount: m, load: l, index: i, fresh: make(chan snapshot, 1), taken: make(chan string),
 			glances: make(chan summons), captures: make(chan summons), loans: make(chan loan),
 		})
@@ -103,8 +112,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	var workers sync.WaitGroup
 	var stream uint64
-	start := func(jobs []job) {
-		for _, m := range l.mounts {
+	start := func(mounts []*mount, jobs []job) {
+		for _, m := range mounts {
 			for _, job := range jobs {
 				stream++
 				random := mathrand.New(mathrand.NewPCG(config.Seed, stream))
@@ -121,20 +130,28 @@ func Run(ctx context.Context, config Config) error {
 		takeSnapshot, reviewFresh, reviewAny, deleteSnapshot, peek, retire,
 		direct, glance, capture, scribble, strike,
 	}
+	var logs []job
 	for _, dir := range history.LogDirs() {
-		jobs = append(jobs, logWriter(dir))
+		logs = append(logs, logWriter(dir))
 	}
-	start(jobs)
+	start(l.mounts, append(jobs, logs...))
 	// New jobs go last, so that a seed gives the others the same numbers as ever.
-	start([]job{render, supervise, tidy, watchSchedule, replaceSource, linkSource})
+	start(l.mounts, []job{render, supervise, tidy, watchSchedule, replaceSource, linkSource})
 	if config.Quotas {
-		start([]job{ration})
+		start(l.mounts, []job{ration})
 	}
 	if config.Crowds {
-		start(slices.Repeat([]job{crowdWriter}, 8))
+		start(slices.Concat(l.mounts, l.renderNodes), slices.Repeat([]job{crowdWriter}, 8))
 	}
+	if config.Locks {
+		start(slices.Concat(l.mounts, l.renderNodes), []job{increment, increment})
+	}
+	if len(l.renderNodes) > 0 {
+		start(l.mounts, []job{deleteSnapshot}) // They cannot delete their own.
+	}
+	start(l.renderNodes, append(logs, busyWriter, busyWriter, idleWriter, takeSnapshot, reviewAny, peek, render, replaceSource, linkSource, vandal))
 	workers.Wait()
-	for _, m := range l.mounts {
+	for _, m := range slices.Concat(l.mounts, l.renderNodes) {
 		m.detach()
 	}
 	return nil

@@ -124,6 +124,16 @@ func deleteSnapshot(ctx context.Context, c *client, random *rand.Rand) {
 	}
 }
 
+// vandal tries to delete snapshots through a mount that may not.
+func vandal(ctx context.Context, c *client, random *rand.Rand) {
+	for _, s := range c.list(pick(random, history.Dirs())) {
+		if start := c.load.Recorder.Now(); c.unlink(s.path(), unix.AT_REMOVEDIR) == nil {
+			c.load.Recorder.Add(&history.Event{Kind: history.Alarm, Name: "roles", Start: start, End: start, Data: "a render node deleted " + s.path()})
+		}
+	}
+	rest(ctx, about(random, 50*pace))
+}
+
 // peek lists a shared directory, and then keeps opening a few names there, some
 // of which don't exist yet, so that whatever is cached has time to go stale.
 func peek(ctx context.Context, c *client, random *rand.Rand) {
