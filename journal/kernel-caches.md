@@ -38,8 +38,8 @@ We took each rule out in turn and ran the tests in `internal/e2e/mounts`:
 | never caching symbolic links | `latest/asset` gave v1 after `latest` had become v2. The walk leaves no trace. |
 | turning back an open that finds a new size | sendfile copied 10 bytes of 5,000. It uses the kernel's size even after an invalidation. |
 
-Reading `/proc/PID/syscall` is ugly. It happens only once a path has proved stale, and it chooses between two
-ways of causing a retry. A mount that is not allowed to read it caches no directories instead.
+Reading `/proc/PID/syscall` and `/proc/PID/stack` is ugly. It happens only once a path has proved stale, and it chooses between
+ways of causing a retry. A mount that is not allowed to read them caches no directories instead.
 
 ## Who is excused
 
@@ -62,6 +62,24 @@ cached EEXIST. With one kernel inode for each name, hard links would not share t
 We had tested the cases that we had thought of. A comparison of random calls with a local disk
 (`internal/e2e/mounts/random_test.go`) found in three minutes a wrong `link` that four campaigns of faults had not.
 It should have come first.
+
+## From guessing to looking
+
+We had listed some wrong errors as possible but never seen: they needed a path that begins at a descriptor inside a moved
+directory. Once the random comparison drew such paths, and the same names at each level, 9 of 800 sequences failed.
+
+The mount had been guessing, from the names in the call's paths and from its mirror of the kernel's dentries, whether a
+lookup was for a step on the way, for the last name under the directory's lock, or to recheck a dentry. The kernel treats
+ESTALE differently in each, and no names can settle `link("f", "shot/f")` from inside the old `shot`.
+
+| Change | Failed sequences |
+|---|---|
+| The caller's kernel stack says whether it is still walking; a call that walks only one of its two paths again first waits until the stale names have expired; a call is known by its paths and where they begin, not by their addresses | 22 of 2,000 |
+| The stack also says whether it rechecks a dentry; a retry of both paths is excused from every name cached before it | 0 of 1,500 |
+
+The guesses went, and their code with them. The price: only root may read stacks, so an ordinary user's mount now never caches
+directories, where before that depended on Yama. And we rely on seven names of the kernel's functions; the tests would show a change.
+`FUSE_NOTIFY_INC_EPOCH` would replace the wait, but needs Linux 6.16, and drops every name of the mount.
 
 ## Wrong guesses
 

@@ -1,7 +1,9 @@
 package mount
 
 import (
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
@@ -55,7 +57,7 @@ func (c systemCall) passes() (dirs []string, last string) {
 	if c.kind != opening {
 		return nil, ""
 	}
-	names := c.paths[0]
+	names := strings.Split(strings.TrimPrefix(path.Clean(c.paths[0].text), "/"), "/")
 	return names[:len(names)-1], names[len(names)-1]
 }
 

@@ -21,7 +21,12 @@ import (
 type systemCall struct {
 	line  string // Its number, arguments and caller; empty if procfs is closed to us.
 	kind  callKind
-	paths [][]string // As names, unless it is plain or unlinking.
+	paths []givenPath
+}
+
+type givenPath struct {
+	text  string
+	start string // The link in procfs to where it begins, if it is relative.
 }
 
 type callKind int
@@ -40,44 +45,48 @@ type callShape struct {
 	paths []int // Which arguments.
 }
 
+// calls take a directory's descriptor before each path. oldCalls do not.
 var calls = map[int]callShape{
 	unix.SYS_OPENAT:     {opening, []int{1}},
 	unix.SYS_NEWFSTATAT: {opening, []int{1}},
 	unix.SYS_STATX:      {opening, []int{1}},
 	unix.SYS_FACCESSAT:  {opening, []int{1}},
 	unix.SYS_FACCESSAT2: {opening, []int{1}},
-	unix.SYS_UNLINKAT:   {kind: unlinking},
+	unix.SYS_READLINKAT: {opening, []int{1}},
+	unix.SYS_UNLINKAT:   {unlinking, []int{1}},
 	unix.SYS_MKDIRAT:    {making, []int{1}},
 	unix.SYS_MKNODAT:    {making, []int{1}},
 	unix.SYS_SYMLINKAT:  {making, []int{2}},
 	unix.SYS_LINKAT:     {linking, []int{1, 3}},
 	unix.SYS_RENAMEAT2:  {renaming, []int{1, 3}},
+	sysRenameat:         {renaming, []int{1, 3}},
 }
 
-// canInspectCallers reports whether procfs will tell. Yama denies it to ordinary users.
+// canInspectCallers reports whether procfs will tell. It shows stacks only to the
+// machine's root, and not in every kernel.
 func canInspectCallers() bool {
-	scope, err := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope")
-	return os.Geteuid() == 0 || err != nil || bytes.HasPrefix(scope, []byte("0"))
+	stack, err := os.ReadFile("/proc/thread-self/stack")
+	return err == nil && bytes.Contains(stack, []byte("read"))
 }
 
-// peekCall returns what procfs says of the thread at this instant, or nothing. It is
-// called under a directory's lock, where package os would add five system calls.
-func (t thread) peekCall() string {
-	fd, err := unix.Open(fmt.Sprintf("/proc/%d/syscall", t), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+// peek returns what procfs says of the thread at this instant. It is called under
+// a directory's lock, where package os would add five system calls.
+func (t thread) peek(file string) (text string, allowed bool) {
+	fd, err := unix.Open(fmt.Sprintf("/proc/%d/%s", t, file), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return ""
+		return "", false
 	}
-	var line [256]byte // Nine numbers of 64 bits.
-	n, _ := unix.Read(fd, line[:])
+	var buffer [2048]byte
+	n, err := unix.Read(fd, buffer[:])
 	_ = unix.Close(fd) // It was only read.
-	return string(line[:max(n, 0)])
+	return string(buffer[:max(n, 0)]), err == nil
 }
 
-// callLine is peekCall, once the thread has fallen asleep.
-func (t thread) callLine() string {
+// asleep is peek, once the text shows that the thread has fallen asleep; or nothing.
+func (t thread) asleep(file string, shows func(string) bool) string {
 	for range 1000 {
-		if line := t.peekCall(); !strings.HasPrefix(line, "running") {
-			return line
+		if text, allowed := t.peek(file); !allowed || shows(text) {
+			return text
 		}
 		time.Sleep(time.Millisecond)
 	}
@@ -98,15 +107,23 @@ func parseCall(line string) (number int, arguments [6]uint64) {
 }
 
 func (t thread) systemCall() systemCall {
-	call := systemCall{line: t.callLine()}
+	call := systemCall{line: t.asleep("syscall", func(line string) bool { return !strings.HasPrefix(line, "running") })}
 	number, arguments := parseCall(call.line)
-	shape, ok := calls[number]
-	if !ok {
+	shape, at := calls[number]
+	if !at {
 		shape = oldCalls[number]
 	}
 	call.kind = shape.kind
 	for _, argument := range shape.paths {
-		call.paths = append(call.paths, strings.Split(strings.TrimPrefix(path.Clean(t.readPath(arguments[argument])), "/"), "/"))
+		given := givenPath{text: t.readPath(arguments[argument])}
+		switch {
+		case path.IsAbs(given.text):
+		case at && int32(arguments[argument-1]) != unix.AT_FDCWD:
+			given.start = fmt.Sprintf("/proc/%d/fd/%d", t, int32(arguments[argument-1]))
+		default:
+			given.start = fmt.Sprintf("/proc/%d/cwd", t)
+		}
+		call.paths = append(call.paths, given)
 	}
 	return call
 }
@@ -138,51 +155,37 @@ func (c systemCall) needsApart(attr client.Attr) bool {
 	return c.line == ""
 }
 
-// walksAgain tells whether the call walks only one of its two paths again after
-// ESTALE for the lookup of a name, and at which names it will have done so.
-func (c systemCall) walksAgain(name string) (partial bool, last []string) {
-	if name == "" || len(c.paths) < 2 {
-		return false, nil
-	} else if c.kind == linking {
-		return true, nil
-	}
-	for _, names := range c.paths {
-		last = append(last, names[len(names)-1])
-		partial = partial || slices.Contains(names[:len(names)-1], name)
-	}
-	return partial || !slices.Contains(last, name), last
-}
-
-func (c systemCall) passesNoDirectory() bool {
-	return !slices.ContainsFunc(c.paths, func(names []string) bool { return len(names) > 1 })
-}
-
-// endsAt reports whether a lookup at the end of this way can only be for the call's
-// very last name. The source of a link is often called the same.
-func (c systemCall) endsAt(way []string) bool {
-	earlier, last := unlike, unlike
-	for _, names := range c.paths {
-		for end := range names {
-			earlier, last = max(earlier, last), compare(names[:end+1], way)
+// identity tells a call from the thread's next, unless that is just the same. A loop
+// passes each path in one buffer, and may give it another meaning with chdir or open.
+func (c systemCall) identity() string {
+	identity := c.line
+	for _, given := range c.paths {
+		var start unix.Statx_t
+		if given.start != "" { // Without DONT_SYNC the kernel would ask this very mount.
+			_ = unix.Statx(unix.AT_FDCWD, given.start, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &start)
 		}
+		identity += fmt.Sprintf("%d %q", start.Ino, given.text)
 	}
-	return last > earlier
+	return identity
 }
 
-type likeness int
+// purpose is why the kernel looks a name up. All lookups look the same, but the
+// kernel treats their errors differently.
+type purpose struct {
+	// rechecking: it holds a dentry, and after an error only drops that and asks again.
+	rechecking bool
+	// walking: it is not yet at the last name of a call that makes or renames.
+	walking bool
+}
 
-const (
-	unlike likeness = iota
-	sameName
-	sameWay // One ends in all of the other: a path may begin above the mount, or below its top.
-)
+// walkers are the kernel's functions that walk a path. A compiler inlines some, but never all.
+var walkers = []string{"link_path_walk", "walk_component", "path_lookupat", "path_parentat", "filename_lookup", "filename_parentat"}
 
-func compare(a, b []string) likeness {
-	shorter := min(len(a), len(b))
-	if slices.Equal(a[len(a)-shorter:], b[len(b)-shorter:]) {
-		return sameWay
-	} else if a[len(a)-1] == b[len(b)-1] {
-		return sameName
+// purpose reads the kernel's stack of a thread that waits for a lookup.
+func (t thread) purpose() purpose {
+	stack := t.asleep("stack", func(stack string) bool { return strings.Contains(stack, "fuse_") })
+	return purpose{
+		rechecking: strings.Contains(stack, "fuse_dentry_revalidate"),
+		walking:    slices.ContainsFunc(walkers, func(name string) bool { return strings.Contains(stack, name) }),
 	}
-	return unlike
 }

@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"syscall"
+	"time"
 
 	"github.com/realmfs/realmfs/client"
 )
@@ -25,7 +26,7 @@ func (*wrongWay) Error() string { return "the path has changed" }
 
 // step makes the request one of a call by path, before its last.
 func (r *request) step(about place) {
-	r.about, r.retry = about, r.table.resume(r.walker, about, r.thread.callLine)
+	r.retry = r.table.resume(r.thread, about, r.progress)
 }
 
 // arrive makes the request the last of a call by path.
@@ -34,13 +35,27 @@ func (r *request) arrive(about place) {
 	r.step(about)
 }
 
+// progress tells which call the thread is in, and what it would walk again after ESTALE.
+func (r *request) progress() (call string, again extent) {
+	c := r.thread.systemCall()
+	switch {
+	case len(c.paths) < 2:
+		return c.identity(), itsPath
+	case !r.arriving && r.thread.purpose().walking:
+		return c.identity(), oneOfTwo
+	}
+	return c.identity(), bothPaths
+}
+
 // turnBack is called as the request gets ESTALE for these edges.
 func (r *request) turnBack(stale []*edge) {
-	name := r.about.name
-	if r.arriving {
-		name = ""
+	call, again := r.progress()
+	if again == oneOfTwo {
+		// The other path may be still to come, and the kernel would follow the stale
+		// names on it. We could not tell that from a path that begins below them.
+		time.Sleep(time.Until(r.table.lastExpiry(stale)))
 	}
-	r.table.turnBack(r.thread, r.thread.systemCall(), name, stale)
+	r.table.turnBack(r.thread, call, again, stale)
 }
 
 // againIfGone turns a first try back if its file has gone, since the name by which

@@ -7,7 +7,8 @@ import "golang.org/x/sys/unix"
 // like one long write(), and hold up every close on the mount. Procfs is only a
 // shortcut: it may be closed to us, and whatever does not match exactly counts as no.
 func (t thread) endsWrite(offset uint64, length int) bool {
-	return describesEnd(t.peekCall(), offset, uint64(length))
+	line, _ := t.peek("syscall")
+	return describesEnd(line, offset, uint64(length))
 }
 
 func describesEnd(line string, offset, length uint64) bool {

@@ -37,7 +37,8 @@ func (r *request) precedesCreate(name string) bool {
 // createsExclusively returns the path if the thread is in such an open.
 func (t thread) createsExclusively() string {
 	const wanted = syscall.O_CREAT | syscall.O_EXCL
-	call, arguments := parseCall(t.peekCall())
+	line, _ := t.peek("syscall")
+	call, arguments := parseCall(line)
 	if call != unix.SYS_OPENAT || arguments[2]&(wanted|unix.O_PATH) != wanted {
 		return ""
 	}

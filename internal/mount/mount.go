@@ -85,6 +85,9 @@ func Run(ctx context.Context, config Config) error {
 		log:           config.Log,
 		table:         newTable(!config.StrictPaths, canInspectCallers()),
 	}
+	if !f.table.cacheDirs {
+		config.Log.Warn("procfs does not show this user the stacks of callers, so each directory on a path costs a round trip")
+	}
 	entrance := &lobby{f, make(chan struct{})}
 	if len(config.Client) > 0 {
 		entrance.admit(<-config.Client)

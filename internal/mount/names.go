@@ -33,14 +33,14 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	if _, wrong := errors.AsType[*wrongWay](err); wrong {
 		// Calls that make a name pass on ESTALE from their last lookup. They do retry
 		// after ESTALE for the change itself, so let them get that far.
-		switch call := r.thread.systemCall(); {
-		case call.makes() && call.passesNoDirectory():
-			attr, err = f.client.Lookup(r.ctx, client.Place{Dir: r.node.id, Name: name}, client.Latest)
-			err = orMissing(err)
-		case call.makes() && call.endsAt(f.table.pathTo(r.node, name)):
+		switch call, purpose := r.thread.systemCall(), r.thread.purpose(); {
+		case call.makes() && !purpose.walking:
 			f.table.endRetry(r.thread)
 			r.retry, err = nil, syscall.ENOENT
-		case f.table.swallows(r.thread, held):
+		case purpose.rechecking:
+			if held != nil {
+				f.table.evicted(held)
+			}
 			return fuse.Status(syscall.ESTALE)
 		}
 	}

@@ -29,7 +29,6 @@ type request struct {
 	walker
 	caller fuse.Caller
 	node   *node
-	about  place  // For a call by path.
 	round  uint64 // Of the horizon.
 }
 

@@ -1,9 +1,6 @@
 package mount
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // retry is the second try of a system call that was turned back. The kernel asks
 // for every name then, so the call relies on no cached edge, and a second ESTALE
@@ -16,11 +13,7 @@ type retry struct {
 	// only the last request of a call is ever turned back, and we see the end.
 	call  string
 	began time.Time
-	// partial is set if only one of a call's two paths is walked again. The retry then
-	// ends at one of the `last` names, or else at the last request, which can be turned
-	// back once more.
-	partial bool
-	last    []string
+	again extent
 	// excused are the edges that it does not follow, and until when each was cached.
 	// A loop's next call can look just the same, so one that is cached anew counts again.
 	excused map[*edge]time.Time
@@ -30,6 +23,17 @@ type retry struct {
 	// request is about that very name, the call has failed.
 	missing place
 }
+
+// extent is what the kernel walks again.
+type extent int
+
+const (
+	itsPath extent = iota
+	// oneOfTwo is a retry that ends with the walking. The call can then be turned back once more.
+	oneOfTwo
+	// bothPaths may begin below stale edges that the first try had not come to.
+	bothPaths
+)
 
 func (r *retry) excuse(edges []*edge) {
 	for _, e := range edges {
@@ -41,8 +45,10 @@ func (r *retry) excuses(e *edge) bool {
 	if r == nil {
 		return false
 	}
-	expires, ok := r.excused[e]
-	return ok && !e.expires.After(expires)
+	if expires, ok := r.excused[e]; ok {
+		return !e.expires.After(expires)
+	}
+	return r.again == bothPaths && e.cached.Before(r.began)
 }
 
 // walker is a thread in a call by path.
@@ -61,41 +67,39 @@ type walker struct {
 
 func (w walker) hasChecked(n *node) bool { return w.arriving && w.retry != nil && w.retry.reached[n] }
 
-// turnBack notes that a system call gets ESTALE, and will walk again. It was looking
-// up the name, or if that is empty it had arrived.
-func (t *table) turnBack(caller thread, call systemCall, name string, stale []*edge) {
+// turnBack notes that a system call gets ESTALE, and will walk again.
+func (t *table) turnBack(caller thread, call string, again extent, stale []*edge) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
 	t.sweep(now)
 	r := t.retries[caller]
 	// A call with two paths can be turned back on each.
-	if r == nil || r.call != call.line || t.walks.hasPassed(r.began) {
-		r = &retry{call: call.line, excused: map[*edge]time.Time{}}
+	if r == nil || r.call != call || t.walks.hasPassed(r.began) {
+		r = &retry{call: call, excused: map[*edge]time.Time{}}
 		t.retries[caller] = r
 	}
 	r.began, r.reached, r.missing = now, map[*node]bool{}, place{}
-	r.partial, r.last = call.walksAgain(name)
+	r.again = again
 	r.excuse(stale)
 	t.walks.await(now)
 }
 
 // resume returns the retry to which a thread's request about a name belongs, or
 // nil. It asks for the system call only if there may be one.
-func (t *table) resume(w walker, about place, callLine func() string) *retry {
+func (t *table) resume(caller thread, about place, progress func() (call string, again extent)) *retry {
 	t.mu.Lock()
-	r := t.retries[w.thread]
+	r := t.retries[caller]
 	t.mu.Unlock()
 	if r == nil {
 		return nil
 	}
-	same := r.call == callLine()
+	call, again := progress()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	failed := r.missing != (place{}) && r.missing != about
-	walked := r.partial && (w.arriving || slices.Contains(r.last, about.name))
-	if !same || failed || walked || t.walks.hasPassed(r.began) {
-		delete(t.retries, w.thread)
+	if r.call != call || failed || r.again == oneOfTwo && again != oneOfTwo || t.walks.hasPassed(r.began) {
+		delete(t.retries, caller)
 		return nil
 	}
 	r.missing = place{}

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -24,13 +23,13 @@ func newTurnedBack() turnedBack {
 	b.root = b.node(fuse.FUSE_ROOT_ID)
 	b.attr = client.Attr{Node: client.Node{Ino: 2049}, Mode: syscall.S_IFREG, Expires: time.Now().Add(time.Minute)}
 	b.file = b.enter(walker{thread: 1}, b.root, "old", b.attr, &fuse.EntryOut{})
-	b.turnBack(2, systemCall{line: "open"}, "", b.condemn(b.suspects(walker{thread: 2}, b.file)))
+	b.turnBack(2, "open", itsPath, b.condemn(b.suspects(walker{thread: 2}, b.file)))
 	return b
 }
 
 func (b turnedBack) walker(call string, about place, arriving bool) walker {
 	w := walker{thread: 2, arriving: arriving}
-	w.retry = b.resume(w, about, func() string { return call })
+	w.retry = b.resume(w.thread, about, func() (string, extent) { return call, itsPath })
 	return w
 }
 
@@ -76,7 +75,7 @@ func TestANameThatIsBeingChangedTurnsAnOpenBackOnce(t *testing.T) {
 	if len(stale) != 1 {
 		t.Fatalf("%d names are in doubt", len(stale))
 	}
-	if b.turnBack(2, systemCall{line: "open"}, "", stale); len(b.suspects(b.walker("open", place{}, true), b.file)) != 0 {
+	if b.turnBack(2, "open", itsPath, stale); len(b.suspects(b.walker("open", place{}, true), b.file)) != 0 {
 		t.Error("the retry would be turned back too")
 	}
 }
@@ -86,29 +85,5 @@ func TestANameThatThisMountHasReplacedIsStillChecked(t *testing.T) {
 	b.change(place{b.root, "tmp"}, place{b.root, "old"}).finish(true, 1)
 	if len(b.suspects(walker{thread: 3}, b.file)) != 1 {
 		t.Error("a link that passed the name just before would not be checked")
-	}
-}
-
-func TestWhichLookupIsForTheNewName(t *testing.T) {
-	for _, c := range []struct {
-		paths, way string
-		last       bool
-	}{
-		{"mnt/shot/x", "shot/x", true},
-		{"mnt/shot/x", "shot", false},
-		{"symlink/x", "shot/x", true},
-		{"mnt/out/sub/out", "out", false},
-		{"mnt/a/sub/f mnt/b/sub/f", "b/sub/f", true},
-		{"mnt/a/sub/f mnt/b/sub/f", "a/sub/f", false},
-		{"symlink/f mnt/b/sub/f", "a/sub/f", false},
-		{"", "f", false},
-	} {
-		var call systemCall
-		for path := range strings.FieldsSeq(c.paths) {
-			call.paths = append(call.paths, strings.Split(path, "/"))
-		}
-		if got := call.endsAt(strings.Split(c.way, "/")); got != c.last {
-			t.Errorf("a lookup of %s in a call on %s: %v", c.way, c.paths, got)
-		}
 	}
 }

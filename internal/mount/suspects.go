@@ -63,21 +63,16 @@ func (t *table) condemn(edges []*edge) []*edge {
 	return edges
 }
 
-// swallows reports whether ESTALE for a lookup would not restart the thread's
-// walk. If the kernel asks in order to check a dentry that it holds, an error
-// only makes it drop that dentry and ask again.
-func (t *table) swallows(caller thread, held *edge) bool {
+// lastExpiry returns when the kernel will follow none of the edges any more.
+func (t *table) lastExpiry(edges []*edge) (last time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if held == nil || held.child.lookups == 0 {
-		return false
+	for _, e := range edges {
+		if e.expires.After(last) {
+			last = e.expires
+		}
 	}
-	if slices.Contains(held.swallowed, caller) {
-		t.drop(held, time.Now())
-		return false
-	}
-	held.swallowed = append(held.swallowed, caller)
-	return true
+	return last
 }
 
 func (t *table) evicted(e *edge) {

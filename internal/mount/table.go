@@ -65,11 +65,9 @@ type edge struct {
 	child  *node
 
 	// The table's lock guards the rest.
-	expires time.Time // Until when the kernel follows it without asking.
+	cached, expires time.Time // From when until when the kernel follows it without asking.
 	// Threads that have since looked up the directory to which it leads.
 	cleared []thread
-	// Threads whose ESTALE the kernel has swallowed. See swallows.
-	swallowed []thread
 }
 
 // isSuspect reports whether a request that comes now may have relied on the edge.
@@ -170,17 +168,16 @@ func (t *table) enter(w walker, dir *node, name string, attr client.Attr, out *f
 	if e == nil {
 		e = t.hold(dir, name, child)
 	}
-	e.swallowed = nil
 	t.passed(w, e)
 	*out = fuse.EntryOut{NodeId: child.number}
 	lifetime := t.tell(child, attr, now, &out.Attr)
 	out.SetAttrTimeout(lifetime)
 	if lifetime > 0 && w.retry == nil && t.mayCache(e, now) {
 		out.SetEntryTimeout(lifetime)
-		e.expires = now.Add(lifetime + tickSlack)
+		e.cached, e.expires = now, now.Add(lifetime+tickSlack)
 		t.walks.await(e.expires)
 	} else if w.unasked && e.expires.Before(now) { // It is as suspect as a cached one.
-		e.expires = now
+		e.cached, e.expires = now, now
 		t.walks.await(now)
 	}
 	return child

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -35,6 +36,7 @@ var pathScenarios = []scenario{
 	{"a stale hard link", testStaleHardLink},
 	{"opens by a file's new name and its old one, in turn", testOldAndNewName},
 	{"links and renames by paths that have just changed", testTwoPaths},
+	{"one name, from inside a moved directory and through its successor", testInsideAndThrough},
 	{"random calls, against a local disk", testRandomCalls},
 	{"random calls that race", testRacingCalls},
 	{"a new name is never missing", testNeverMissing},
@@ -359,6 +361,39 @@ func testTwoPaths(t *testing.T, d dirs) {
 		} else {
 			check(t, unix.Link(b+"/from/sub/frame", b+"/to/sub/frame"))
 			wantFile(t, a+"/to/sub/frame", "pixels")
+		}
+	}
+}
+
+func testInsideAndThrough(t *testing.T, d dirs) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	// B holds the old shot/sub open, and its kernel still has the way there.
+	swap := func(name string) (inside int, a, b string) {
+		a, b = d.a+name, d.b+name
+		check(t, errors.Join(os.MkdirAll(a+"/shot/sub", 0o755), os.MkdirAll(a+"/next/sub", 0o755)))
+		write(t, a+"/shot/sub/old", "old")
+		write(t, a+"/next/sub/new", "new")
+		dir := open(t, b+"/shot/sub", os.O_RDONLY)
+		check(t, unix.Renameat2(unix.AT_FDCWD, a+"/shot", unix.AT_FDCWD, a+"/next", unix.RENAME_EXCHANGE))
+		return int(dir.Fd()), a, b
+	}
+
+	inside, a, b := swap("/link")
+	check(t, unix.Linkat(inside, "old", unix.AT_FDCWD, b+"/shot/sub/old", 0))
+	wantFile(t, a+"/shot/sub/old", "old")
+
+	inside, a, b = swap("/rename")
+	check(t, unix.Renameat(inside, "old", unix.AT_FDCWD, b+"/shot/sub/sub"))
+	wantFile(t, a+"/shot/sub/sub", "old")
+
+	// As in C, both calls have the same arguments.
+	inside, _, b = swap("/stat")
+	var buffer [unix.PathMax]byte
+	for _, path := range []string{"old", b + "/shot/sub/new"} {
+		copy(buffer[:], path+"\x00")
+		if _, _, errno := unix.Syscall6(unix.SYS_FACCESSAT, uintptr(inside), uintptr(unsafe.Pointer(&buffer)), 0, 0, 0, 0); errno != 0 {
+			t.Errorf("%s: %v", path, errno)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path"
@@ -19,77 +20,149 @@ import (
 
 var pathSeeds = flag.Uint64("path-seeds", 48, "how many sequences of random calls to compare with a local disk")
 
-// pathCall is a system call by path, which can be made under any root.
-type pathCall struct {
-	text string
-	run  func(root string) (string, error)
+// tree is the planted tree as one thread sees it, with a descriptor for each directory.
+type tree struct {
+	root string
+	dirs []int
 }
 
-// randomCall draws from so few names that the kernel has most of them cached. A
-// name is always a file's or always a directory's, and a call's two paths differ, in
-// a race by their last names: docs/semantics.md lists what can go wrong otherwise.
-func randomCall(random *rand.Rand, step int, racing bool) pathCall {
-	dirAt := func(depth int) (dir string) {
-		for _, level := range "de"[:depth] {
-			dir += fmt.Sprintf("/%c%d", level, random.IntN(2))
-		}
-		return dir
+// spot is a path from the root, or from the planted directory with that index, wherever it is by now.
+type spot struct {
+	from int
+	path string
+}
+
+func (s spot) String() string {
+	if s.from == 0 {
+		return s.path
 	}
-	file := func() string { return fmt.Sprint(dirAt(random.IntN(3)), "/f", random.IntN(2)) }
-	depth := 1 + random.IntN(2)
-	f, g, d, e := file(), file(), dirAt(depth), dirAt(depth)
-	for e == d || g == f || racing && path.Base(f) == path.Base(g) {
-		e, g = dirAt(depth), file()
+	return fmt.Sprintf("(%s)%s", planted[s.from], s.path)
+}
+
+func (t tree) at(s spot) (dir int, path string) {
+	if s.from == 0 {
+		return unix.AT_FDCWD, t.root + s.path
 	}
-	change := func(text string, run func(string) error) pathCall {
-		return pathCall{text, func(root string) (string, error) { return "", run(root) }}
+	return t.dirs[s.from], s.path[1:]
+}
+
+func openTree(root string) (t tree, err error) {
+	t.root = root
+	for _, dir := range planted {
+		fd, openErr := unix.Open(root+dir, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		t.dirs, err = append(t.dirs, fd), errors.Join(err, openErr)
 	}
-	rename := func(verb, from, to string, flags uint) pathCall {
-		return change(fmt.Sprint(verb, " ", from, " ", to, " ", flags), func(r string) error {
-			return unix.Renameat2(unix.AT_FDCWD, r+from, unix.AT_FDCWD, r+to, flags)
-		})
+	return t, err
+}
+
+func (t tree) close() {
+	for _, fd := range t.dirs {
+		_ = unix.Close(fd)
 	}
-	read := pathCall{"read " + f, func(r string) (string, error) {
-		data, err := os.ReadFile(r + f)
+}
+
+func (t tree) with(s spot, flags int, use func(*os.File) (any, error)) (any, error) {
+	dir, path := t.at(s)
+	fd, err := unix.Openat(dir, path, flags|unix.O_CLOEXEC, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(fd), path)
+	result, err := use(file)
+	return result, errors.Join(err, file.Close())
+}
+
+func (t tree) read(s spot) (any, error) {
+	return t.with(s, unix.O_RDONLY, func(file *os.File) (any, error) {
+		data, err := io.ReadAll(file)
 		return string(data), err
-	}}
-	calls := []pathCall{
-		read, read, read, read,
-		change("mkdir "+d, func(r string) error { return unix.Mkdir(r+d, 0o755) }),
-		{"list " + d, func(r string) (string, error) {
-			entries, err := os.ReadDir(r + d)
-			return fmt.Sprint(entries), err
-		}},
-		{"stat " + f, func(r string) (string, error) { return "", unix.Stat(r+f, &unix.Stat_t{}) }},
-		change("write "+f, func(r string) error { return os.WriteFile(r+f, fmt.Append(nil, step), 0o644) }),
-		change("truncate "+f, func(r string) error { return unix.Truncate(r+f, 1) }),
-		change("unlink "+f, func(r string) error { return unix.Unlink(r + f) }),
-		change("link "+f+" "+g, func(r string) error { return link(r+f, r+g) }),
-		change("rmdir "+d, func(r string) error { return unix.Rmdir(r + d) }),
-		rename("rename", f, g, 0), rename("move", d, e, 0), rename("move", d, e, unix.RENAME_EXCHANGE),
-	}
-	return calls[random.IntN(len(calls))]
+	})
 }
 
 // link gives EEXIST where ENOENT applies too, as POSIX lets it.
-func link(source, name string) error {
-	err := unix.Link(source, name)
+func (t tree) link(source, name spot) error {
+	fromDir, from := t.at(source)
+	toDir, to := t.at(name)
+	err := unix.Linkat(fromDir, from, toDir, to, 0)
 	if err == unix.ENOENT {
-		if _, there := os.ReadFile(name); there == nil {
+		if _, there := t.read(name); there == nil {
 			return unix.EEXIST
 		}
 	}
 	return err
 }
 
-func outcome(text string, err error) string {
+// pathCall is a system call by path, which can be made in any tree.
+type pathCall struct {
+	text string
+	run  func(tree) (any, error)
+}
+
+// randomSpot draws from so few names that the kernel has most of them cached. A name
+// is always a file's or always a directory's, and directories keep their depth.
+func randomSpot(random *rand.Rand, depth int, file bool) (s spot) {
+	s.from = max(0, random.IntN(2*len(planted))-len(planted))
+	below := depth - strings.Count(planted[s.from], "/")
+	if below < 0 || below == 0 && !file {
+		s.from, below = 0, depth
+	}
+	for range below {
+		s.path += fmt.Sprint("/d", random.IntN(2))
+	}
+	if file {
+		s.path += fmt.Sprint("/f", random.IntN(2))
+	}
+	return s
+}
+
+func randomCall(random *rand.Rand, step int) pathCall {
+	depth := 1 + random.IntN(2)
+	f, g := randomSpot(random, random.IntN(3), true), randomSpot(random, random.IntN(3), true)
+	d, e := randomSpot(random, depth, false), randomSpot(random, depth, false)
+	other := e // An exchange of what it takes for one name never leaves the kernel (docs/semantics.md).
+	for path.Base(other.path) == path.Base(d.path) {
+		other = randomSpot(random, depth, false)
+	}
+	call := func(verb string, s spot, run func(dir int, path string) error) pathCall {
+		return pathCall{fmt.Sprint(verb, " ", s), func(t tree) (any, error) { return nil, run(t.at(s)) }}
+	}
+	use := func(verb string, s spot, flags int, run func(*os.File) (any, error)) pathCall {
+		return pathCall{fmt.Sprint(verb, " ", s), func(t tree) (any, error) { return t.with(s, flags, run) }}
+	}
+	rename := func(verb string, from, to spot, flags uint) pathCall {
+		return pathCall{fmt.Sprint(verb, " ", from, " ", to, " ", flags), func(t tree) (any, error) {
+			fromDir, fromPath := t.at(from)
+			toDir, toPath := t.at(to)
+			return nil, unix.Renameat2(fromDir, fromPath, toDir, toPath, flags)
+		}}
+	}
+	read := pathCall{fmt.Sprint("read ", f), func(t tree) (any, error) { return t.read(f) }}
+	calls := []pathCall{
+		read, read, read, read,
+		call("mkdir", d, func(dir int, path string) error { return unix.Mkdirat(dir, path, 0o755) }),
+		use("list", d, unix.O_RDONLY|unix.O_DIRECTORY, func(dir *os.File) (any, error) {
+			names, err := dir.Readdirnames(0)
+			return slices.Sorted(slices.Values(names)), err
+		}),
+		call("stat", f, func(dir int, path string) error { return unix.Fstatat(dir, path, &unix.Stat_t{}, 0) }),
+		use("write", f, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC, func(file *os.File) (any, error) { return fmt.Fprint(file, step) }),
+		call("truncate", spot{path: planted[f.from] + f.path}, func(_ int, path string) error { return unix.Truncate(path, 1) }),
+		call("unlink", f, func(dir int, path string) error { return unix.Unlinkat(dir, path, 0) }),
+		{fmt.Sprint("link ", f, " ", g), func(t tree) (any, error) { return nil, t.link(f, g) }},
+		call("rmdir", d, func(dir int, path string) error { return unix.Unlinkat(dir, path, unix.AT_REMOVEDIR) }),
+		rename("rename", f, g, 0), rename("move", d, e, 0), rename("move", d, other, unix.RENAME_EXCHANGE),
+	}
+	return calls[random.IntN(len(calls))]
+}
+
+func outcome(result any, err error) string {
 	if errno, ok := errors.AsType[syscall.Errno](err); ok {
 		return unix.ErrnoName(errno)
 	}
-	return fmt.Sprint(text, err)
+	return fmt.Sprint(result, err)
 }
 
-var planted = []string{"", "/d0", "/d1", "/d0/e0", "/d0/e1", "/d1/e0"}
+var planted = []string{"", "/d0", "/d1", "/d0/d0", "/d0/d1", "/d1/d0"}
 
 func plant(root string) (err error) {
 	for _, dir := range planted {
@@ -106,6 +179,15 @@ func compareCalls(seed uint64, d dirs, local string) error {
 	if err := errors.Join(plant(d.a), plant(local)); err != nil {
 		return err
 	}
+	var trees []tree
+	for _, root := range []string{d.a, d.b, local} {
+		t, err := openTree(root)
+		defer t.close()
+		if err != nil {
+			return err
+		}
+		trees = append(trees, t)
+	}
 	random, story := rand.New(rand.NewPCG(seed, 0)), ""
 	for _, dir := range planted {
 		if random.IntN(3) > 0 {
@@ -113,15 +195,15 @@ func compareCalls(seed uint64, d dirs, local string) error {
 		}
 	}
 	for step := range 20 {
-		call, mount := randomCall(random, step, false), random.IntN(2)
+		call, mount := randomCall(random, step), random.IntN(2)
 		// Half of the seeds go straight to the hardest case: two paths, after a directory has moved.
 		for seed%2 == 1 && step < 6 && !strings.HasPrefix(call.text, []string{"move", "link", "rename"}[step%3]) {
-			call, mount = randomCall(random, step, false), min(step%3, 1)
+			call, mount = randomCall(random, step), min(step%3, 1)
 		}
-		got, want := outcome(call.run([]string{d.a, d.b}[mount])), outcome(call.run(local))
+		got, want := outcome(call.run(trees[mount])), outcome(call.run(trees[2]))
 		story += fmt.Sprintf("\n%s on %d: %s", call.text, mount, got)
 		// A stat may still find what has gone.
-		if lags := strings.HasPrefix(call.text, "stat") && got == outcome("", nil); got != want && !lags {
+		if lags := strings.HasPrefix(call.text, "stat") && got == outcome(nil, nil); got != want && !lags {
 			return fmt.Errorf("seed %d wanted %s at the end of:%s", seed, want, story)
 		}
 	}
@@ -130,11 +212,16 @@ func compareCalls(seed uint64, d dirs, local string) error {
 
 func testRandomCalls(t *testing.T, d dirs) {
 	var seeds errgroup.Group
-	seeds.SetLimit(16)
+	seeds.SetLimit(32)
 	local := t.TempDir()
 	for seed := range *pathSeeds {
 		sub := fmt.Sprint("/", seed)
-		seeds.Go(func() error { return compareCalls(seed, dirs{d.a + sub, d.b + sub}, local+sub) })
+		seeds.Go(func() error {
+			if err := compareCalls(seed, dirs{d.a + sub, d.b + sub}, local+sub); err != nil {
+				t.Error(err) // Each seed that fails has its own story.
+			}
+			return nil
+		})
 	}
 	check(t, seeds.Wait())
 }
@@ -147,9 +234,12 @@ func testRacingCalls(t *testing.T, d dirs) {
 	var tasks []func() error
 	for seed, mount := range []string{d.a, d.a, d.a, d.b, d.b, d.b} {
 		random := rand.New(rand.NewPCG(uint64(seed), 0))
+		view, err := openTree(mount + "/top")
+		defer view.close()
+		check(t, err)
 		tasks = append(tasks, repeat(hammerTime, func(step int) error {
-			call := randomCall(random, step, true)
-			_, err := call.run(mount + "/top")
+			call := randomCall(random, step)
+			_, err := call.run(view)
 			if errno, _ := errors.AsType[syscall.Errno](err); err != nil && !slices.Contains(usual, errno) {
 				return fmt.Errorf("%s: %w", call.text, err)
 			}
