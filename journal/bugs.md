@@ -560,3 +560,11 @@ safe by themselves, so the exemption is gone, and the special case for opens wit
 
 A second reader accepted the port of `retry_test.go` to that: it still demands that a name under change is in doubt for
 the first try and not for the retry. Scripts that showed both bugs in `link` every time pass on adebd7a.
+
+## Paths from inside a moved directory
+
+**Symptom.** A `link` or `rename` with one path from a descriptor inside a directory that another client had just moved gave
+ESTALE, or EEXIST for a name that was free. Once, so did an open.
+**Cause.** The mount guessed what a lookup was for, and so what the kernel would do after ESTALE.
+**Fix.** It [reads that from the caller's stack](kernel-caches.md#from-guessing-to-looking). The random comparison now draws such
+paths, and a name may be on both paths of a call. It still leaves out the exchange of a name with itself, which never reaches the mount.
