@@ -75,6 +75,7 @@ func awaitingMount(t *testing.T, uid uint32, args ...string) *exec.Cmd {
 }
 
 func TestMountComesUpBeforeItsServers(t *testing.T) {
+	t.Parallel()
 	m := newHelperMount(t)
 	cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 1, Stores: 3, Mounts: 1})
 	shot := saveShot(t, cluster.MountPath(0), "shot")

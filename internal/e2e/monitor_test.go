@@ -53,6 +53,7 @@ func awaitMetrics(t *testing.T, cluster *local.Cluster, wanted ...string) {
 
 // scripts/check-monitoring does the same with a real Prometheus, and takes minutes.
 func TestMetricsAndHealth(t *testing.T) {
+	t.Parallel()
 	cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 2, Stores: 3, Mounts: 1, Prepare: func(_ local.Node, cmd *exec.Cmd) {
 		cmd.Args = append(cmd.Args, "--log-format", "json")
 	}})
