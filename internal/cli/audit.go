@@ -5,7 +5,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -63,8 +62,8 @@ func (f *auditFlags) run(cmd *cobra.Command) error {
 }
 
 func printDeeds(out io.Writer, deeds []admin.Deed) error {
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "TIME\tACTION\tPATH\tSNAPSHOT\tCREDENTIAL\tUID\tCLIENT\tNOTES")
+	say, flush := newTable(out)
+	say("TIME\tACTION\tPATH\tSNAPSHOT\tCREDENTIAL\tUID\tCLIENT\tNOTES")
 	for _, deed := range deeds {
 		var uid string
 		if deed.UID != nil {
@@ -80,7 +79,7 @@ func printDeeds(out io.Writer, deeds []admin.Deed) error {
 		for i, cell := range cells {
 			cells[i] = harmless(cell)
 		}
-		fmt.Fprintln(table, strings.Join(cells, "\t"))
+		say(strings.Join(cells, "\t"))
 	}
-	return table.Flush()
+	return flush()
 }

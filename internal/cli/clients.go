@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strconv"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -65,8 +64,8 @@ func (f *clientsFlags) list(cmd *cobra.Command) error {
 		if f.json {
 			return printJSON(cmd, clients)
 		}
-		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "SESSION\tSTATE\tSINCE\tCLIENT")
+		say, flush := newTable(cmd.OutOrStdout())
+		say("SESSION\tSTATE\tSINCE\tCLIENT")
 		for _, client := range clients {
 			state := "active"
 			if client.Stuck {
@@ -74,9 +73,9 @@ func (f *clientsFlags) list(cmd *cobra.Command) error {
 			} else if silent := time.Duration(client.SilentSeconds) * time.Second; silent > 2*wire.HeartbeatEvery {
 				state = "silent for " + silent.String()
 			}
-			fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", client.Session, state, client.Opened.Format(time.DateTime), harmless(client.Name))
+			say("%d\t%s\t%s\t%s", client.Session, state, client.Opened.Format(time.DateTime), harmless(client.Name))
 		}
-		return table.Flush()
+		return flush()
 	})
 }
 

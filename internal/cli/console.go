@@ -40,8 +40,8 @@ one by itself.
 The address that it prints ends in a token, which is new with each start and gives
 the rights of the console's --credential, or without TLS, all. Beyond loopback it needs
 HTTPS, with a certificate that your browsers trust, or else --insecure.`,
-		Example: `  realmfs console --metas meta1:7400
-  realmfs console --metas meta1:7400 --listen :8443 --https-cert web.crt --https-key web.key \
+		Example: `  realmfs console --metas meta1:7100
+  realmfs console --metas meta1:7100 --listen :8443 --https-cert web.crt --https-key web.key \
       --credential console.pem --url-file /run/realmfs/console.url`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -9,7 +9,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -230,12 +229,12 @@ func (f *credentialFlags) list(cmd *cobra.Command) error {
 		if f.json {
 			return printJSON(cmd, reports)
 		}
-		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "NAME\tSERIAL\tROLE\tSTATE\tWHERE")
+		say, flush := newTable(cmd.OutOrStdout())
+		say("NAME\tSERIAL\tROLE\tSTATE\tWHERE")
 		for _, r := range reports {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", r.Name, r.Serial, r.Role, r.State, r.limits())
+			say("%s\t%s\t%s\t%s\t%s", r.Name, r.Serial, r.Role, r.State, r.limits())
 		}
-		return table.Flush()
+		return flush()
 	})
 }
 

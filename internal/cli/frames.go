@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"syscall"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -106,17 +105,17 @@ func frameWarnings(dir, name string) (warnings []string) {
 }
 
 func printFrames(out io.Writer, report *frames.Report) error {
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	say, flush := newTable(out)
 	if len(report.Sequences) == 0 {
-		fmt.Fprintln(table, "It has no frames.")
+		say("It has no frames.")
 	} else {
-		fmt.Fprintln(table, "SEQUENCE\tRANGE\tFRAMES\tSTATE")
+		say("SEQUENCE\tRANGE\tFRAMES\tSTATE")
 	}
 	for _, s := range report.Sequences {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", printable(s.Path), frames.Ranges{{s.First, s.Last}}, s.Frames, cmp.Or(s.Faults(), "complete"))
+		say("%s\t%s\t%d\t%s", printable(s.Path), frames.Ranges{{s.First, s.Last}}, s.Frames, cmp.Or(s.Faults(), "complete"))
 	}
 	for _, path := range report.OtherOpen {
-		fmt.Fprintf(table, "%s was being written too, but is no frame.\n", printable(path))
+		say("%s was being written too, but is no frame.", printable(path))
 	}
-	return table.Flush()
+	return flush()
 }

@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"syscall"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -178,13 +177,13 @@ func printQuotas(cmd *cobra.Command, asJSON bool, quotas []client.Quota, none st
 		}
 		return fmt.Sprintf("%s\t%s\t%.0f%%", format(used), format(limit), math.Floor(100*float64(used)/float64(limit)))
 	}
-	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "DIRECTORY\tSIZE\tLIMIT\tUSE\tFILES\tLIMIT\tUSE")
+	say, flush := newTable(cmd.OutOrStdout())
+	say("DIRECTORY\tSIZE\tLIMIT\tUSE\tFILES\tLIMIT\tUSE")
 	for _, q := range quotas {
-		fmt.Fprintf(table, "%s\t%s\t%s\n", printable(q.Path), share(q.UsedBytes, q.Bytes, formatBytes),
+		say("%s\t%s\t%s", printable(q.Path), share(q.UsedBytes, q.Bytes, formatBytes),
 			share(q.UsedFiles, q.Files, func(n uint64) string { return fmt.Sprint(n) }))
 	}
-	return table.Flush()
+	return flush()
 }
 
 func explainQuotaError(err error) error {

@@ -19,15 +19,6 @@ import (
 	"github.com/realmfs/realmfs/internal/fstab"
 )
 
-// The headings under which the help lists commands.
-const (
-	groupLocal    = "local"
-	groupSnapshot = "snapshot"
-	groupNode     = "node"
-	groupAdmin    = "admin"
-	groupLab      = "lab"
-)
-
 // Main runs the command line, the program's name included, and returns the exit code.
 func Main(args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -63,28 +54,22 @@ func newRoot() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see '%s --help')", err, cmd.CommandPath())
 	})
-	add := func(id, title string, commands ...*cobra.Command) {
-		root.AddGroup(&cobra.Group{ID: id, Title: title})
+	add := func(heading string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: heading, Title: heading})
 		for _, command := range commands {
-			command.GroupID = id
+			command.GroupID = heading
 			if !command.Runnable() { // Or a misspelt subcommand would show the help, and succeed.
 				command.Args, command.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
 			}
 			root.AddCommand(command)
 		}
 	}
-
-	add(groupLocal, "A cluster on this machine:", newUp(), newDown())
-
-	add(groupSnapshot, "Snapshots:", newSnapshot(), newConsole())
-
-	add(groupNode, "The processes of a cluster:", newInit(), newMeta(), newStore(), newMount())
-
-	add(groupAdmin, "Looking after a cluster:", newStatus(), newFsck(), newQuota(), newClients(), newAudit(), newCredential(), newShards(), newMetas(), newStores(), newForceRecovery())
-
-	add(groupLab, "Measuring and testing:", newBench(), newFarm(), newTorture())
-
+	add("A cluster on this machine:", newUp(), newDown())
+	add("Snapshots:", newSnapshot(), newConsole())
+	add("The processes of a cluster:", newInit(), newMeta(), newStore(), newMount())
+	add("Looking after a cluster:", newStatus(), newFsck(), newQuota(), newClients(), newAudit(), newCredential(),
+		newShards(), newMetas(), newStores(), newForceRecovery())
+	add("Measuring and testing:", newBench(), newFarm(), newTorture())
 	root.AddCommand(newVersion())
-
 	return root
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -155,8 +154,8 @@ func printSchedules(cmd *cobra.Command, reports []scheduleReport) error {
 		cmd.Println("There are no schedules.")
 		return nil
 	}
-	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tPATH\tEVERY\tKEEPS\tBY")
+	say, flush := newTable(cmd.OutOrStdout())
+	say("NAME\tPATH\tEVERY\tKEEPS\tBY")
 	for _, s := range reports {
 		every := time.Duration(s.EverySeconds * float64(time.Second)).String()
 		if every = strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(every); s.SkipUnchanged {
@@ -165,9 +164,9 @@ func printSchedules(cmd *cobra.Command, reports []scheduleReport) error {
 		if s.Path == "" {
 			s.Path = "(removed)"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\tlast %d, %d hourly, %d daily\t%s\n", s.Name, printable(s.Path), every, s.Last, s.Hourly, s.Daily, userName(s.UID))
+		say("%s\t%s\t%s\tlast %d, %d hourly, %d daily\t%s", s.Name, printable(s.Path), every, s.Last, s.Hourly, s.Daily, userName(s.UID))
 	}
-	return table.Flush()
+	return flush()
 }
 
 func newScheduleRemove(asJSON *bool) *cobra.Command {

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -145,8 +144,8 @@ func printSnapshots(cmd *cobra.Command, dir string, reports []snapshotReport) er
 		cmd.Printf("%s has no snapshots.\n", dir)
 		return nil
 	}
-	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tCREATED\tBY\tFREES\tHELD")
+	say, flush := newTable(cmd.OutOrStdout())
+	say("NAME\tCREATED\tBY\tFREES\tHELD")
 	for _, s := range reports {
 		by, held := userName(s.UID), "-"
 		if s.Scheduled {
@@ -155,9 +154,9 @@ func printSnapshots(cmd *cobra.Command, dir string, reports []snapshotReport) er
 		if s.Held {
 			held = "held"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", printable(s.Name), s.Created.Local().Format(time.DateTime), by, formatBytes(*s.Frees), held)
+		say("%s\t%s\t%s\t%s\t%s", printable(s.Name), s.Created.Local().Format(time.DateTime), by, formatBytes(*s.Frees), held)
 	}
-	if err := table.Flush(); err != nil {
+	if err := flush(); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(reports, func(s snapshotReport) bool { return *s.Frees > 0 }) {

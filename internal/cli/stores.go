@@ -14,40 +14,13 @@ import (
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
+type storesFlags struct {
+	target targetFlags
+	domain string
+}
+
 func newStores() *cobra.Command {
-	var target targetFlags
-	var selection admin.Selection
-	change := func(use, short, done string, steps ...func(*admin.Stores, *cobra.Command) error) *cobra.Command {
-		return &cobra.Command{Use: use + " [ID|HOST:PORT]...", Short: short, RunE: func(cmd *cobra.Command, args []string) error {
-			if selection.Stores = args; len(args) == 0 && selection.Domain == "" {
-				return errors.New("name some stores, or a --domain: 'realmfs stores list' shows them")
-			}
-			if cluster, _ := target.local(); cluster != nil { // An error comes again below.
-				for _, node := range cluster.Nodes(local.Store) {
-					if i := slices.Index(args, node.String()); i >= 0 {
-						args[i] = cluster.Address(node)
-					}
-				}
-			}
-			return target.run(func(network wire.Network, metas []string) error {
-				stores, err := admin.SelectStores(cmd.Context(), network, metas, selection)
-				for _, step := range steps {
-					if err == nil {
-						err = step(stores, cmd)
-					}
-				}
-				if err == nil {
-					cmd.Printf("%s %s.\n", done, count(len(stores.IDs), "store"))
-				}
-				return err
-			})
-		}}
-	}
-	drain := func(stores *admin.Stores, cmd *cobra.Command) error {
-		return stores.Drain(cmd.Context(), func(groups int) { cmd.PrintErrf("%s to move\n", count(groups, "replica group")) })
-	}
-	undrain := func(stores *admin.Stores, cmd *cobra.Command) error { return stores.Undrain(cmd.Context()) }
-	remove := func(stores *admin.Stores, cmd *cobra.Command) error { return stores.Remove(cmd.Context()) }
+	var flags storesFlags
 	cmd := &cobra.Command{
 		Use:   "stores",
 		Short: "List, drain and remove stores",
@@ -61,30 +34,80 @@ the command, the drain goes on.`,
   realmfs stores drain --domain rack3 --metas meta1:7100
   realmfs stores remove store.2     # of the cluster that 'realmfs up' started`,
 	}
-	target.register(cmd)
-	cmd.PersistentFlags().StringVar(&selection.Domain, "domain", "", "all stores of the failure domain with this `NAME`")
+	flags.target.register(cmd)
+	cmd.PersistentFlags().StringVar(&flags.domain, "domain", "", "all stores of the failure domain with this `NAME`")
 	cmd.AddCommand(
-		newStoresList(&target, &selection.Domain),
-		change("drain", "Move all data off stores, and wait until it has three copies elsewhere", "Drained", drain),
-		change("undrain", "Call off a drain, and let the stores fill again", "Called off the drain of", undrain),
-		change("remove", "Drain stores, dead or alive, and forget them; those that are running exit", "Removed", drain, remove),
+		newStoresList(&flags),
+		flags.change("drain", "Move all data off stores, and wait until it has three copies elsewhere", "Drained", drain),
+		flags.change("undrain", "Call off a drain, and let the stores fill again", "Called off the drain of", undrain),
+		flags.change("remove", "Drain stores, dead or alive, and forget them; those that are running exit", "Removed", drain, forget),
 	)
 	return cmd
 }
 
-func newStoresList(target *targetFlags, domain *string) *cobra.Command {
+// storesStep is one thing that a command does to the stores that it names.
+type storesStep func(*cobra.Command, *admin.Stores) error
+
+func drain(cmd *cobra.Command, stores *admin.Stores) error {
+	return stores.Drain(cmd.Context(), func(groups int) { cmd.PrintErrf("%s to move\n", count(groups, "replica group")) })
+}
+
+func undrain(cmd *cobra.Command, stores *admin.Stores) error { return stores.Undrain(cmd.Context()) }
+
+func forget(cmd *cobra.Command, stores *admin.Stores) error { return stores.Remove(cmd.Context()) }
+
+// change makes a command that takes the steps, and then says what is done.
+func (f *storesFlags) change(use, short, done string, steps ...storesStep) *cobra.Command {
+	return &cobra.Command{Use: use + " [ID|HOST:PORT]...", Short: short, RunE: func(cmd *cobra.Command, args []string) error {
+		selection, err := f.selection(args)
+		if err != nil {
+			return err
+		}
+		return f.target.run(func(network wire.Network, metas []string) error {
+			stores, err := admin.SelectStores(cmd.Context(), network, metas, selection)
+			if err != nil {
+				return err
+			}
+			for _, step := range steps {
+				if err := step(cmd, stores); err != nil {
+					return err
+				}
+			}
+			cmd.Printf("%s %s.\n", done, count(len(stores.IDs), "store"))
+			return nil
+		})
+	}}
+}
+
+// selection also understands the names that a local cluster gives its stores.
+func (f *storesFlags) selection(names []string) (admin.Selection, error) {
+	if len(names) == 0 && f.domain == "" {
+		return admin.Selection{}, errors.New("name some stores, or a --domain: 'realmfs stores list' shows them")
+	}
+	cluster, err := f.target.local()
+	if cluster != nil {
+		for _, node := range cluster.Nodes(local.Store) {
+			if i := slices.Index(names, node.String()); i >= 0 {
+				names[i] = cluster.Address(node)
+			}
+		}
+	}
+	return admin.Selection{Stores: names, Domain: f.domain}, err
+}
+
+func newStoresList(f *storesFlags) *cobra.Command {
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use: "list", Short: "Show each store's state and size", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			report, err := target.status(cmd.Context(), 0)
+			report, err := f.target.status(cmd.Context(), 0)
 			if err != nil {
 				return err
 			} else if report.Snapshots == nil {
 				return errors.New("the timeline, which knows the stores, does not answer: 'realmfs status' says why")
 			}
 			stores := slices.DeleteFunc(append([]admin.StoreReport{}, report.Stores...),
-				func(s admin.StoreReport) bool { return *domain != "" && s.Domain != *domain })
+				func(s admin.StoreReport) bool { return f.domain != "" && s.Domain != f.domain })
 			if asJSON {
 				return printJSON(cmd, stores)
 			}
