@@ -143,7 +143,8 @@ func (s *survey) explainMoves(cluster *placement.Map) {
 		}
 		trouble := Trouble{What: s.describe(draining, "is being drained", "are being drained"), Response: fmt.Sprint("replica groups still to move: ", left)}
 		if s.MovingGroups == 0 {
-			trouble.Advice = "if that does not fall, start or add stores with room in the domains that it needs, or call it off: realmfs stores undrain " + s.arguments(draining)
+			trouble.Advice = "if that does not fall, start or add stores with room in the domains that it needs, " +
+				"or call it off: realmfs stores undrain " + s.arguments(draining)
 		}
 		s.Ill(trouble)
 	}

@@ -39,7 +39,8 @@ var (
 	// ErrNotMounted means that no realmfs mount serves a path.
 	ErrNotMounted = errors.New("not a directory in a realmfs mount")
 	// ErrOtherVersion means that the mount is of another release.
-	ErrOtherVersion = errors.New("the mount and this command speak different versions of their protocol: use the realmfs that made the mount, or mount again with this one")
+	ErrOtherVersion = errors.New("the mount and this command speak different versions of their protocol: " +
+		"use the realmfs that made the mount, or mount again with this one")
 )
 
 // Admit returns 0 for this package's ioctl, and otherwise what a mount answers.
@@ -228,11 +229,12 @@ func exchange(dir string, in message, out *message) error {
 		return err
 	}
 	_, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), Ioctl, uintptr(unsafe.Pointer(&buffer[0])))
-	if errno == syscall.ENOTTY || errno == syscall.ENOSYS {
+	switch {
+	case errno == syscall.ENOTTY || errno == syscall.ENOSYS:
 		return ErrNotMounted
-	} else if errno == syscall.EPROTONOSUPPORT {
+	case errno == syscall.EPROTONOSUPPORT:
 		return ErrOtherVersion
-	} else if errno != 0 {
+	case errno != 0:
 		return errno
 	}
 	if err := decode(buffer, out); err != nil {

@@ -57,7 +57,10 @@ func (r *route) hop() string { return cmp.Or(r.via, r.address) }
 
 // NewRouter returns a router that starts from a roster, which may be empty.
 func NewRouter(node *Node, seeds []string, known *pb.Cluster) *Router {
-	r := &Router{Node: node, seeds: seeds, troubles: map[realm.Shard]trouble{}, routes: map[realm.Shard]*route{}, contacts: map[string]contact{}, attempts: map[uint64]*attempt{}}
+	r := &Router{
+		Node: node, seeds: seeds, troubles: map[realm.Shard]trouble{}, routes: map[realm.Shard]*route{},
+		contacts: map[string]contact{}, attempts: map[uint64]*attempt{},
+	}
 	r.roster.Store(known)
 	r.revoke(known)
 	return r
