@@ -5,16 +5,13 @@
 package labtest
 
 import (
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"runtime/debug"
 	"slices"
-	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -35,8 +32,6 @@ func Main(m *testing.M) {
 	defer os.RemoveAll(binDir)
 	// Under the race detector, every command would otherwise sleep a second at exit.
 	_ = os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE"))
-	// These tests mostly wait for a cluster, so two cores have room for more than two.
-	_ = flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), 4)))
 	m.Run()
 }
 
