@@ -77,6 +77,29 @@ func (t *Table) Newest(tree Tree, dir Ino, span Span) Position {
 	return newest
 }
 
+// Eldest returns the oldest live snapshot in the span of the directory, or of an
+// ancestor that it has been under from then until the span's end. It may be 0.
+func (t *Table) Eldest(tree Tree, dir Ino, span Span) (eldest Position) {
+	if own := during(t.byDir[dir], span); len(own) > 0 {
+		eldest = own[0]
+	}
+	for parent, part := range tree.Parents(dir, span) {
+		if part.Died == span.Died {
+			eldest = Older(eldest, t.Eldest(tree, parent, part))
+		}
+		break
+	}
+	return eldest
+}
+
+// Older returns the older of two snapshots, where 0 stands for none.
+func Older(a, b Position) Position {
+	if a == 0 || b == 0 {
+		return max(a, b)
+	}
+	return min(a, b)
+}
+
 // Holders returns all live snapshots in the span that hold the directory, in no
 // particular order.
 func (t *Table) Holders(tree Tree, dir Ino, span Span) (holders []Position) {

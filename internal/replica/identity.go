@@ -36,7 +36,7 @@ import (
 //	| version (4) | pb.MetaIdentity | CRC-32 of all before it (4) |
 const (
 	// Format is that version.
-	Format = 4
+	Format = 5
 
 	dataDir      = "raft"
 	identityFile = "identity"

@@ -40,9 +40,7 @@ func TestAContextIsTwoNumbersHoweverManySnapshotsThereAre(t *testing.T) {
 // trimCost deletes a snapshot and trims to the end, before the next is deleted: that
 // is the most that it can cost.
 func (w *world) trimCost(snapshot *pb.Snapshot) (visited, freed uint64) {
-	request := &pb.DeleteSnapshotRequest{Ticket: &pb.Ticket{Session: w.session, Number: w.next()}, Dir: snapshot.Dir, Name: snapshot.Name}
-	w.onTimeline(&pb.TimelineCommand{What: &pb.TimelineCommand_Delete{Delete: request}})
-	w.advance()
+	w.delete(snapshot)
 	for _, m := range w.shards {
 		before, untrimmed := m.records.Old()
 		for range (untrimmed + trimBudget - 1) / trimBudget {
@@ -91,7 +89,7 @@ func TestTrimmingVisitsInProportionToWhatItFrees(t *testing.T) {
 		{"at random", func(s []*pb.Snapshot) {
 			rand.New(rand.NewPCG(2, 2)).Shuffle(len(s), func(i, j int) { s[i], s[j] = s[j], s[i] })
 		}, func(shared float64) float64 { return min(shared, 6) }},
-		{"newest first", slices.Reverse[[]*pb.Snapshot], func(shared float64) float64 { return shared }},
+		{"newest first", slices.Reverse[[]*pb.Snapshot], func(shared float64) float64 { return min(shared, 2) }},
 	}
 	for rewritten, shared := range map[int]float64{20: 1, 2: 10, 0: snapshots} {
 		for _, order := range orders {

@@ -254,11 +254,15 @@ func (w *world) snapshot(path string) *pb.Snapshot {
 	return outcome.Snapshot
 }
 
-// drop deletes a snapshot and trims, with a restart after each step.
-func (w *world) drop(snapshot *pb.Snapshot) {
+func (w *world) delete(snapshot *pb.Snapshot) {
 	request := &pb.DeleteSnapshotRequest{Ticket: &pb.Ticket{Session: w.session, Number: w.next()}, Dir: snapshot.Dir, Name: snapshot.Name}
 	w.onTimeline(&pb.TimelineCommand{What: &pb.TimelineCommand_Delete{Delete: request}})
 	w.advance()
+}
+
+// drop deletes a snapshot and trims, with a restart after each step.
+func (w *world) drop(snapshot *pb.Snapshot) {
+	w.delete(snapshot)
 	for id := range w.shards {
 		for w.shards[id].records.NeedsTrim() {
 			w.apply(w.shards[id], &pb.ShardCommand{What: &pb.ShardCommand_Trim{Trim: &pb.Empty{}}})

@@ -38,8 +38,8 @@ func (a audit) problem(format string, args ...any) {
 	}
 }
 
-// checkFiling is R7: each old version is filed under its newest holder, or under
-// a newer snapshot that has been deleted.
+// checkFiling is R7: each old version is filed under a snapshot that holds it,
+// or one that has been deleted, and where a diff will look for it.
 func (a audit) checkFiling() {
 	var old uint64
 	for _, k := range []kind{inodeKind, entryKind, objectKind, linkKind} {
@@ -59,9 +59,12 @@ func (a audit) checkFiling() {
 			continue
 		}
 		k, id, died := a.splitOld(oldKey)
-		holder := a.holder(k, id, v, realm.Span{Born: v.born(), Died: died})
-		if holder != under && (holder > under || !slices.Contains(a.deleted, under)) {
-			a.problem("record %x is filed under snapshot %d, but its newest holder is %d", oldKey, under, holder)
+		life := realm.Span{Born: v.born(), Died: died}
+		if !slices.Contains(a.deleted, under) && a.holder(k, id, v, life.Within(realm.Span{Born: under - 1, Died: under})) != under {
+			a.problem("record %x is filed under snapshot %d, which does not hold it", oldKey, under)
+		}
+		if newest := a.holder(k, id, v, life); newest > under && (k == linkKind || k == inodeKind && newest > a.reach(under)) {
+			a.problem("record %x is filed under snapshot %d, out of reach of its holder %d", oldKey, under, newest)
 		}
 	}
 	if filed, _ := a.Old(); filed != old || !maps.Equal(counted, a.filed) {

@@ -44,6 +44,25 @@ func (w *Writer) noteLinks(inode *pb.Inode, holder realm.Position) {
 	}
 }
 
+func (r *Records) reachKey(holder realm.Position) kv.Key {
+	return r.prefix.Byte(reachKeys).Uint(uint64(holder))
+}
+
+// noteReach marks a snapshot under which the inodes of newer ones are filed.
+func (w *Writer) noteReach(holder, newest realm.Position) {
+	if newest > holder && newest > w.reach(holder) {
+		kv.PutUint(w.batch, w.reachKey(holder), uint64(newest))
+	}
+}
+
+func (r Reader) reach(holder realm.Position) realm.Position {
+	return realm.Position(kv.GetUint(r.state, r.reachKey(holder)))
+}
+
+func (r Reader) hasLinked(holder realm.Position) bool {
+	return kv.Read(r.state, r.linkedKey(holder), func([]byte) {})
+}
+
 // checkAdded looks for leaks. A key that is missing shows only in a diff.
 func (a audit) checkAdded() {
 	for key := range kv.Under(a.state, a.prefix.Byte(addedKeys)) {
@@ -90,7 +109,7 @@ func (t subtree) heirs(top realm.Ino, until realm.Position) (heirs []realm.Posit
 			return t.DirHolder(root, realm.Span{Born: sequence - 1, Died: sequence}) != 0
 		}
 		if s := t.snapshots[sequence]; s != nil && !t.has(realm.Ino(s.Dir)) &&
-			!slices.ContainsFunc(roots, holds) && !kv.Read(t.state, t.linkedKey(sequence), func([]byte) {}) {
+			!slices.ContainsFunc(roots, holds) && !t.hasLinked(sequence) {
 			continue
 		}
 		heirs = append(heirs, sequence)
@@ -104,18 +123,35 @@ func (t subtree) heirs(top realm.Ino, until realm.Position) (heirs []realm.Posit
 	return heirs
 }
 
+// elders returns the older snapshots under which the subtree's old inodes can be
+// filed. Trimming picks only one whose directory has been above the inode ever since.
+func (t subtree) elders(top realm.Ino) (elders []realm.Position) {
+	var above []realm.Ino
+	for dir := t.Parent(top, t.at); dir != 0; dir = t.Parent(dir, t.at) {
+		above = append(above, dir)
+	}
+	for key, reach := range kv.Range(t.state, t.reachKey(0), t.reachKey(t.at)) {
+		sequence := realm.Position(key.LastUint())
+		if s := t.snapshots[sequence]; realm.Position(kv.Key(reach).UintAt(0)) >= t.at &&
+			(s == nil || slices.Contains(above, realm.Ino(s.Dir)) || t.has(realm.Ino(s.Dir)) || t.hasLinked(sequence)) {
+			elders = append(elders, sequence)
+		}
+	}
+	return elders
+}
+
 // ChangedInodes returns a page of the inodes that one snapshot saw at or below a
 // directory, and that were rewritten before a later one, or before now. They come
 // in order, after the given one, and the next page starts after `last` unless
-// that is 0. Each page looks under all heirs, so trimming in between hides nothing.
+// that is 0. Each page looks under all elders and heirs, so trimming in between hides nothing.
 func (r Reader) ChangedInodes(top realm.Ino, from, to realm.Position, after realm.Ino) (pairs []*pb.ChangedInodes_Pair, last realm.Ino) {
 	tree, until := subtree{r, from, map[realm.Ino]bool{top: true}}, cmp.Or(to, realm.Forever)
 	var found []realm.Ino
 	end := realm.Ino(math.MaxInt64)
-	for _, heir := range tree.heirs(top, until) {
+	for _, heir := range append(tree.elders(top), tree.heirs(top, until)...) {
 		inodes := r.filedKeys(heir).Byte(byte(inodeKind) - oldShift)
 		for key := range kv.Range(r.state, inodes.Uint(uint64(after)+1), inodes.Uint(uint64(end)+1)) {
-			if realm.Position(key.LastUint()) >= until {
+			if died := realm.Position(key.LastUint()); died < from || died >= until {
 				continue
 			}
 			if found = append(found, realm.Ino(key.UintAt(len(inodes)))); len(found) == 2*pageInodes {

@@ -57,7 +57,8 @@ func (t *tally) addFiled(resume kv.Key) kv.Key {
 			if t.budget--; t.budget < 0 {
 				return bytes.Clone(key[len(t.prefix)+1:])
 			}
-			kv.Read(t.state, t.prefix.Bytes(key[len(objects)-1:]), func(v []byte) { t.add(realm.Ino(key.UintAt(len(objects))), v, file) })
+			ino, died := realm.Ino(key.UintAt(len(objects))), realm.Position(key.LastUint())
+			kv.Read(t.state, t.prefix.Bytes(key[len(objects)-1:]), func(v []byte) { t.add(ino, v, died) })
 		}
 	}
 	return nil
@@ -79,12 +80,9 @@ func (t *tally) addOrphans(orphans, from kv.Key, first uint64) kv.Key {
 	return nil
 }
 
-// add weighs an object record that no snapshot after the given position holds.
-func (t *tally) add(ino realm.Ino, v value, upTo realm.Position) {
-	holder := upTo
-	if t.snapshots[holder] == nil {
-		holder = t.objectHolder(ino, realm.Span{Born: v.born(), Died: upTo})
-	}
+// add weighs an object record that was current until a position.
+func (t *tally) add(ino realm.Ino, v value, died realm.Position) {
+	holder := t.objectHolder(ino, realm.Span{Born: v.born(), Died: died})
 	index := slices.Index(t.wanted, uint64(holder))
 	if holder != 0 && (index < 0 || t.objectHolder(ino, realm.Span{Born: v.born(), Died: holder - 1}) != 0) {
 		return

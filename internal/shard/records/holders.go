@@ -173,6 +173,43 @@ func (r Reader) holder(k kind, id kv.Key, v value, span realm.Span) realm.Positi
 	}
 }
 
+// eldest returns a snapshot that holds an old version which some snapshot holds: the
+// oldest, but for those from which a directory has since been moved away.
+func (r Reader) eldest(k kind, id kv.Key, v value, span realm.Span) realm.Position {
+	ino := realm.Ino(id.UintAt(0))
+	switch k {
+	case inodeKind:
+		return r.inodeEldest(decode[pb.Inode](v), span)
+	case objectKind:
+		for key, state := range kv.Range(r.state, r.oldKey(inodeKind, idOf(ino), span.Born+1), r.oldKey(inodeKind, idOf(ino), realm.Forever)) {
+			part := span.Within(realm.Span{Born: value(state).born(), Died: realm.Position(key.LastUint())})
+			if eldest := r.inodeEldest(decode[pb.Inode](state), part); eldest != 0 {
+				return eldest
+			}
+		}
+		panic("no snapshot holds the file of an object that one holds")
+	default:
+		return r.dirEldest(ino, span)
+	}
+}
+
+func (r Reader) inodeEldest(inode *pb.Inode, span realm.Span) (eldest realm.Position) {
+	if ino := realm.Ino(inode.Ino); ino.IsDir() {
+		return r.dirEldest(ino, span)
+	}
+	for _, parent := range inode.Parents {
+		eldest = realm.Older(eldest, r.dirEldest(realm.Ino(parent), span))
+	}
+	return eldest
+}
+
+func (r Reader) dirEldest(dir realm.Ino, span realm.Span) realm.Position {
+	if span.Died = r.DirHolder(dir, span); span.Died == 0 {
+		return 0
+	}
+	return r.table.Eldest(r, dir, span)
+}
+
 // ContextOf returns the context for writes to a live file (R5).
 func (r Reader) ContextOf(file *pb.Inode) *pb.Context {
 	span := realm.Span{Born: r.live(inodeKind, idOf(realm.Ino(file.Ino))).born(), Died: realm.Forever}

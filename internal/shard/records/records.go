@@ -2,9 +2,9 @@
 // directory tree, with the old versions that snapshots hold (R6, R7).
 //
 // An old version exists exactly while a live snapshot holds it, or a deleted one
-// that has not been trimmed yet, and is filed under the newest such snapshot. A
-// data version is counted once for each object record, live or old, that names
-// it. All of this is in the Raft group's state and survives a crash.
+// that has not been trimmed yet, and is filed under one such snapshot: at first
+// the newest. A data version is counted once for each object record, live or old,
+// that names it. All of this is in the Raft group's state and survives a crash.
 //
 // Keys, after the prefix. A record's value is the position at which it was
 // written (8 bytes) and then a message.
@@ -22,6 +22,7 @@
 //	                         how many records name the data version
 //	a dir born name          empty: a version of the entry, written in a directory that a snapshot held
 //	L snapshot               empty: an inode with several links has been filed under it
+//	R snapshot               its reach: the newest other snapshot that has held an inode filed under it
 package records
 
 import (
@@ -54,6 +55,7 @@ const (
 	versionKeys  = 'v'
 	addedKeys    = 'a'
 	linkedKeys   = 'L'
+	reachKeys    = 'R'
 )
 
 // oldShift turns a kind into the first byte of its old versions' keys.

@@ -44,7 +44,7 @@ func (w *Writer) DeleteSnapshot(sequence realm.Position) {
 func (r *Records) NeedsTrim() bool { return len(r.deleted) > 0 }
 
 // Trim deals with so many of the old versions that are filed under deleted
-// snapshots: each is filed under the next snapshot that holds it, or dropped.
+// snapshots: each is filed under another snapshot that holds it, or dropped.
 func (w *Writer) Trim(budget int) {
 	for budget > 0 && w.NeedsTrim() {
 		sequence := w.deleted[0]
@@ -74,15 +74,23 @@ func (w *Writer) Trim(budget int) {
 	}
 }
 
+// refile moves a record to the far end of those that hold it. Snapshots mostly go in
+// order, from one end or the other, so that is the one that will be deleted last.
+// The tree's own records, which are few, stay with the newest: see heirs.
 func (w *Writer) refile(oldKey kv.Key, deleted realm.Position) {
 	var v value
 	if !kv.Read(w.state, oldKey, func(stored []byte) { v = bytes.Clone(stored) }) {
 		panic(fmt.Sprintf("record %x, filed under snapshot %d, is missing", oldKey, deleted))
 	}
-	k, id, _ := w.splitOld(oldKey)
-	if holder := w.holder(k, id, v, realm.Span{Born: v.born(), Died: deleted}); holder != 0 {
+	k, id, died := w.splitOld(oldKey)
+	if newest := w.holder(k, id, v, realm.Span{Born: v.born(), Died: died}); newest != 0 {
+		holder := newest
+		if newest < deleted && k != linkKind {
+			holder = w.eldest(k, id, v, realm.Span{Born: v.born(), Died: newest})
+		}
 		if w.file(oldKey, holder); k == inodeKind {
 			w.noteLinks(decode[pb.Inode](v), holder)
+			w.noteReach(holder, newest)
 		}
 		return
 	}

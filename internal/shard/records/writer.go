@@ -38,6 +38,7 @@ func (w *Writer) Finish() {
 			delete(w.filed, sequence)
 			kv.Delete(w.batch, key)
 			kv.Delete(w.batch, w.linkedKey(sequence))
+			kv.Delete(w.batch, w.reachKey(sequence))
 		} else {
 			kv.PutUint(w.batch, key, w.filed[sequence])
 		}
