@@ -171,7 +171,7 @@ func churn(r *run, c Config) error {
 	if err := r.deleteAll(&r.retained, opUntimed); err != nil {
 		return err
 	}
-	r.measure("no snapshots", none)
+	r.baseline("no snapshots", none)
 	r.measure("churn", c)
 	return nil
 }
@@ -391,7 +391,7 @@ func (t timedUnlinks) Unlink(name string) error {
 
 func neighbour(r *run, c Config) error {
 	name, buffer, pieces := r.root+"/cache", make([]byte, mib), make([]content, c.Count)
-	r.measure("alone", c)
+	r.baseline("alone", c)
 	var err error
 	r.measure("beside a stream", c, once(func(w *worker) error {
 		var out File
