@@ -1,9 +1,7 @@
 package mount
 
 import (
-	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
@@ -23,7 +21,7 @@ func (r *request) passThrough(held *edge) (client.Attr, bool) {
 		return client.Attr{}, false
 	}
 	name := held.name
-	passed, last := r.thread.systemCall().passes()
+	passed, last := r.thread.Call().Passes()
 	from := slices.Index(passed, name)
 	if from < 0 || name == last {
 		return client.Attr{}, false
@@ -40,7 +38,7 @@ func (r *request) passThrough(held *edge) (client.Attr, bool) {
 // enterRoot begins sooner, when the kernel asks for the root's permissions. A wrong
 // guess at where the path enters the mount costs only time.
 func (r *request) enterRoot() {
-	passed, _ := r.thread.systemCall().passes()
+	passed, _ := r.thread.Call().Passes()
 	var longest []client.Edge
 	for from := range passed {
 		if way := r.table.way(r.node, passed[from:]); len(way) > len(longest) {
@@ -50,15 +48,6 @@ func (r *request) enterRoot() {
 	if len(longest) > 0 {
 		r.client.Renew(r.ctx, append(longest, client.Edge{Dir: client.Root}))
 	}
-}
-
-// passes returns the names in the path of an open or a stat.
-func (c systemCall) passes() (dirs []string, last string) {
-	if c.kind != opening {
-		return nil, ""
-	}
-	names := strings.Split(strings.TrimPrefix(path.Clean(c.paths[0].text), "/"), "/")
-	return names[:len(names)-1], names[len(names)-1]
 }
 
 // way follows names for as long as the kernel holds them, and may cache them, as live directories.

@@ -37,14 +37,14 @@ func (r *request) arrive(about place) {
 
 // progress tells which call the thread is in, and what it would walk again after ESTALE.
 func (r *request) progress() (call string, again extent) {
-	c := r.thread.systemCall()
+	c := r.thread.Call()
 	switch {
-	case len(c.paths) < 2:
-		return c.identity(), itsPath
-	case !r.arriving && r.thread.purpose().walking:
-		return c.identity(), oneOfTwo
+	case !c.HasTwoPaths():
+		return c.Identity(), itsPath
+	case !r.arriving && r.thread.Purpose().Walking:
+		return c.Identity(), oneOfTwo
 	}
-	return c.identity(), bothPaths
+	return c.Identity(), bothPaths
 }
 
 // turnBack is called as the request gets ESTALE for these edges.

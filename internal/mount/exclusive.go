@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -29,20 +28,9 @@ func (r *request) precedesCreate(name string) bool {
 	}
 	// Only a whole path shows that no link is on the way, and no file system on top.
 	// Without the right to create, the kernel would say EACCES where EEXIST is usual.
-	given := r.thread.createsExclusively()
+	given := r.thread.CreatesExclusively()
 	return given != "" && given == path.Join(r.dir, strings.Join(r.table.pathTo(r.node, name), "/")) &&
 		mayAccess(r.caller, dir, fuse.W_OK|fuse.X_OK)
-}
-
-// createsExclusively returns the path if the thread is in such an open.
-func (t thread) createsExclusively() string {
-	const wanted = syscall.O_CREAT | syscall.O_EXCL
-	line, _ := t.peek("syscall")
-	call, arguments := parseCall(line)
-	if call != unix.SYS_OPENAT || arguments[2]&(wanted|unix.O_PATH) != wanted {
-		return ""
-	}
-	return t.readPath(arguments[1])
 }
 
 // noteExclusive follows a create with O_EXCL. A name that was taken is looked up again

@@ -174,7 +174,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		Data:   data,
 		Offset: int64(in.Offset),
 		Append: !mapped && in.Flags&syscall.O_APPEND != 0, // The kernel's idea of the end may be old.
-		More:   !mapped && !synchronous && len(data) > wholeWrite && !r.thread.endsWrite(in.Offset, len(data)),
+		More:   !mapped && !synchronous && len(data) > wholeWrite && !r.thread.EndsWrite(in.Offset, len(data)),
 		Caller: uint64(r.thread),
 	})
 	if err == nil && synchronous {

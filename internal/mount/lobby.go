@@ -39,7 +39,7 @@ func (l *lobby) after(interrupt <-chan struct{}, in *fuse.InHeader, answer func(
 		case <-l.ctx.Done():
 			return fuse.Status(syscall.ESHUTDOWN)
 		case <-interrupt:
-			if thread(in.Pid).isDying() {
+			if thread(in.Pid).IsDying() {
 				return fuse.EINTR
 			}
 			time.Sleep(killPoll)

@@ -25,6 +25,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/mount/procfs"
 )
 
 // maxRequest is the most that the kernel reads or writes in one request.
@@ -83,7 +84,7 @@ func Run(ctx context.Context, config Config) error {
 		ctx:           serving,
 		dir:           dir,
 		log:           config.Log,
-		table:         newTable(!config.StrictPaths, canInspectCallers()),
+		table:         newTable(!config.StrictPaths, procfs.IsOpen()),
 	}
 	if !f.table.cacheDirs {
 		config.Log.Warn("procfs does not show this user the stacks of callers, so each directory on a path costs a round trip")

@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/procfs"
 )
 
 // Lookup asks the shard. The kernel is the cache, and asks only when its time is up
@@ -33,18 +34,18 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	if _, wrong := errors.AsType[*wrongWay](err); wrong {
 		// Calls that make a name pass on ESTALE from their last lookup. They do retry
 		// after ESTALE for the change itself, so let them get that far.
-		switch call, purpose := r.thread.systemCall(), r.thread.purpose(); {
-		case call.makes() && !purpose.walking:
+		switch call, purpose := r.thread.Call(), r.thread.Purpose(); {
+		case call.Makes() && !purpose.Walking:
 			f.table.endRetry(r.thread)
 			r.retry, err = nil, syscall.ENOENT
-		case purpose.rechecking:
+		case purpose.Rechecking:
 			if held != nil {
 				f.table.evicted(held)
 			}
 			return fuse.Status(syscall.ESTALE)
 		}
 	}
-	if err == nil && f.table.hasOtherName(r.node, name, attr.Node) && r.thread.systemCall().needsApart(attr) {
+	if err == nil && f.table.hasOtherName(r.node, name, attr.Node) && needsApart(r.thread.Call(), attr) {
 		f.table.enterApart(r.walker, r.node, name, attr, out)
 	} else if err == nil {
 		f.table.enter(r.walker, r.node, name, attr, out)
@@ -52,6 +53,20 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		f.table.missing(r.walker, r.node, name)
 	}
 	return r.status(err)
+}
+
+// needsApart reports whether the call would go wrong if the kernel took this node for
+// the one that it knows by another name, which may be stale.
+func needsApart(call procfs.Call, attr client.Attr) bool {
+	switch call.Kind {
+	case procfs.Renaming: // From one inode to the same, it reports success and asks nobody.
+		return true
+	case procfs.Linking: // What the second path has led to must not vouch for the first.
+		return attr.IsDir()
+	case procfs.Unlinking: // It would count no links, and refuse by itself to link the other name.
+		return attr.Links <= 1
+	}
+	return !call.IsKnown()
 }
 
 func (f *fileSystem) Forget(number, lookups uint64) { f.table.forget(number, lookups) }

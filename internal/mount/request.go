@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/procfs"
 )
 
 // killPoll is how often a request that waits looks whether its caller is dying.
@@ -17,8 +18,7 @@ const killPoll = 500 * time.Millisecond
 // opRmdir is FUSE_RMDIR.
 const opRmdir = 11
 
-// thread is the kernel's id of a calling thread.
-type thread uint32
+type thread = procfs.Thread
 
 // request is one request of the kernel, while it is being answered.
 type request struct {
@@ -52,7 +52,7 @@ func (f *fileSystem) start(interrupt <-chan struct{}, header *fuse.InHeader) req
 		select {
 		case <-ctx.Done():
 		case <-interrupt:
-			for ctx.Err() == nil && !caller.isDying() {
+			for ctx.Err() == nil && !caller.IsDying() {
 				time.Sleep(killPoll)
 			}
 			cancel()
@@ -87,4 +87,18 @@ func (r *request) status(err error) fuse.Status {
 func (r *request) finish(err error) fuse.Status {
 	r.table.endRetry(r.thread)
 	return r.status(err)
+}
+
+// mayAccess checks permission bits (fuse.R_OK and so on) where the kernel has not.
+func mayAccess(caller fuse.Caller, attr client.Attr, want uint32) bool {
+	granted := attr.Mode
+	switch {
+	case caller.Uid == 0:
+		return true
+	case caller.Uid == attr.UID:
+		granted >>= 6
+	case caller.Gid == attr.GID || thread(caller.Pid).IsInGroup(attr.GID):
+		granted >>= 3
+	}
+	return granted&want == want
 }

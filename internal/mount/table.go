@@ -201,7 +201,7 @@ func (t *table) passed(w walker, e *edge) {
 }
 
 // enterApart is enter with an inode of its own, which the kernel may not cache.
-// systemCall.needsApart says when.
+// needsApart says when.
 func (t *table) enterApart(w walker, dir *node, name string, attr client.Attr, out *fuse.EntryOut) {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -1,12 +1,12 @@
-package mount
+package procfs
 
 import "golang.org/x/sys/unix"
 
-// endsWrite reports whether a request is known to be the last part of the system
+// EndsWrite reports whether a request is known to be the last part of the system
 // call in which a thread waits. A stream of full-sized writes would otherwise look
 // like one long write(), and hold up every close on the mount. Procfs is only a
 // shortcut: it may be closed to us, and whatever does not match exactly counts as no.
-func (t thread) endsWrite(offset uint64, length int) bool {
+func (t Thread) EndsWrite(offset uint64, length int) bool {
 	line, _ := t.peek("syscall")
 	return describesEnd(line, offset, uint64(length))
 }
