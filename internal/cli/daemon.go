@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/realmfs/realmfs/internal/monitor"
-	"github.com/realmfs/realmfs/internal/tuning"
 )
 
 // daemonFlags are shared by the nodes of a cluster.
@@ -30,7 +29,6 @@ func (f *daemonFlags) run(cmd *cobra.Command, node monitor.Source, serve func(*s
 	}
 	slog.SetDefault(log)
 	log.Info("starting", "node", cmd.Name(), "version", release())
-	tuning.CalmSysmon()
 	if f.http != "" {
 		stop, err := monitor.Serve(f.http, release(), node, log)
 		if err != nil {

@@ -105,6 +105,7 @@ func (m *mounter) serve(ctx context.Context) error {
 		m.config.Log.Warn("the cluster does not answer yet; calls will wait until it does", "error", err)
 		trying.Go(func() { m.persist(mounted, clients) })
 	}
+	tuning.CalmSysmon()
 	stopSteering := tuning.SteerGarbage(ctx, tuning.MountGarbage)
 	err := mount.Run(ctx, m.config)
 	stopSteering()

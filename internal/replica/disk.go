@@ -44,7 +44,7 @@ type disk struct {
 }
 
 func openDisk(life context.Context, config Config, fail func(error)) (*disk, error) {
-	d := &disk{fs: scrub.Wrap(config.FS), dir: config.FS.PathJoin(config.Dir, dataDir), fail: fail, identityTurn: make(chan struct{}, 1)}
+	d := &disk{fs: scrub.Wrap(walFS{config.FS}), dir: config.FS.PathJoin(config.Dir, dataDir), fail: fail, identityTurn: make(chan struct{}, 1)}
 	d.recorded = make(chan struct{})
 	d.identityTurn <- struct{}{}
 	if err := makeDir(d.fs, d.dir); err != nil {

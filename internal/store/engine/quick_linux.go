@@ -1,13 +1,14 @@
 package engine
 
 import (
-	"errors"
 	"runtime"
 	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/durable"
 )
 
 const (
@@ -20,25 +21,25 @@ const (
 )
 
 // quickFile writes and syncs small batches without telling Go's scheduler, while the
-// disk answers quickly. A call that the scheduler knows of wakes its monitor, which
-// polls until it can pass the processor to another thread, and that costs more
-// than the write. The price: the collector waits for a raw call, and all else then
+// disk answers quickly. A call that the scheduler knows of wakes its monitor and
+// another thread, and that costs as much as the write.
+// The price: the collector waits for a raw call, and all else then
 // waits for the collector. So a disk that hangs makes the store look paused.
 type quickFile struct {
 	vfs.File
-	slow  bool // The last call was.
-	large bool // The last write was.
+	slow    bool // The last call was.
+	patient bool // The last write was large, or found few processors.
 }
 
 func quicken(file vfs.File) vfs.File {
-	if file.Fd() == vfs.InvalidFd || runtime.GOMAXPROCS(0) < minProcs {
+	if file.Fd() == vfs.InvalidFd {
 		return file
 	}
 	return &quickFile{File: file}
 }
 
 func (f *quickFile) Write(b []byte) (done int, err error) {
-	f.large = len(b) > quickBytes
+	f.patient = len(b) > quickBytes || runtime.GOMAXPROCS(0) < minProcs
 	for done < len(b) && err == nil {
 		var n int
 		n, err = f.call(unix.SYS_WRITE, b[done:])
@@ -49,11 +50,13 @@ func (f *quickFile) Write(b []byte) (done int, err error) {
 
 // writeAll writes pieces one after another, which are large in all.
 func (f *quickFile) writeAll(pieces [][]byte) error {
-	f.large = true
-	done, err := unix.Writev(int(f.Fd()), pieces)
-	if errors.Is(err, unix.EINTR) {
-		done, err = 0, nil
+	f.patient = true
+	vectors := make([]unix.Iovec, len(pieces))
+	for i, piece := range pieces {
+		vectors[i].Base = unsafe.SliceData(piece)
+		vectors[i].SetLen(len(piece))
 	}
+	done, err := durable.Await(unix.SYS_WRITEV, f.Fd(), unsafe.Pointer(&vectors[0]), len(vectors), 0)
 	for _, piece := range pieces { // What a short write has left.
 		if err == nil && done < len(piece) {
 			_, err = f.Write(piece[done:])
@@ -69,17 +72,25 @@ func (f *quickFile) SyncData() error {
 }
 
 func (f *quickFile) call(trap uintptr, b []byte) (int, error) {
-	start, fd := time.Now(), f.Fd()
-	n, errno := uintptr(0), unix.EINTR
-	for errno == unix.EINTR {
-		if f.slow || f.large {
-			n, _, errno = unix.Syscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
-		} else {
-			n, _, errno = unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
+	defer func(start time.Time) { f.slow = time.Since(start) > quickCall }(time.Now())
+	memory := unsafe.Pointer(unsafe.SliceData(b))
+	for !f.slow && !f.patient {
+		if n, _, errno := unix.RawSyscall(trap, f.Fd(), uintptr(memory), uintptr(len(b))); errno == 0 {
+			return int(n), nil
+		} else if errno != unix.EINTR {
+			return 0, errno
 		}
 	}
-	if f.slow = time.Since(start) > quickCall; errno != 0 {
-		return 0, errno
+	return durable.Await(trap, f.Fd(), memory, len(b), 0)
+}
+
+// readFrom is ReadAt for bytes that the kernel is unlikely to have at hand.
+func readFrom(file vfs.File, b []byte, offset int64) (done int, err error) {
+	if fd := file.Fd(); fd != vfs.InvalidFd {
+		if done, err = durable.Await(unix.SYS_PREAD64, fd, unsafe.Pointer(unsafe.SliceData(b)), len(b), offset); err != nil || done == len(b) {
+			return done, err
+		}
 	}
-	return int(n), nil
+	n, err := file.ReadAt(b[done:], offset+int64(done))
+	return done + n, err
 }

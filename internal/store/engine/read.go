@@ -231,7 +231,7 @@ func (e *Engine) readAt(id segmentID, offset int64, length int, pass *Pass) ([]b
 	} else {
 		buffer = wire.TakeBuffer(length)
 	}
-	if n, err := file.ReadAt(buffer, offset-int64(skip)); n < skip+length {
+	if n, err := readFrom(file, buffer, offset-int64(skip)); n < skip+length {
 		return nil, err
 	}
 	return buffer[skip : skip+length], nil

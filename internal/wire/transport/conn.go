@@ -177,7 +177,13 @@ func (c *conn) send(ctx context.Context, h header, message []byte, bulk ...[]byt
 	if h.bulk > 0 || h.message > joinBytes {
 		pieces = append(make(net.Buffers, 0, 2+len(bulk)), h.encode(make([]byte, 0, headerSize)), message)
 		pieces = append(pieces, bulk...)
-	} else if ready = c.socket.offer(c.seal(h.frame(message))); len(ready) == 0 {
+		if c.sealer == nil {
+			pieces = c.socket.offerAll(pieces)
+		}
+	} else {
+		ready = c.socket.offer(c.seal(h.frame(message)))
+	}
+	if len(ready) == 0 && len(pieces) == 0 {
 		c.endTurn(nil)
 		return true
 	}

@@ -88,10 +88,10 @@ func (s *sealer) seal(to []byte, pieces ...[]byte) []byte {
 	return to
 }
 
-// write is conn.write with TLS. It seals what one brief system call takes, which then
+// write is conn.write with TLS. It seals less than one brief system call takes, which then
 // is still in the cache, and is opened at the other end while the next is sealed.
 func (s *sealer) write(ready []byte, pieces [][]byte) (rest []byte, err error) {
-	buffer := wire.TakeBuffer(briefBytes)
+	buffer := wire.TakeBuffer(briefBytes / 2)
 	defer wire.ReturnBuffer(buffer)
 	for len(ready) > 0 || len(pieces) > 0 {
 		if len(ready) > 0 {

@@ -9,10 +9,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// briefBytes is the most that one brief system call moves.
-const briefBytes = 128 << 10
+const (
+	// briefBytes is the most that one brief system call moves, and briefPieces in how many pieces.
+	briefBytes  = 256 << 10
+	briefPieces = 16
+)
 
-// socket makes short reads and writes without telling the Go scheduler, as they
+// socket reads and writes a little at a time without telling the Go scheduler, as they
 // cannot block. An ordinary system call wakes the runtime's monitor thread if the
 // process was idle, and for a small message that costs more than the call.
 type socket struct {
@@ -37,12 +40,12 @@ func briefCall(trap, fd uintptr, p []byte) (int, syscall.Errno) {
 }
 
 func (s socket) Read(p []byte) (n int, err error) {
-	if s.raw == nil || len(p) == 0 || len(p) > briefBytes {
+	if s.raw == nil || len(p) == 0 {
 		return s.Conn.Read(p)
 	}
 	var errno syscall.Errno
 	err = s.raw.Read(func(fd uintptr) bool {
-		n, errno = briefCall(unix.SYS_READ, fd, p)
+		n, errno = briefCall(unix.SYS_READ, fd, p[:min(len(p), briefBytes)])
 		return errno != unix.EAGAIN
 	})
 	switch {
@@ -66,4 +69,41 @@ func (s socket) offer(p []byte) (rest []byte) {
 		return true
 	})
 	return p[n:]
+}
+
+// offerAll is offer for several pieces, whose list it uses up.
+func (s socket) offerAll(pieces [][]byte) (rest [][]byte) {
+	if s.raw == nil {
+		return pieces
+	}
+	_ = s.raw.Write(func(fd uintptr) bool {
+		for taken := true; taken && len(pieces) > 0; {
+			pieces, taken = briefWrite(fd, pieces)
+		}
+		return true
+	})
+	return pieces
+}
+
+// briefWrite reports whether the socket took all that it was offered of the first pieces.
+func briefWrite(fd uintptr, pieces [][]byte) (rest [][]byte, taken bool) {
+	var vectors [briefPieces]unix.Iovec
+	count, size := 0, 0
+	for ; count < min(len(pieces), briefPieces) && size < briefBytes; count++ {
+		n := min(len(pieces[count]), briefBytes-size)
+		vectors[count].Base, size = unsafe.SliceData(pieces[count]), size+n
+		vectors[count].SetLen(n)
+	}
+	written, _, errno := unix.RawSyscall(unix.SYS_WRITEV, fd, uintptr(unsafe.Pointer(&vectors)), uintptr(count))
+	if errno != 0 {
+		return pieces, false
+	}
+	n := int(written)
+	for ; len(pieces) > 0 && len(pieces[0]) <= n; pieces = pieces[1:] {
+		n -= len(pieces[0])
+	}
+	if n > 0 {
+		pieces[0] = pieces[0][n:]
+	}
+	return pieces, int(written) == size
 }
