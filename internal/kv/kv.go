@@ -2,6 +2,9 @@
 // keys, protobuf values, and no error returns. A machine that skipped a command
 // because its disk failed would part from its peers, so any error here stops the
 // process. After rot it begins anew, and recovers from the others.
+//
+// Changes go to a State, and survive a crash once it has written them back and Pebble
+// has flushed them.
 package kv
 
 import (
@@ -74,20 +77,18 @@ func GetUint(state pebble.Reader, key Key) (n uint64) {
 	return n
 }
 
-// Set stores bytes.
-func Set(state *pebble.Batch, key Key, value []byte) { must(state.Set(key, value, nil)) }
-
 // Put stores a message.
-func Put(state *pebble.Batch, key Key, message proto.Message) { Set(state, key, Encode(nil, message)) }
+func Put(state *State, key Key, message proto.Message) { Set(state, key, Encode(nil, message)) }
 
 // PutUint stores a number.
-func PutUint(state *pebble.Batch, key Key, n uint64) { Set(state, key, Key(nil).Uint(n)) }
-
-// Delete removes a key.
-func Delete(state *pebble.Batch, key Key) { must(state.Delete(key, nil)) }
+func PutUint(state *State, key Key, n uint64) { Set(state, key, Key(nil).Uint(n)) }
 
 // DeleteUnder removes the keys that start with a prefix.
-func DeleteUnder(state *pebble.Batch, prefix Key) { must(state.DeleteRange(prefix, prefix.End(), nil)) }
+func DeleteUnder(state *State, prefix Key) {
+	for key := range Under(state, prefix) {
+		Delete(state, key)
+	}
+}
 
 // Encode appends a message to head.
 func Encode(head []byte, message proto.Message) []byte {
@@ -127,20 +128,6 @@ func Any(state pebble.Reader, prefix Key) bool {
 	}
 	return false
 }
-
-// Cursor moves freely within a range of keys. Only Close reports a failure, so
-// what was read counts only once it has returned.
-type Cursor struct{ *pebble.Iterator }
-
-// Open returns a cursor on [from, to).
-func Open(state pebble.Reader, from, to Key) Cursor {
-	iterator, err := state.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: to})
-	must(err)
-	return Cursor{iterator}
-}
-
-// Close releases the cursor.
-func (c Cursor) Close() { must(c.Iterator.Close()) }
 
 func must(err error) {
 	if err != nil {

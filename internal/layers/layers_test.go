@@ -27,7 +27,7 @@ var mayImport = map[string][]string{
 
 	// Servers reach the network only through what they are given, so that they
 	// also run in a simulation. They know nothing of the client.
-	"internal/replica":         {"internal/durable"},
+	"internal/replica":         {"internal/durable", "internal/kv"},
 	"internal/durable":         nil,
 	"internal/kv":              nil,
 	"internal/placement/saved": {"internal/kv"},

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
@@ -36,6 +37,7 @@ type applyJob struct {
 // applyCommitted is the applier: the one goroutine that changes the group's state.
 func (g *Group) applyCommitted() {
 	h := g.host
+	h.workers.Go(g.keepWritingBack)
 	for {
 		var err error
 		select {
@@ -76,28 +78,22 @@ func (g *Group) applyBatch(entries []*raftpb.Entry, waiting []*request) (n int, 
 	if last.index <= g.applied {
 		return 0, nil // A state transfer has overtaken them.
 	}
-	batch := g.host.disk.state.NewIndexedBatch()
-	defer func() { _ = batch.Close() }() // It only goes back to a pool.
-	g.mu.Lock()
+	g.mu.Lock() // No defer unlocks it: nobody may see what a panic leaves behind.
 	for _, e := range entries {
 		if e.GetIndex() <= g.applied || len(e.Data) == 0 { // A new leader's first entry is empty.
 			continue
 		}
-		result := g.machine.Apply(batch, e.GetIndex(), e.Data)
+		result := g.machine.Apply(g.state, e.GetIndex(), e.Data)
 		if n < len(waiting) && waiting[n].index == e.GetIndex() {
 			waiting[n].result = result
 			n++
 		}
 	}
-	defer g.mu.Unlock() // Not earlier: nobody may see what a panic leaves behind.
-	if err := batch.Set(appliedKey(g.id), encodePair(last.term, last.index), nil); err != nil {
-		return 0, err
-	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return 0, err
-	}
+	kv.Set(g.state, appliedKey(g.id), encodePair(last.term, last.index))
 	g.advance(last.index)
-	return n, nil
+	held := g.state.Held()
+	g.mu.Unlock()
+	return n, g.noteHeld(held)
 }
 
 // advance wakes those who await a change. The caller holds mu.

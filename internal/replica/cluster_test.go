@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -48,10 +49,8 @@ func (l *ledger) read(state pebble.Reader) (commands []string, err error) {
 	return commands, it.Close()
 }
 
-func (l *ledger) Apply(state *pebble.Batch, _ uint64, command []byte) any {
-	if err := state.Set(binary.BigEndian.AppendUint64(Prefix(l.group), l.count), command, nil); err != nil {
-		panic(err)
-	}
+func (l *ledger) Apply(state *kv.State, _ uint64, command []byte) any {
+	kv.Set(state, binary.BigEndian.AppendUint64(Prefix(l.group), l.count), command)
 	l.count++
 	return l.count
 }

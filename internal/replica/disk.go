@@ -135,9 +135,6 @@ func (d *disk) openPebble(name string, options *pebble.Options) (*pebble.DB, err
 	return nil, damaged("opening the %s: %v", name, err)
 }
 
-// flush makes all that has been applied durable.
-func (d *disk) flush(ctx context.Context) error { return flush(ctx, d.state) }
-
 // flush takes a context because Pebble retries a failing flush for ever.
 func flush(ctx context.Context, db *pebble.DB) error {
 	flushed, err := db.AsyncFlush()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -22,10 +23,14 @@ type Group struct {
 	onLead  func(ctx context.Context, term uint64)
 	leader  atomic.Uint64 // A Raft id, or 0.
 
-	mu         sync.RWMutex  // Guards the machine, its part of the state, and:
+	mu         sync.RWMutex  // Guards the machine, and:
+	state      *kv.State     // Its part of the state. Replacing it takes writeTurn too.
 	applied    uint64        // Written by the applier alone.
 	changed    chan struct{} // Closed and replaced when applied moves.
 	installing bool          // The state is being replaced; wait for changed.
+
+	writeTurn            chan struct{} // Full while somebody changes the group's part of Pebble.
+	holding, holdingMuch chan struct{} // Tell keepWritingBack that the state is.
 
 	applies   chan applyJob
 	installs  chan install
@@ -44,11 +49,14 @@ func loadGroup(h *Host, id realm.Shard) (*Group, error) {
 		return nil, err
 	}
 	g := &Group{
-		host: h, id: id, applied: index,
-		changed:   make(chan struct{}),
-		applies:   make(chan applyJob, 1),
-		installs:  make(chan install),
-		receiving: make(chan struct{}, 1),
+		host: h, id: id, applied: index, state: kv.NewState(h.disk.state),
+		writeTurn:   make(chan struct{}, 1),
+		holding:     make(chan struct{}, 1),
+		holdingMuch: make(chan struct{}, 1),
+		changed:     make(chan struct{}),
+		applies:     make(chan applyJob, 1),
+		installs:    make(chan install),
+		receiving:   make(chan struct{}, 1),
 	}
 	g.recovering = true
 	g.log = groupLog{group: id, writer: &h.writer}
@@ -59,7 +67,7 @@ func loadGroup(h *Host, id realm.Shard) (*Group, error) {
 		return nil, err
 	}
 	g.machine = h.config.Machine(g)
-	return g, g.machine.Load(h.disk.state)
+	return g, g.machine.Load(g.state)
 }
 
 // ID returns the group's number.
@@ -157,7 +165,7 @@ func (g *Group) gather() *request {
 }
 
 // View runs a function while the machine's memory and the state agree and stand
-// still. Views run side by side, and must not wait or nest.
+// still. Views run side by side, and must not wait or nest. The state is a *kv.State.
 func (g *Group) View(view func(state pebble.Reader)) {
 	for {
 		done, changed := g.look(func(state pebble.Reader) bool { view(state); return true })
@@ -185,7 +193,7 @@ func (g *Group) Await(ctx context.Context, ready func(state pebble.Reader) bool)
 func (g *Group) look(ready func(pebble.Reader) bool) (done bool, changed <-chan struct{}) {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
-	return !g.installing && ready(g.host.disk.state), g.changed
+	return !g.installing && ready(g.state), g.changed
 }
 
 // Leading returns nil if this member takes itself for the leader, and else

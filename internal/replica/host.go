@@ -33,6 +33,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/replica/scrub"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -59,10 +60,10 @@ var (
 type Machine interface {
 	// Load (re)builds memory from the state: at start and after a state transfer.
 	Load(state pebble.Reader) error
-	// Apply runs one committed command on an indexed batch, which several commands
-	// share, and returns what Propose returns. It is deterministic, all its keys
-	// start with the group's Prefix, and it panics on a disk error.
-	Apply(state *pebble.Batch, index uint64, command []byte) any
+	// Apply runs one committed command, and returns what Propose returns. It is
+	// deterministic, all its keys start with the group's Prefix, and it panics
+	// on a disk error.
+	Apply(state *kv.State, index uint64, command []byte) any
 }
 
 // Config describes one meta node.
@@ -279,7 +280,7 @@ func (h *Host) Close() error {
 		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 		defer cancel()
 		// The flush spares the next start a replay.
-		err = errors.Join(h.disk.writeMark(h.disk.synced.Load()), h.disk.flush(ctx))
+		err = errors.Join(h.disk.writeMark(h.disk.synced.Load()), h.flush(ctx, h.groups...))
 	}
 	return errors.Join(err, h.disk.close(), h.disk.lock.Close())
 }

@@ -75,10 +75,7 @@ func inLoop[T any](ctx context.Context, h *Host, f func() T) (value T, err error
 func (h *Host) takeTurns() {
 	for turns := 0; len(h.events) > 0 && h.life.Err() == nil; turns++ {
 		if turns == maxTurns {
-			select {
-			case h.relief <- struct{}{}:
-			default:
-			}
+			ring(h.relief)
 			return
 		}
 		select {
@@ -251,18 +248,18 @@ func (h *Host) truncateLogs() {
 		return
 	}
 	h.flushing = true
-	flushed := make([]uint64, len(h.groups))
+	groups, flushed := slices.Clone(h.groups), make([]uint64, len(h.groups))
 	for i, g := range h.groups {
 		flushed[i] = g.log.applied.index
 	}
 	h.workers.Go(func() {
-		if err := h.disk.flush(h.life); err != nil {
+		if err := h.flush(h.life, groups...); err != nil {
 			h.stop(fmt.Errorf("flushing the state: %w", err))
 			return
 		}
 		h.report(func() {
 			h.flushing = false
-			for i, g := range h.groups[:len(flushed)] {
+			for i, g := range groups {
 				g.log.truncate(min(flushed[i], g.dispensable()), keep)
 			}
 		})

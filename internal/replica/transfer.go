@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -63,6 +64,9 @@ func (g *Group) sendState(ctx context.Context, address string, term uint64) (err
 		defer func() { <-h.sending }()
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	if err := g.writeBack(ctx); err != nil {
+		return err
 	}
 	keys := span(g.id)
 	it, err := h.disk.state.NewIter(&pebble.IterOptions{LowerBound: keys.Start, UpperBound: keys.End})
@@ -245,17 +249,22 @@ func (g *Group) dropIncoming() {
 func (g *Group) install(job install) error {
 	h := g.host
 	if job.applied.index <= g.applied {
-		return h.disk.flush(h.life)
+		return h.flush(h.life, g)
 	}
+	if err := g.takeWriteTurn(h.life); err != nil {
+		return err
+	}
+	defer func() { <-g.writeTurn }()
 	g.mu.Lock()
 	g.installing = true
 	g.mu.Unlock()
 	_, err := h.disk.state.IngestAndExcise(context.Background(), job.paths, nil, nil, span(g.id))
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.installing = false
+	// Even after a failure the tables may be in, and nothing older may be written over them.
+	g.installing, g.state = false, kv.NewState(h.disk.state)
 	if err == nil {
-		err = g.machine.Load(h.disk.state)
+		err = g.machine.Load(g.state)
 	}
 	if err != nil {
 		g.advance(g.applied)

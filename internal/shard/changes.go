@@ -4,8 +4,6 @@ import (
 	"context"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/shard/records"
@@ -43,7 +41,7 @@ func (l *leader) changedInodes(ctx context.Context, request *pb.ChangesRequest) 
 	if len(request.Resume) == 8 {
 		after = realm.Ino(kv.Key(request.Resume).UintAt(0))
 	}
-	var frozen *pebble.Snapshot
+	var frozen *kv.State
 	position, err := l.readBoth(ctx, request, func(r records.Reader) { frozen = r.Freeze() })
 	if err != nil {
 		return nil, err

@@ -3,8 +3,7 @@ package shard
 import (
 	"context"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/shard/records"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -20,7 +19,7 @@ func (l *leader) exclusive(ctx context.Context, request *pb.ExclusiveRequest) (*
 	if len(request.Snapshots) > wire.MaxSnapshotsPerPage {
 		return nil, wire.Malformed("ask about %d snapshots at a time", wire.MaxSnapshotsPerPage)
 	}
-	var frozen *pebble.Snapshot
+	var frozen *kv.State
 	position, err := l.read(ctx, 0, func(r records.Reader) error {
 		for i, sequence := range request.Snapshots {
 			if !scopeOf(ctx, r).hasDir(realm.Ino(r.Snapshot(realm.Position(sequence)).GetDir()), realm.Live) {

@@ -128,13 +128,13 @@ func loadBySession[M any](state pebble.Reader, prefix kv.Key) map[realm.Session]
 type update struct {
 	*Machine
 	*records.Writer
-	state   *pebble.Batch
+	state   *kv.State
 	limits  *pb.Holder // Of a commit's caller, or nil.
 	notices map[queueID]*pb.Notices
 }
 
 // Apply implements replica.Machine. It returns a reply or an error.
-func (m *Machine) Apply(state *pebble.Batch, index uint64, encoded []byte) any {
+func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	m.totals.Index = index
 	u := &update{Machine: m, Writer: m.records.Write(state, realm.Position(m.totals.Position)), state: state}
 	defer u.finish()
@@ -277,7 +277,7 @@ func (u *update) putInode(inode *pb.Inode) {
 	if inode.Writer != 0 {
 		u.leases[ino] = lease{realm.Session(inode.Writer), inode.Parents}
 		if !wasLeased {
-			kv.Set(u.state, u.keys.leases.Uint(inode.Ino), nil)
+			kv.Add(u.state, u.keys.leases.Uint(inode.Ino), nil)
 		}
 	} else if wasLeased {
 		delete(u.leases, ino)

@@ -54,11 +54,12 @@ func (u *update) endLease(file *pb.Inode, changes *pb.Changes) {
 		}
 		return
 	}
+	store := kv.Set
 	if !marked {
-		file.OpenIn = append(file.OpenIn, uint64(session))
+		file.OpenIn, store = append(file.OpenIn, uint64(session)), kv.Add
 	}
 	u.noteMark(session, ino, max(earlier, changes.Mark))
-	kv.PutUint(u.state, u.markKey(session, ino), u.marks[session][ino])
+	store(u.state, u.markKey(session, ino), kv.Key(nil).Uint(u.marks[session][ino]))
 }
 
 // dropMark takes nil for a file that has been reaped.

@@ -82,7 +82,7 @@ func (u *update) queueNotices() {
 		}
 	}
 	for id, notices := range u.notices {
-		kv.Put(u.state, u.queueKeys(id).Uint(u.totals.Index), notices)
+		kv.Add(u.state, u.queueKeys(id).Uint(u.totals.Index), kv.Encode(nil, notices))
 		u.queues[id] = queue{u.queues[id].versions + uint64(count(notices)), u.totals.Index}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/shard/records"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -231,7 +232,7 @@ func (m *Machine) verdict(state pebble.Reader, version *pb.Version) pb.JudgeRepl
 // named reads a frozen state, so that commits go on meanwhile: after much trimming,
 // a page may have to step over any number of deleted keys.
 func (l *leader) named(ctx context.Context, request *pb.NamedRequest) (*pb.NamedReply, error) {
-	var frozen *pebble.Snapshot
+	var frozen *kv.State
 	var state records.Reader
 	position, err := l.read(ctx, 0, func(r records.Reader) error {
 		frozen = r.Freeze()
@@ -253,7 +254,7 @@ func (l *leader) named(ctx context.Context, request *pb.NamedRequest) (*pb.Named
 
 // thaw ends a read of a frozen state, and fails if that has outlasted the leadership.
 // A follower's state may be replaced, and that reaches even what is frozen.
-func (l *leader) thaw(frozen *pebble.Snapshot) error {
+func (l *leader) thaw(frozen *kv.State) error {
 	if err := frozen.Close(); err != nil || l.ctx.Err() == nil {
 		return err
 	}
@@ -291,10 +292,10 @@ func (l *leader) audit(ctx context.Context, _ *pb.AuditRequest) (*pb.AuditReply,
 	if err := l.barrier(ctx); err != nil {
 		return nil, err
 	}
-	var frozen *pebble.Snapshot
+	var frozen *kv.State
 	var position uint64
 	l.group.View(func(state pebble.Reader) {
-		frozen, position = state.(*pebble.DB).NewSnapshot(), l.machine.totals.Position
+		frozen, position = state.(*kv.State).Freeze(), l.machine.totals.Position
 	})
 	reply := records.Audit(frozen, l.machine.keys.records, l.machine.id)
 	reply.Position = position

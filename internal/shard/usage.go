@@ -97,7 +97,7 @@ func (l *leader) keepCounting() {
 // count reads a frozen state, so that commits go on meanwhile.
 func (l *leader) count() {
 	m, book := l.machine, l.accounts.book
-	var frozen *pebble.Snapshot
+	var frozen *kv.State
 	var reading quota.Reading
 	l.group.View(func(state pebble.Reader) {
 		if book.Outdated(&m.meter) {

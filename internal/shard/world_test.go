@@ -80,9 +80,10 @@ func (w *world) next() uint64 {
 }
 
 func (w *world) apply(machine replica.Machine, command proto.Message) any {
-	batch := w.db.NewIndexedBatch()
-	result := machine.Apply(batch, w.next(), kv.Encode(nil, command))
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	state := kv.NewState(w.db)
+	result := machine.Apply(state, w.next(), kv.Encode(nil, command))
+	state.Cut()
+	if err := state.WriteBack(); err != nil {
 		w.Fatal(err)
 	}
 	return result

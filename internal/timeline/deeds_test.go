@@ -17,8 +17,7 @@ func TestAFloodOfSnapshotsPushesOutOnlyItsOwnKind(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer db.Close()
-	u := update{Machine: &Machine{}, state: db.NewIndexedBatch()}
-	defer u.state.Close()
+	u := update{Machine: &Machine{}, state: kv.NewState(db)}
 	_ = u.Load(db)
 	ticket := &pb.Ticket{Session: u.open(&pb.OpenSessionRequest{Nonce: 1}).(*pb.OpenSessionReply).Session}
 	u.record(&pb.Deed{Action: pb.Deed_DELETE, Dir: uint64(realm.Root)}, ticket)

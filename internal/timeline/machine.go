@@ -112,13 +112,13 @@ func (m *Machine) Events(state pebble.Reader, after uint64) (events []*pb.Event)
 // update is one command being applied.
 type update struct {
 	*Machine
-	state  *pebble.Batch
+	state  *kv.State
 	time   int64
 	caller *pb.Holder
 }
 
 // Apply implements replica.Machine. It returns a reply or an error.
-func (m *Machine) Apply(state *pebble.Batch, _ uint64, encoded []byte) any {
+func (m *Machine) Apply(state *kv.State, _ uint64, encoded []byte) any {
 	command := kv.Decode[pb.TimelineCommand](encoded)
 	u := update{m, state, command.Time, command.Caller}
 	defer kv.Put(state, totalsKey, m.totals)

@@ -20,7 +20,7 @@ import (
 type seeding struct {
 	shard    uint32
 	position uint64
-	cursor   kv.Cursor
+	cursor   *kv.Cursor
 }
 
 func (l *leader) seed(request *pb.FollowRequest) (*pb.Events, error) {

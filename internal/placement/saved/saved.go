@@ -15,7 +15,7 @@ import (
 )
 
 // Change writes a change to the map under a prefix.
-func Change(state *pebble.Batch, prefix kv.Key, change *pb.MapChange) {
+func Change(state *kv.State, prefix kv.Key, change *pb.MapChange) {
 	for i, store := range change.Stores {
 		kv.Put(state, prefix.Byte('s').Uint(uint64(store.Id)), &pb.MapChange{Position: change.Position, Stores: change.Stores[i : i+1]})
 	}

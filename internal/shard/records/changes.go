@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/kv"
@@ -224,5 +223,5 @@ func (r Reader) entryPair(was, now *pb.Entry, to realm.Position) *pb.ChangedEntr
 	return &pb.ChangedEntries_Pair{Was: was, Now: now, Alone: alone}
 }
 
-// Freeze returns the state as it is now. The reader must not be a writer's.
-func (r Reader) Freeze() *pebble.Snapshot { return r.state.(*pebble.DB).NewSnapshot() }
+// Freeze returns the state as it is now.
+func (r Reader) Freeze() *kv.State { return r.state.(*kv.State).Freeze() }

@@ -248,7 +248,7 @@ type pastCursor struct {
 	Reader
 	kind   kind
 	at     realm.Position
-	cursor kv.Cursor
+	cursor *kv.Cursor
 	id     kv.Key // Nil at the end.
 }
 

@@ -3,7 +3,6 @@ package records
 import (
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/kv"
@@ -14,7 +13,7 @@ import (
 // Writer changes records for one command. Finish must follow.
 type Writer struct {
 	Reader
-	batch *pebble.Batch
+	batch *kv.State
 
 	// Now is the timeline position with which changes are stamped.
 	Now realm.Position
@@ -27,7 +26,7 @@ type Writer struct {
 }
 
 // Write returns a writer to a batch that agrees with r.
-func (r *Records) Write(batch *pebble.Batch, now realm.Position) *Writer {
+func (r *Records) Write(batch *kv.State, now realm.Position) *Writer {
 	return &Writer{Reader: Reader{Records: r, state: batch, writing: true}, batch: batch, Now: now}
 }
 
