@@ -120,7 +120,7 @@ func randomCall(random *rand.Rand, step int) pathCall {
 	f, g := randomSpot(random, random.IntN(3), true), randomSpot(random, random.IntN(3), true)
 	d, e := randomSpot(random, depth, false), randomSpot(random, depth, false)
 	other := e // An exchange of what it takes for one name never leaves the kernel (docs/semantics.md).
-	for path.Base(other.path) == path.Base(d.path) {
+	for path.Base(other.path) == path.Base(d.path) && (other.from != d.from || other.path == d.path) {
 		other = randomSpot(random, depth, false)
 	}
 	call := func(verb string, s spot, run func(dir int, path string) error) pathCall {
