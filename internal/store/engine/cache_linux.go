@@ -40,8 +40,6 @@ func allocated(info fs.FileInfo) int64 {
 
 func isAligned(b []byte) bool { return uintptr(unsafe.Pointer(unsafe.SliceData(b)))%pageSize == 0 }
 
-func alignedBuffer(size int) []byte {
-	b := make([]byte, size+pageSize)
-	skip := -uintptr(unsafe.Pointer(&b[0])) % pageSize
-	return b[skip:][:size:size]
-}
+func align(b []byte, to uintptr) []byte { return b[-uintptr(unsafe.Pointer(&b[0]))%to:] }
+
+func alignedBuffer(size int) []byte { return align(make([]byte, size+pageSize), pageSize)[:size:size] }

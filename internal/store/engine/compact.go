@@ -92,6 +92,9 @@ func (e *Engine) Run(ctx context.Context) error {
 }
 
 func (e *Engine) tend(ctx context.Context) (compacted bool, err error) {
+	if !e.wroteWithin(keepRecentFor) {
+		e.log.rest()
+	}
 	e.measureSpace()
 	full := e.Full()
 	plan := e.survey(full)

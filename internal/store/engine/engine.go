@@ -151,6 +151,7 @@ func (e *Engine) Close() error {
 	}
 	e.fail(errors.New("the store is closing"))
 	e.seal()
+	e.log.recent.release()
 	if e.db != nil {
 		err = e.db.Close()
 	}

@@ -20,6 +20,9 @@ const (
 	maxQueued = 4096
 	// largeWrite is the size from which sparing a copy is worth a page of header.
 	largeWrite = 256 << 10
+	// largeBatch shows that writes are queueing up. Sparing copies then counts for more
+	// than the speed of one write, and few of those bytes would be read in time.
+	largeBatch = 2<<20 + 64<<10
 )
 
 // errBaseGone means that a record shares bytes that were freed while it waited.
@@ -33,12 +36,12 @@ type appender struct {
 	queue []*appending
 
 	// The rest belongs to the caller at the front.
-	file    vfs.File // The active segment; nil until a record needs one.
-	id      segmentID
-	end     int64
-	size    int64
-	filled  bool // The last segment was sealed for being full.
-	scratch []byte
+	file   vfs.File // The active segment; nil until a record needs one.
+	id     segmentID
+	end    int64
+	size   int64
+	filled bool   // The last segment was sealed for being full.
+	recent recent // Readers share this.
 }
 
 // appending is a record on its way. With no record, it seals the active segment.
@@ -163,18 +166,19 @@ func (e *Engine) commit(batch []*appending, size int) error {
 // write writes a batch of so many bytes, in one call.
 func (l *appender) write(batch []*appending, size int, salt uint64) error {
 	quick, gathers := l.file.(*quickFile)
-	inPlace := func(a *appending) bool { return gathers && a.padded && isAligned(a.data) }
+	inPlace := func(a *appending) bool { return gathers && size > largeBatch && a.padded && isAligned(a.data) }
 	copied := size
 	for _, a := range batch {
 		if inPlace(a) {
 			copied -= len(a.data)
 		}
 	}
-	if len(l.scratch) < copied {
-		l.scratch = alignedBuffer(min(2*copied, maxBatch))
+	buffer, err := l.recent.take(copied)
+	if err != nil {
+		return err
 	}
 	var pieces [][]byte
-	buffer, offset := l.scratch[:0], 0
+	buffer, offset := buffer[:0], 0
 	for _, a := range batch {
 		start := a.after(offset) - a.size()
 		a.at = placeAt(l.id, l.end+int64(start))
@@ -190,7 +194,9 @@ func (l *appender) write(batch []*appending, size int, salt uint64) error {
 	if pieces != nil {
 		return quick.writeAll(append(pieces, buffer))
 	}
-	_, err := l.file.Write(buffer)
+	if _, err = l.file.Write(buffer); err == nil && size >= largeWrite {
+		l.recent.keep(placeAt(l.id, l.end), size)
+	}
 	return err
 }
 
@@ -274,6 +280,15 @@ func (e *Engine) startSegment() (err error) {
 	return nil
 }
 
+// rest gives back the appender's memory, unless it is at work.
+func (l *appender) rest() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.queue) == 0 {
+		l.recent.release()
+	}
+}
+
 // seal ends the active segment, if there is one.
 func (e *Engine) seal() {
 	l := &e.log
@@ -282,9 +297,6 @@ func (e *Engine) seal() {
 	}
 	_ = l.file.Close() // All that counts in it has been synced.
 	l.file, l.filled = nil, false
-	if !e.Busy() {
-		l.scratch = nil
-	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.segments[l.id].sealed = true

@@ -213,12 +213,17 @@ func (c *contents) check(run []byte, set blocks) bool {
 // has more segments than a process may have open files. With a pass it reads past
 // the kernel's cache, into the pass's buffer.
 func (e *Engine) readAt(id segmentID, offset int64, length int, pass *Pass) ([]byte, error) {
+	var buffer []byte
+	if pass == nil {
+		if buffer = wire.TakeBuffer(length); e.log.recent.read(buffer, placeAt(id, offset)) {
+			return buffer, nil
+		}
+	}
 	file, err := e.config.FS.Open(e.segmentPath(id), vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	var buffer []byte
 	skip := 0
 	if pass != nil {
 		bypassCache(file)
@@ -228,8 +233,6 @@ func (e *Engine) readAt(id segmentID, offset int64, length int, pass *Pass) ([]b
 			pass.buffer = alignedBuffer(size)
 		}
 		buffer = pass.buffer[:size]
-	} else {
-		buffer = wire.TakeBuffer(length)
 	}
 	if n, err := readFrom(file, buffer, offset-int64(skip)); n < skip+length {
 		return nil, err
