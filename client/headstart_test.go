@@ -1,0 +1,58 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/lab/sim"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+func delayed(by time.Duration) simnet.Fate {
+	over := make(chan struct{})
+	time.AfterFunc(by, func() { close(over) })
+	return simnet.Fate{HoldRequest: over}
+}
+
+func TestTheThirdCopyFollowsTheSaveUnlessItIsNeeded(t *testing.T) {
+	runWith(t, sim.Options{Stores: 3}, func(w *world) {
+		const usual, frame = 4 * time.Millisecond, 256 << 10
+		var slow string
+		calls := make(chan string, 1000)
+		intercept(w, wire.Write, func(_ *pb.WriteRequest, call simnet.Call) simnet.Fate {
+			if calls <- call.To; call.To == slow {
+				return delayed(100 * time.Millisecond)
+			}
+			return delayed(usual)
+		})
+		save := func(i int) time.Duration {
+			return takes(func() { w.save(w.a, fmt.Sprint(i), noise(1, frame)) })
+		}
+		for i := range 40 {
+			save(i)
+		}
+		time.Sleep(time.Second)
+		before := len(calls)
+		alone := save(40)
+		w.equal("copies sent by the end of the save", len(calls)-before, 2)
+		time.Sleep(25 * time.Millisecond)
+		w.equal("copies sent soon after", len(calls)-before, 3)
+
+		slow = <-calls
+		waited := 0
+		for i := range 20 {
+			if took := save(i + 50); took > alone+30*time.Millisecond {
+				w.t.Fatalf("a slow store held a save up for %v", took)
+			} else if took > alone+2*usual {
+				waited++
+			}
+		}
+		if waited > 1 {
+			w.t.Fatalf("%d saves waited for the same slow store", waited)
+		}
+		w.tidy()
+	})
+}
