@@ -85,7 +85,9 @@ func (c *Client) Open(ctx context.Context, at Place, options OpenOptions) (*File
 	// A wrong guess costs a call, and most frames are new.
 	for exists := !create || c.mayExist(at); ; exists = !exists {
 		if exists {
+			done := c.leaseAhead(at, options)
 			f, err := c.open(ctx, options, func(want intent) error { return c.lookup(ctx, at, want) })
+			done()
 			if !create || !errors.Is(err, syscall.ENOENT) {
 				return f, err
 			}

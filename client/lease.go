@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"os"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/realmfs/realmfs/client/internal/objectmap"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -51,6 +54,30 @@ func (c *Client) requestLease(s *session, n *inode) {
 	c.track(n)
 	// It outlives an interrupted caller, who could not tell if it was granted.
 	c.spawn(func() { c.acquire(s, n, failure) })
+}
+
+// leaseAhead lets a truncating open ask for the lease beside its lookup, if the name led
+// to a file a moment ago. A wrong guess costs two commits, for which nobody waits.
+// It takes Client.mu, and so does done.
+func (c *Client) leaseAhead(at Place, options OpenOptions) (done func()) {
+	if !options.has(os.O_TRUNC) || at.Dir.ReadOnly() {
+		return func() {}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s, to := c.session, c.names[at.key()]
+	n := c.inodes[to.node]
+	if time.Since(to.asOf) >= MaxAge || !c.isRecent(n) || n.record.Mode&syscall.S_IFMT != syscall.S_IFREG ||
+		n.record.Writer != 0 || n.lease.state != unleased || s.ended || s.readOnly {
+		return func() {}
+	}
+	guess := c.newFile(n, OpenOptions{Flags: os.O_WRONLY}) // It keeps the lease, but not from a recall.
+	c.requestLease(s, n)
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		guess.drop()
+	}
 }
 
 func (c *Client) acquire(s *session, n *inode, failure *error) {
