@@ -194,7 +194,8 @@ func (l *appender) write(batch []*appending, size int, salt uint64) error {
 	if pieces != nil {
 		return quick.writeAll(append(pieces, buffer))
 	}
-	if _, err = l.file.Write(buffer); err == nil && size >= largeWrite {
+	// A file in memory may spoil the buffer, and needs no cache.
+	if _, err = l.file.Write(buffer); err == nil && size >= largeWrite && l.file.Fd() != vfs.InvalidFd {
 		l.recent.keep(placeAt(l.id, l.end), size)
 	}
 	return err

@@ -43,7 +43,7 @@ func TestTheRingAnswersWithTheRightBytesOrNotAtAll(t *testing.T) {
 
 func TestANewFrameIsReadFromMemoryAndCheckedOnTheDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, vfs.NewMem(), "", 0)
+		r := newRig(t, vfs.Default, t.TempDir(), 0)
 		id := r.write(ID{}, 0, largeWrite, Range{0, largeWrite})
 		must(t, r.config.FS.Remove(r.segmentPath(r.log.id)))
 		piece, err := r.Read(id, Range{0, largeWrite})
