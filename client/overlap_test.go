@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,10 +21,10 @@ func delayed(by time.Duration) simnet.Fate {
 func TestTheThirdCopyFollowsTheSaveUnlessItIsNeeded(t *testing.T) {
 	runWith(t, sim.Options{Stores: 3}, func(w *world) {
 		const usual, frame = 4 * time.Millisecond, 256 << 10
-		var slow string
+		var slow atomic.Value
 		calls := make(chan string, 1000)
 		intercept(w, wire.Write, func(_ *pb.WriteRequest, call simnet.Call) simnet.Fate {
-			if calls <- call.To; call.To == slow {
+			if calls <- call.To; call.To == slow.Load() {
 				return delayed(100 * time.Millisecond)
 			}
 			return delayed(usual)
@@ -41,7 +42,7 @@ func TestTheThirdCopyFollowsTheSaveUnlessItIsNeeded(t *testing.T) {
 		time.Sleep(25 * time.Millisecond)
 		w.equal("copies sent soon after", len(calls)-before, 3)
 
-		slow = <-calls
+		slow.Store(<-calls)
 		waited := 0
 		for i := range 20 {
 			if took := save(i + 50); took > alone+30*time.Millisecond {
