@@ -568,3 +568,9 @@ ESTALE, or EEXIST for a name that was free. Once, so did an open.
 **Cause.** The mount guessed what a lookup was for, and so what the kernel would do after ESTALE.
 **Fix.** It [reads that from the caller's stack](kernel-caches.md#from-guessing-to-looking). The random comparison now draws such
 paths, and a name may be on both paths of a call. It still leaves out the exchange of a name with itself, which never reaches the mount.
+
+## `up` took ports that the kernel gives to outgoing connections
+
+**Symptom.** On a machine whose outgoing ports start at 16384, one `realmfs up` in eleven failed with "address already in use".
+**Cause.** It took for granted that they start at 32768, so its first nodes' connections could take the ports of its later ones.
+**Fix.** It asks the kernel. Test: `TestPortsStayBelowThoseOfOutgoingConnections`.

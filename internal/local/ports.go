@@ -16,9 +16,20 @@ import (
 // could otherwise take the port of a node while it is down.
 const (
 	firstPort = 12288
-	endPort   = 32768
 	portBlock = 16
+	// usualEnd is where that range starts by default. It also serves on a machine
+	// whose own range leaves fewer than fewestPorts.
+	usualEnd, fewestPorts = 32768, 1024
 )
+
+// endPort takes the text of the kernel's ip_local_port_range.
+func endPort(outgoing []byte) int {
+	var start int
+	if _, err := fmt.Sscan(string(outgoing), &start); err != nil || start < firstPort+fewestPorts {
+		return usualEnd
+	}
+	return min(start, usualEnd)
+}
 
 // claimPorts finds a run of ports and has save record the first in the file
 // owner. That a port is free does not show that no cluster needs it, so each
@@ -36,8 +47,9 @@ func claimPorts(count int, owner string, save func(first int) error) error {
 	}
 	defer unlock()
 	blocks := (count + portBlock - 1) / portBlock
+	outgoing, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Else it is the usual.
 search:
-	for _, start := range rand.Perm((endPort-firstPort)/portBlock - blocks + 1) {
+	for _, start := range rand.Perm(max((endPort(outgoing)-firstPort)/portBlock-blocks+1, 0)) {
 		first := firstPort + start*portBlock
 		var links []string
 		for block := range blocks {
