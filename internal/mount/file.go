@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 	openFlags = syscall.O_ACCMODE | syscall.O_TRUNC
 	// The kernel cuts a direct write() after so many pages of the caller's memory
 	// that the piece is longer than this, and does not say whether it did.
-	wholeWrite = maxRequest - 4096
+	wholeWrite = device.MaxRequest - 4096
 )
 
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {

@@ -14,22 +14,18 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/mount/device"
 	"github.com/realmfs/realmfs/internal/mount/procfs"
 )
-
-// maxRequest is the most that the kernel reads or writes in one request.
-const maxRequest = 1 << 20
 
 // Config says what to mount, and where.
 type Config struct {
@@ -56,7 +52,7 @@ type fileSystem struct {
 
 	ctx    context.Context // Ends with the mount.
 	client *client.Client
-	server *fuse.Server
+	kernel *device.Device
 	log    *slog.Logger
 	table  *table
 	desk   control.Desk
@@ -93,43 +89,35 @@ func Run(ctx context.Context, config Config) error {
 	if len(config.Client) > 0 {
 		entrance.admit(<-config.Client)
 	}
-	if f.server, err = fuse.NewServer(entrance, dir, options(config)); err != nil {
+	if f.kernel, err = device.Mount(dir, entrance, options(config), config.Log); err != nil {
 		return fmt.Errorf("cannot mount %s (that takes /dev/fuse, and root or fusermount3): %w", dir, err)
 	}
 	owned.Go(func() { f.prune(config.TableBytes) })
-	unmounted := make(chan struct{})
+	unmounted := make(chan error, 1)
 	// Serve ends only when the kernel lets go, which a user of a detached mount
 	// can put off until this process exits. So nothing waits for it then.
-	go func() {
-		defer close(unmounted)
-		f.server.Serve()
-	}()
+	go func() { unmounted <- f.kernel.Serve(stop) }()
 	config.Log.Info("mounted", "dir", dir)
 
 	for {
 		select {
 		case c := <-config.Client:
 			entrance.admit(c)
-		case <-unmounted:
-			return nil
+		case err := <-unmounted:
+			return err
 		case <-ctx.Done():
-			return detach(dir)
+			return device.Detach(dir)
 		}
 	}
 }
 
-func options(config Config) *fuse.MountOptions {
-	root := os.Geteuid() == 0
-	return &fuse.MountOptions{
-		FsName:            cmp.Or(config.Source, "realmfs"),
-		Name:              "realmfs",
-		Options:           append([]string{"default_permissions"}, config.Options...),
-		AllowOther:        root,
-		DirectMountStrict: root,
-		MaxWrite:          maxRequest,
-		MaxBackground:     128,
-		EnableLocks:       true,
-		DisableSplice:     true,
+func options(config Config) fuse.MountOptions {
+	return fuse.MountOptions{
+		FsName:        cmp.Or(config.Source, "realmfs"),
+		Name:          "realmfs",
+		Options:       append([]string{"default_permissions"}, config.Options...),
+		MaxBackground: 128,
+		EnableLocks:   true,
 		// A link's target never changes, and its inode is never used again.
 		EnableSymlinkCaching: true,
 		// With KILLPRIV_V2, the kernel does not ask for security.capability
@@ -146,19 +134,6 @@ func options(config Config) *fuse.MountOptions {
 			return fuse.EIO
 		},
 	}
-}
-
-func detach(dir string) error {
-	if os.Geteuid() == 0 {
-		if err := unix.Unmount(dir, unix.MNT_DETACH); err != nil && err != unix.EINVAL {
-			return fmt.Errorf("unmount %s: %w", dir, err)
-		}
-		return nil
-	}
-	if output, err := exec.Command("fusermount3", "-uz", dir).CombinedOutput(); err != nil {
-		return fmt.Errorf("unmount %s: %w: %s", dir, err, output)
-	}
-	return nil
 }
 
 // handles numbers what the kernel has open.

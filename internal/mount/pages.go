@@ -22,7 +22,7 @@ type pages struct {
 func (f *fileSystem) refresh(n *node, attr client.Attr) {
 	f.refreshAttr(n, attr)
 	if f.table.hasOldPages(n, attr) {
-		f.server.InodeNotify(n.number, 0, 0)
+		f.kernel.ForgetPages(n.number)
 		f.table.purged(n, attr)
 	}
 }
@@ -33,7 +33,7 @@ func (f *fileSystem) refreshAttr(n *node, attr client.Attr) {
 	}
 }
 
-func (f *fileSystem) forgetAttr(n *node) { f.server.InodeNotify(n.number, -1, 0) }
+func (f *fileSystem) forgetAttr(n *node) { f.kernel.ForgetAttr(n.number) }
 
 func (t *table) hasOldAttr(n *node, attr client.Attr) bool {
 	t.mu.Lock()

@@ -51,7 +51,7 @@ func (f *fileSystem) prune(tableBytes int64) {
 		_, err := f.client.Stat(ctx, client.Ref{Node: id}, client.Latest)
 		return !isGone(err)
 	}
-	pruner{f.table, f.server, exists, max(int(tableBytes/nodeBytes), minNodes)}.run(f.ctx)
+	pruner{f.table, f.kernel, exists, max(int(tableBytes/nodeBytes), minNodes)}.run(f.ctx)
 }
 
 // run earns two tries with each new node, so that it comes to rest even if the

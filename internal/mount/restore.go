@@ -114,7 +114,7 @@ func (r controlled) outdate(top *node) {
 				continue
 			}
 		}
-		r.server.EntryNotify(e.parent.number, e.name)
+		r.kernel.EntryNotify(e.parent.number, e.name)
 		r.table.evicted(e)
 	}
 }

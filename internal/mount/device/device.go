@@ -1,0 +1,173 @@
+// Package device carries requests and answers between the kernel and a file system,
+// through /dev/fuse. go-fuse decodes them. Nothing here survives a crash.
+//
+// go-fuse's own loop keeps up to 17 threads blocked in read(2). Each holds one of Go's
+// processors until the runtime's monitor takes it back, and the monitor then polls
+// every 20 µs. Here one goroutine at a time waits, in the poller that also serves the
+// sockets, and the calls that cannot block are made without telling the scheduler.
+//
+// The process must not open a file in its own mount: package os would add it to that
+// poller, which asks the file system and waits.
+package device
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// The operations that the loop must tell apart, from linux/fuse.h.
+const (
+	opForget      = 2
+	opRead        = 15
+	opRelease     = 18
+	opGetXattr    = 22
+	opListXattr   = 23
+	opReadDir     = 28
+	opReleaseDir  = 29
+	opIoctl       = 39
+	opBatchForget = 42
+	opReadDirPlus = 44
+)
+
+// Device is the connection of one mount.
+type Device struct {
+	file     *os.File
+	conn     syscall.RawConn
+	protocol *fuse.ProtocolServer
+	log      *slog.Logger
+
+	serving sync.WaitGroup
+	abandon func()
+	failure error // Set by the last reader.
+}
+
+// Mount mounts a file system, whose requests wait until Serve is called. Of the
+// options for mounting, it heeds FsName, Name and Options.
+func Mount(dir string, fs fuse.RawFileSystem, options fuse.MountOptions, log *slog.Logger) (*Device, error) {
+	options.MaxWrite = MaxRequest
+	fd, err := attach(dir, options)
+	if err != nil {
+		return nil, err
+	}
+	// Only now, since the poller would never hear from a device that had no mount.
+	if err := unix.SetNonblock(fd, true); err != nil {
+		return nil, errors.Join(err, unix.Close(fd), Detach(dir))
+	}
+	d := &Device{file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, &options), log: log}
+	d.conn, _ = d.file.SyscallConn() // Fails only on nil.
+	return d, nil
+}
+
+// Serve answers requests until the kernel ends the connection, calls abandon, and waits
+// for those under way. The kernel bounds them: one for each thread, and MaxBackground more.
+func (d *Device) Serve(abandon func()) error {
+	d.abandon = abandon
+	inbox := take(MaxRequest)
+	d.serving.Go(func() { d.serveOne(inbox) })
+	d.serving.Wait()
+	return errors.Join(d.failure, d.file.Close())
+}
+
+// serveOne reads a request, starts the next reader, and answers. So requests begin
+// in the order in which they came, and none waits for a goroutine to be woken.
+func (d *Device) serveOne(inbox *buffer) {
+	for {
+		size, err := d.read(inbox.bytes)
+		if err != nil {
+			// The poller knows of no other error here than the end of the connection.
+			if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != unix.ENODEV {
+				d.failure = fmt.Errorf("reading /dev/fuse: %w", err)
+			}
+			d.abandon()
+			return
+		}
+		// These have no answer and no bound, so they are not allowed to pile up.
+		if op := as[fuse.InHeader](inbox.bytes).Opcode; op == opForget || op == opBatchForget {
+			d.protocol.HandleRequest([][]byte{inbox.bytes[:size]}, nil)
+			continue
+		}
+		request, next := inbox.split(size)
+		d.serving.Go(func() { d.serveOne(next) })
+		d.answer(request.bytes[:size])
+		request.free()
+		return
+	}
+}
+
+func (d *Device) read(p []byte) (size int, err error) {
+	var errno syscall.Errno
+	err = d.conn.Read(func(fd uintptr) bool {
+		// ENOENT is a request that was interrupted while it was being read.
+		for errno = unix.EINTR; errno == unix.EINTR || errno == unix.ENOENT; {
+			size, errno = briefCall(unix.SYS_READ, fd, p)
+		}
+		return errno != unix.EAGAIN
+	})
+	if err == nil && errno != 0 {
+		err = errno
+	}
+	return size, err
+}
+
+func (d *Device) answer(request []byte) {
+	header, answer := as[fuse.InHeader](request), take(payloadSize(request))
+	defer answer.free()
+	size, status := d.protocol.HandleRequest([][]byte{request}, [][]byte{answer.bytes})
+	if !status.Ok() { // Or the caller would wait for ever.
+		size = copy(answer.bytes, bytesOf(&fuse.OutHeader{Length: uint32(outHeaderSize), Status: -int32(status), Unique: header.Unique}))
+	} else if size == 0 {
+		return
+	}
+	// At the answer to a release, the kernel may drop the inode, and wait for its pages.
+	errno := d.write(answer.bytes[:size], header.Opcode == opRelease || header.Opcode == opReleaseDir)
+	if errno != 0 && errno != unix.ENOENT && errno != unix.ENODEV { // The request or the mount has gone.
+		d.log.Warn("the kernel refused an answer", "operation", header.Opcode, "error", errno)
+	}
+}
+
+// payloadSize returns how many bytes of data a request asks for.
+func payloadSize(request []byte) int {
+	switch as[fuse.InHeader](request).Opcode {
+	case opRead, opReadDir, opReadDirPlus:
+		return int(as[fuse.ReadIn](request).Size)
+	case opGetXattr, opListXattr:
+		return int(as[fuse.GetXAttrIn](request).Size)
+	case opIoctl:
+		return int(as[fuse.IoctlIn](request).OutSize)
+	}
+	return unix.PathMax // For a link's target.
+}
+
+func (d *Device) write(p []byte, mayBlock bool) (errno syscall.Errno) {
+	err := d.conn.Control(func(fd uintptr) {
+		if mayBlock {
+			_, _, errno = unix.Syscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)))
+		} else {
+			_, errno = briefCall(unix.SYS_WRITE, fd, p)
+		}
+	})
+	if err != nil { // Serve has returned.
+		return unix.ENODEV
+	}
+	return errno
+}
+
+func briefCall(trap, fd uintptr, p []byte) (int, syscall.Errno) {
+	n, _, errno := unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)))
+	return int(n), errno
+}
+
+// as reads the start of a buffer as one of the kernel's structures.
+func as[T any](p []byte) *T { return (*T)(unsafe.Pointer(&p[0])) }
+
+func bytesOf[T any](value *T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+}
