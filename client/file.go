@@ -162,7 +162,7 @@ func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*Fi
 		if n.learnContext(outcome.Context); request.Lease && n.lease.state == unleased {
 			n.lease.state = held
 		}
-		c.created(c.session, e.shard)
+		c.createAnswered(c.session, e)
 		f = c.newFile(n, options)
 		f.waited = time.Since(began)
 		if f.created, n.unfinished = true, request.Lease; e.orphaned {

@@ -84,7 +84,7 @@ type entry struct {
 func (e *entry) Traits() oplog.Traits {
 	traits := oplog.Traits{
 		Shard: e.shard, Ordered: e.ordered(), Ready: true,
-		Crosses: e.crosses, Offered: e.offered, Rides: len(e.changes) > 0 && !e.ordered(), Bytes: e.bytes,
+		Crosses: e.crosses, Offered: e.offered, Rides: (len(e.changes) > 0 || e.pins) && !e.ordered(), Bytes: e.bytes,
 	}
 	for _, ch := range e.changes {
 		traits.Ready = traits.Ready && ch.running == 0 && !ch.deferred
@@ -252,7 +252,7 @@ func (c *Client) submit(ctx context.Context, e *entry) error {
 			return err
 		}
 		if e.pins {
-			s.creates.arrived(e.shard)
+			s.creates.arrived(e)
 		}
 		if err := c.follow(ctx, s, e); !errors.Is(err, errAgain) {
 			return err

@@ -37,12 +37,13 @@ func (f *File) noteWrites() {
 	}
 }
 
+func (w *waiters) crowded() bool { return time.Since(w.met) < crowdedFor }
+
 // seemsWhole reports whether the write just recorded is likely to be all of its file,
 // and to be in somebody's way.
 func (f *File) seemsWhole() bool {
 	c, n := f.client, f.inode
-	crowded := c.waiters.count > 0 || time.Since(c.waiters.met) < crowdedFor
-	return c.wholeFiles == wholeStreak && crowded && len(c.ties) == 0 &&
+	return c.wholeFiles == wholeStreak && (c.waiters.count > 0 || c.waiters.crowded()) && len(c.ties) == 0 &&
 		f.created && f.writes == 1 && !f.synchronous &&
 		n.writers == 1 && len(n.changes) == 1 && n.size() < realm.ObjectSize
 }
@@ -76,41 +77,55 @@ func (n *inode) order() {
 	}
 }
 
-// creates tells, for each shard, whether they come one on the heels of another. A shard
-// takes one commit at a time, so awaited writes then go along with the next create:
-// a commit of their own would make it wait.
-type creates map[realm.Shard]*lastCreate
+// creates follows, for each shard, a directory at whose lock creates are queued. That lock
+// lets one through for each commit, and a shard takes one commit at a time. So awaited
+// writes and other creates go along with its next: a commit of theirs would make it wait.
+type creates map[realm.Shard]*hotDir
 
-type lastCreate struct {
-	answered time.Time
-	queued   bool // It came within createGap of the answer to the one before.
+type hotDir struct {
+	ino      uint64
+	answered time.Time // Zero while its create is under way.
+	queued   bool      // The last one came within createGap of the answer to the one before.
 	timer    *time.Timer
 }
 
-func (last *lastCreate) expects() bool { return last.queued && time.Since(last.answered) < createGap }
+func (hot *hotDir) justAnswered() bool { return time.Since(hot.answered) < createGap }
 
-func (all creates) expected(shard realm.Shard) bool { return all[shard] != nil && all[shard].expects() }
+// expected reports whether a create is about to come.
+func (all creates) expected(shard realm.Shard) bool {
+	hot := all[shard]
+	return hot != nil && hot.queued && hot.justAnswered()
+}
 
-func (all creates) arrived(shard realm.Shard) {
-	if last := all[shard]; last != nil {
-		last.queued = time.Since(last.answered) < createGap
+func (e *entry) createsIn() (dir uint64) { return e.op.GetMake().GetPlace().GetDir() }
+
+func (all creates) arrived(e *entry) {
+	if hot := all[e.shard]; hot != nil && hot.ino == e.createsIn() {
+		hot.queued, hot.answered = hot.justAnswered(), time.Time{}
 	}
 }
 
-// created notes the answer to a create, and sees to it that nothing waits for ever for the next.
-func (c *Client) created(s *session, shard realm.Shard) {
-	if c.wholeFiles < wholeStreak {
+// createAnswered also sees to it that nothing waits for ever for the next. A directory
+// keeps its place for as long as it has a queue.
+func (c *Client) createAnswered(s *session, e *entry) {
+	dir, hot := e.createsIn(), s.creates[e.shard]
+	switch {
+	case c.wholeFiles < wholeStreak || !c.waiters.crowded():
+		delete(s.creates, e.shard)
 		return
-	}
-	last := s.creates[shard]
-	if last == nil {
-		last = &lastCreate{timer: time.AfterFunc(createGap, func() {
+	case hot == nil:
+		hot = &hotDir{timer: time.AfterFunc(createGap, func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.dispatch(s)
 		})}
-		s.creates[shard] = last
+		s.creates[e.shard] = hot
+	case hot.ino == dir:
+	case hot.justAnswered() || hot.queued && hot.answered.IsZero():
+		return
+	default:
+		hot.queued = false
 	}
-	last.answered = time.Now()
-	last.timer.Reset(createGap)
+	hot.ino, hot.answered = dir, time.Now()
+	hot.timer.Reset(createGap)
 }
