@@ -86,6 +86,7 @@ func (m *mounter) serve(ctx context.Context) error {
 	} else if !info.IsDir() {
 		return fmt.Errorf("the mount point %s is not a directory", m.config.Dir)
 	}
+	defer tuning.SteerProcessors(ctx, tuning.MountProcessors)()
 	host, _ := os.Hostname()
 	m.connect.Name = fmt.Sprintf("%s pid %d %s", host, os.Getpid(), m.config.Dir)
 	m.connect.CacheBytes, m.config.TableBytes = divideCache(cmp.Or(m.connect.CacheBytes, client.DefaultCacheBytes))
@@ -105,7 +106,6 @@ func (m *mounter) serve(ctx context.Context) error {
 		m.config.Log.Warn("the cluster does not answer yet; calls will wait until it does", "error", err)
 		trying.Go(func() { m.persist(mounted, clients) })
 	}
-	tuning.CalmSysmon()
 	stopSteering := tuning.SteerGarbage(ctx, tuning.MountGarbage)
 	err := mount.Run(ctx, m.config)
 	stopSteering()

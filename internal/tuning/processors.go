@@ -15,6 +15,9 @@ import (
 // ServerProcessors leaves one for calls beside a sync, a compaction and the collector.
 const ServerProcessors = 4
 
+// MountProcessors leaves one for requests beside a call that waits in the kernel.
+const MountProcessors = 2
+
 const (
 	reviewEvery = 250 * time.Millisecond
 	// calmReviews is how many in a row must want fewer, since a change stops the world.
