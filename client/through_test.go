@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -77,6 +78,58 @@ func TestAnAwaitedWriteThatIsLostSaysSo(t *testing.T) {
 		w.fence(w.a)
 		close(gate)
 		w.fails(wait(), syscall.EIO)
+	})
+}
+
+// One directory lets a create through for each commit at best, however busy its shard is.
+func TestADirectoryWithAQueueGetsACreateIntoEachCommit(t *testing.T) {
+	run(t, func(w *world) {
+		const dirs, hotThreads, files = 9, 6, 100
+		nodes := make([]client.Node, dirs)
+		for i := range nodes {
+			w.mkdir(w.a, fmt.Sprint("shot", i))
+			nodes[i] = w.stat(w.a, fmt.Sprint("shot", i)).Node
+		}
+		w.Net.SetConditions(simnet.Conditions{Delay: time.Millisecond})
+		var hot atomic.Int32
+		var waits []func() error
+		var inLock time.Duration
+		saver := func(dir int, lock chan struct{}, name int) func() error {
+			return func() error {
+				for i := 0; hot.Load() < files; i++ {
+					lock <- struct{}{}
+					time.Sleep(time.Millisecond) // The kernel's part.
+					began := time.Now()
+					f, err := w.a.Open(w.ctx, client.Place{Dir: nodes[dir], Name: fmt.Sprint(name, "-", i)}, client.OpenOptions{Flags: create | os.O_EXCL})
+					if dir == 0 && hot.Add(1) > files/2 {
+						inLock += time.Since(began)
+					}
+					if <-lock; err != nil {
+						return err
+					}
+					if err := errors.Join(second(f.WriteAt(w.ctx, []byte("pixels"), 0)), f.Close(w.ctx)); err != nil {
+						return err
+					}
+				}
+				return nil
+			}
+		}
+		hotLock := make(chan struct{}, 1)
+		for i := range hotThreads {
+			waits = append(waits, background(saver(0, hotLock, i)))
+		}
+		for dir := 1; dir < dirs; dir++ {
+			waits = append(waits, background(saver(dir, make(chan struct{}, 1), 0)))
+		}
+		for _, wait := range waits {
+			w.ok(wait())
+		}
+		began := time.Now()
+		w.ok(second(w.a.Open(w.ctx, client.Place{Dir: nodes[0], Name: "alone"}, client.OpenOptions{Flags: create | os.O_EXCL})))
+		alone, crowded := time.Since(began), inLock/time.Duration(hot.Load()-files/2)
+		if crowded > alone*5/4 {
+			t.Errorf("a create takes %v in the crowd, and %v alone", crowded, alone)
+		}
 	})
 }
 
