@@ -574,3 +574,8 @@ paths, and a name may be on both paths of a call. It still leaves out the exchan
 **Symptom.** On a machine whose outgoing ports start at 16384, one `realmfs up` in eleven failed with "address already in use".
 **Cause.** It took for granted that they start at 32768, so its first nodes' connections could take the ports of its later ones.
 **Fix.** It asks the kernel. Test: `TestPortsStayBelowThoseOfOutgoingConnections`.
+
+## Paths from descriptors in the random comparison
+
+A second reader accepted the wider `random_test.go`, and the removal of a test together with the guess that it tested. One
+thing had been lost: exchanges of two directories with the same last name. They are back, and 800 sequences pass.
