@@ -579,3 +579,9 @@ paths, and a name may be on both paths of a call. It still leaves out the exchan
 
 A second reader accepted the wider `random_test.go`, and the removal of a test together with the guess that it tested. One
 thing had been lost: exchanges of two directories with the same last name. They are back, and 800 sequences pass.
+
+## Status advised a command that was then refused
+
+**Symptom.** On two cores, a test ran the `force-recovery` that `status` had offered, and was told that too few metas answer.
+**Cause.** A waiting meta offered it even when it was alone. There, the second meta had not yet begun to listen.
+**Fix.** Without a majority it advises what the refusal would: start empty metas first. That test is unchanged.

@@ -205,6 +205,9 @@ func (p *poll) pristine() bool {
 // awaited says why a poll is not enough to recover from, or "" if it is.
 func (h *Host) awaited(p *poll) string {
 	override := "run 'realmfs force-recovery " + h.config.Self + "', which may lose confirmed changes"
+	if len(p.replies)+1 < h.majority() { // That would be refused.
+		override = "start empty ones at their addresses, and ask again"
+	}
 	whole := 0 // Those that are not known to have lost their disks.
 	for _, reply := range p.replies {
 		if !reply.Identity.Blank {

@@ -305,6 +305,26 @@ func TestForcedRecoveryAbandonsTheAbsentMember(t *testing.T) {
 	})
 }
 
+func TestALoneMemberIsToldWhatWillWork(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.up()
+		c.commit(0, "x")
+		time.Sleep(time.Second)
+		c.crash(c.all()...)
+		c.start(a)
+		c.expectWaiting(a, "start empty ones")
+		c.replaceDisk(b, nil)
+		// The empty one belongs to no cluster yet, so it must be told by itself.
+		for _, m := range []int{a, b} {
+			c.expectWaiting(m, "force-recovery")
+			if _, err := c.force(m, true); err != nil {
+				c.t.Fatal(err)
+			}
+		}
+		c.verify(a, b)
+	})
+}
+
 func TestTwoEmptyMembersFoundNothing(t *testing.T) {
 	bubble(t, 3, 1, func(c *cluster) {
 		c.up()
