@@ -55,6 +55,9 @@ func (f *planFlags) build(start int64) (*farm.Plan, error) {
 		}
 		f.plan.Phases = append(f.plan.Phases, phase)
 	}
+	if f.plan.MountEvery > 1 && os.Geteuid() != 0 {
+		return nil, errors.New("the mounts must read what the other clients save as root: run as root, or give --mount-every 0")
+	}
 	return &f.plan, f.plan.Validate()
 }
 

@@ -16,6 +16,9 @@ import (
 func TestFarmPassesAndItsCheckCanFail(t *testing.T) {
 	t.Parallel()
 	labtest.NeedFUSE(t)
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "a farm with mounts needs root")
+	}
 	dir := labtest.Dir(t)
 	labtest.Adopt(t, dir)
 	var report farm.Report

@@ -23,7 +23,8 @@ func TestAMountForgetsTheInodesOfDeletedSnapshots(t *testing.T) {
 			cmd.Args = append(cmd.Args, "--cache", "4M")
 		}
 	}})
-	a, b := cluster.MountPath(0), cluster.MountPath(1)
+	a, b := cluster.MountPath(0)+"/shot", cluster.MountPath(1)+"/shot"
+	check(t, os.Mkdir(a, 0o755))
 	for i := range files {
 		write(t, fmt.Sprint(a, "/", i), "")
 	}

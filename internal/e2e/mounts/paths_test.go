@@ -20,6 +20,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/mount/procfs"
 )
 
 // These change names through mount A while mount B's kernel has them cached.
@@ -435,6 +437,9 @@ func testCreateRace(t *testing.T, d dirs) {
 }
 
 func testStatStorm(t *testing.T, d dirs) {
+	if !procfs.IsOpen() {
+		labtest.Skip(t, "a mount caches directories only if procfs shows it stacks, which takes root")
+	}
 	check(t, os.MkdirAll(d.a+"/x/y", 0o755))
 	write(t, d.a+"/x/y/asset", "1")
 	before, err := control.Counters(d.b)

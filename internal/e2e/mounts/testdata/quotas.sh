@@ -1,3 +1,4 @@
+# Needs: root setpriv
 used() { realmfs quota get "$1" --json | awk -F'[:, ]+' '/used_/ && n++ < 2 { printf "%s ", $3 }'; }
 mkdir -p "$A"/show/sq{1,2} "$A/outside/shot"
 cd "$A"
