@@ -54,7 +54,7 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 				config.Listen, config.Advertise, config.Metas = flags.listen, flags.advertise, flags.metas
 				config.HandOverLimit = meta.DefaultHandOverLimit
 				config.Restart = restarter(log)
-				defer tuning.SteerProcessors(cmd.Context(), tuning.ServerProcessors)()
+				defer tuning.SteerProcessors(cmd.Context(), tuning.MetaProcessors)()
 				defer tuning.SteerGarbage(cmd.Context(), tuning.MetaGarbage)()
 				err := meta.Run(cmd.Context(), config)
 				if errors.Is(err, meta.ErrRemoved) {

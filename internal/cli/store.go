@@ -38,7 +38,7 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 			}
 			defer network.Close()
 			return flags.run(cmd, monitor.Store(network, flags.advertise), func(log *slog.Logger) error {
-				defer tuning.SteerProcessors(cmd.Context(), tuning.ServerProcessors)()
+				defer tuning.SteerProcessors(cmd.Context(), tuning.StoreProcessors)()
 				err := store.Run(cmd.Context(), store.Config{
 					Network: network, FS: vfs.Default, Dir: flags.data, Log: log,
 					Listen: flags.listen, Advertise: flags.advertise, Metas: flags.metas, Domain: domain, Capacity: int64(capacity),

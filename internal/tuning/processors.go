@@ -12,8 +12,12 @@ import (
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
-// ServerProcessors leaves one for calls beside a sync, a compaction and the collector.
-const ServerProcessors = 4
+// The fewest processors leave one for calls: beside a flush or the collector in a store,
+// and beside both in a meta node.
+const (
+	StoreProcessors = 2
+	MetaProcessors  = 3
+)
 
 // MountProcessors leaves one for requests beside a call that waits in the kernel.
 const MountProcessors = 2

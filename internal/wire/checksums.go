@@ -2,6 +2,7 @@ package wire
 
 import (
 	"hash/crc32"
+	"runtime"
 
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -29,9 +30,21 @@ func Checksums(pieces ...[]byte) []uint32 {
 			}
 			n := min(room, len(piece))
 			last := &sums[len(sums)-1]
+			fetch(piece[:n])
 			*last = crc32.Update(*last, castagnoli, piece[:n])
 			piece, room = piece[n:], room-n
 		}
 	}
 	return sums
+}
+
+// fetch brings bytes into the processor's cache. The CRC reads three places at once, in
+// short runs, so nothing is fetched ahead for it, and it would spend most of its time waiting.
+func fetch(b []byte) {
+	const cacheLine = 64
+	var sum byte
+	for i := 0; i < len(b); i += cacheLine {
+		sum += b[i]
+	}
+	runtime.KeepAlive(sum)
 }

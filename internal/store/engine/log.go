@@ -140,13 +140,12 @@ func (e *Engine) commit(batch []*appending, size int) error {
 	if err := e.makeRoom(int64(size)); err != nil {
 		return e.writeFailed(err)
 	}
-	if err := l.write(batch, size, e.config.Salt); err != nil {
+	if unwritten, unsynced := l.write(batch, size, e.config.Salt); unwritten != nil {
 		e.seal() // Its end is in doubt.
-		return e.writeFailed(err)
-	}
-	if err := l.file.SyncData(); err != nil {
+		return e.writeFailed(unwritten)
+	} else if unsynced != nil {
 		// The kernel may have let go of the bytes, and would say nothing a second time.
-		e.fail(fmt.Errorf("syncing %s: %w", e.segmentPath(l.id), err))
+		e.fail(fmt.Errorf("syncing %s: %w", e.segmentPath(l.id), unsynced))
 		return e.err()
 	}
 	l.end += int64(size)
@@ -163,10 +162,10 @@ func (e *Engine) commit(batch []*appending, size int) error {
 	})
 }
 
-// write writes a batch of so many bytes, in one call.
-func (l *appender) write(batch []*appending, size int, salt uint64) error {
-	quick, gathers := l.file.(*quickFile)
-	inPlace := func(a *appending) bool { return gathers && size > largeBatch && a.padded && isAligned(a.data) }
+// write writes a batch of so many bytes, in one call, and syncs it.
+func (l *appender) write(batch []*appending, size int, salt uint64) (unwritten, unsynced error) {
+	onDisk := l.file.Fd() != vfs.InvalidFd // A file in memory may spoil what it is given, and needs no cache.
+	inPlace := func(a *appending) bool { return onDisk && size > largeBatch && a.padded && isAligned(a.data) }
 	copied := size
 	for _, a := range batch {
 		if inPlace(a) {
@@ -175,7 +174,7 @@ func (l *appender) write(batch []*appending, size int, salt uint64) error {
 	}
 	buffer, err := l.recent.take(copied)
 	if err != nil {
-		return err
+		return err, nil
 	}
 	var pieces [][]byte
 	buffer, offset := buffer[:0], 0
@@ -191,14 +190,11 @@ func (l *appender) write(batch []*appending, size int, salt uint64) error {
 		}
 	}
 	buffer = append(buffer, make([]byte, size-offset)...)
-	if pieces != nil {
-		return quick.writeAll(append(pieces, buffer))
-	}
-	// A file in memory may spoil the buffer, and needs no cache.
-	if _, err = l.file.Write(buffer); err == nil && size >= largeWrite && l.file.Fd() != vfs.InvalidFd {
+	unwritten, unsynced = durable.Append(l.file, append(pieces, buffer)...)
+	if unwritten == nil && unsynced == nil && onDisk && pieces == nil && size >= largeWrite {
 		l.recent.keep(placeAt(l.id, l.end), size)
 	}
-	return err
+	return unwritten, unsynced
 }
 
 func roundUp[N int | int64](n N) N { return (n + pageSize - 1) &^ (pageSize - 1) }
@@ -270,7 +266,7 @@ func (e *Engine) startSegment() (err error) {
 		return err
 	}
 	bypassCache(file)
-	l.file, l.id, l.end, l.size = quicken(file), id, 0, spare.size
+	l.file, l.id, l.end, l.size = file, id, 0, spare.size
 	e.mu.Lock()
 	e.segments[id] = &segment{size: spare.size, changed: time.Now()}
 	e.mu.Unlock()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/realmfs/realmfs/internal/durable"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -234,7 +235,7 @@ func (e *Engine) readAt(id segmentID, offset int64, length int, pass *Pass) ([]b
 		}
 		buffer = pass.buffer[:size]
 	}
-	if n, err := readFrom(file, buffer, offset-int64(skip)); n < skip+length {
+	if n, err := durable.ReadAt(file, buffer, offset-int64(skip)); n < skip+length {
 		return nil, err
 	}
 	return buffer[skip : skip+length], nil
