@@ -34,8 +34,9 @@ type server struct {
 	trust   *trust // Nil without TLS.
 	running sync.WaitGroup
 	used    [wire.Bulk + 1]atomic.Int64 // Of laneBudget, by lane.
-	spare   atomic.Int32                // Workers that wait on jobs.
-	jobs    chan func()
+
+	mu    sync.Mutex
+	spare []chan func() // One for each worker that waits.
 
 	complained atomic.Pointer[time.Time]
 }
@@ -59,7 +60,7 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		cancel()
 		return nil, err
 	}
-	s := &server{ctx: ctx, handler: handler, trust: n.trust, jobs: make(chan func())}
+	s := &server{ctx: ctx, handler: handler, trust: n.trust}
 	s.running.Go(func() {
 		for backoff := (wire.Backoff{}); ; {
 			if socket, err := listener.Accept(); err == nil {
@@ -70,7 +71,7 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		}
 	})
 	n.own.Store(s)
-	return func() { n.own.Store(nil); cancel(); listener.Close(); s.running.Wait() }, nil
+	return func() { n.own.Store(nil); cancel(); listener.Close(); s.dismiss(); s.running.Wait() }, nil
 }
 
 // caller is the serving end of one connection.
@@ -210,27 +211,41 @@ func (c *caller) reply(call uint64, reply wire.Reply) {
 	c.send(context.Background(), h, reply.Message, reply.Bulk)
 }
 
-// start runs a job at once, on a spare worker or a new one.
+// start runs a job at once, on a new worker or on the spare one that worked last,
+// whose stack is still in the processor's cache.
 func (s *server) start(job func()) {
-	select {
-	case s.jobs <- job:
-	default:
-		s.running.Go(func() {
-			for job != nil {
-				job()
-				job = s.next()
-			}
-		})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if last := len(s.spare) - 1; last >= 0 {
+		s.spare[last] <- job // It has room for one.
+		s.spare = s.spare[:last]
+		return
 	}
+	s.running.Go(func() {
+		for jobs := make(chan func(), 1); job != nil; job = s.next(jobs) {
+			job()
+		}
+	})
 }
 
-func (s *server) next() (job func()) {
-	defer s.spare.Add(-1)
-	if s.spare.Add(1) <= spareWorkers {
-		select {
-		case job = <-s.jobs:
-		case <-s.ctx.Done():
-		}
+// next returns nil if the worker is to end.
+func (s *server) next(jobs chan func()) func() {
+	s.mu.Lock()
+	if len(s.spare) == spareWorkers || s.ctx.Err() != nil {
+		s.mu.Unlock()
+		return nil
 	}
-	return job
+	s.spare = append(s.spare, jobs)
+	s.mu.Unlock()
+	return <-jobs
+}
+
+// dismiss follows the end of the server's context.
+func (s *server) dismiss() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, jobs := range s.spare {
+		close(jobs)
+	}
+	s.spare = nil
 }
