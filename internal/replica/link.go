@@ -46,7 +46,8 @@ type link struct {
 	tenure  uint64
 
 	outbox  []*pb.RaftMessage
-	urgency urgency // Of the outbox.
+	urgency urgency           // Of the outbox.
+	commits []*pb.RaftMessage // Appends that bring nothing. Each waits for the tick, or yields to its group's next.
 	sent    uint64
 	reached map[uint32]entryID // By group, the term and index last sent or acknowledged.
 
@@ -86,15 +87,31 @@ func (l *link) enqueue(g *Group, m *raftpb.Message) {
 	for _, e := range m.Entries {
 		out.Entries = append(out.Entries, &pb.RaftMessage_Entry{Term: e.GetTerm(), Command: e.Data})
 	}
-	l.urgency = max(l.urgency, l.weigh(out))
-	if m.GetType() == raftpb.MsgHeartbeat { // It stands for the one before it.
-		recent := l.outbox[max(0, len(l.outbox)-lookBack):]
-		if i := slices.IndexFunc(recent, func(m *pb.RaftMessage) bool { return m.Group == out.Group && m.Type == out.Type }); i >= 0 {
-			recent[i] = out
+	urgency := l.weigh(out)
+	if m.GetType() == raftpb.MsgApp {
+		l.commits = slices.DeleteFunc(l.commits, func(earlier *pb.RaftMessage) bool { return earlier.Group == out.Group })
+		if urgency == routine {
+			l.commits = append(l.commits, out)
 			return
 		}
 	}
-	l.outbox = append(l.outbox, out)
+	l.urgency = max(l.urgency, urgency)
+	recent := l.outbox[max(0, len(l.outbox)-lookBack):]
+	if i := slices.IndexFunc(recent, func(earlier *pb.RaftMessage) bool { return standsFor(out, earlier) }); i >= 0 {
+		recent[i] = out
+	} else {
+		l.outbox = append(l.outbox, out)
+	}
+}
+
+// standsFor reports whether a message says all that an earlier one does.
+func standsFor(m, earlier *pb.RaftMessage) bool {
+	if m.Group != earlier.Group || m.Type != earlier.Type {
+		return false
+	}
+	kind := raftpb.MessageType(m.Type)
+	return kind == raftpb.MsgHeartbeat ||
+		kind == raftpb.MsgAppResp && !m.Reject && !earlier.Reject && m.Term == earlier.Term && m.Index >= earlier.Index
 }
 
 func (l *link) weigh(m *pb.RaftMessage) urgency {
@@ -132,6 +149,9 @@ func (l *link) reach(m *pb.RaftMessage) (news bool) {
 }
 
 func (h *Host) flushLink(l *link, tick bool) {
+	if tick {
+		l.outbox, l.commits = append(l.outbox, l.commits...), nil
+	}
 	if tick && (len(l.outbox) > 0 || l.echo != h.challenge) {
 		l.urgency = urgent
 	}
@@ -289,7 +309,7 @@ func (h *Host) forgetPromises() {
 		g.drain()
 	}
 	for _, l := range h.links {
-		l.outbox, l.urgency, l.reached = nil, urgent, nil
+		l.outbox, l.commits, l.urgency, l.reached = nil, nil, urgent, nil
 	}
 }
 
