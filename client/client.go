@@ -88,7 +88,8 @@ type Client struct {
 
 	inodes    map[Node]*inode
 	names     map[name]named
-	snapshots map[uint64]time.Time // When each was last seen to exist.
+	linked    [linkedSlots]time.Time // See SawLinksIn.
+	snapshots map[uint64]time.Time   // When each was last seen to exist.
 	interests map[realm.Shard]*interest
 	sweepAt   int
 }

@@ -131,6 +131,11 @@ func (c *Client) absorb(n *inode, record *pb.Inode, sent stamp) bool {
 	case record.Generation == known.Generation && record.Revision >= known.Revision:
 		n.record = record
 	}
+	if len(record.Parents) > 1 && n.node.Snapshot == 0 {
+		for _, dir := range record.Parents {
+			c.linked[dir%linkedSlots] = time.Now()
+		}
+	}
 	if sent.tick > n.doubted && sent.at.After(n.asOf) {
 		n.asOf = sent.at
 	}
@@ -138,6 +143,17 @@ func (c *Client) absorb(n *inode, record *pb.Inode, sent stamp) bool {
 		c.snapshots[snapshot] = sent.at
 	}
 	return true
+}
+
+// linkedSlots is prime, since directories' numbers have patterns.
+const linkedSlots = 61
+
+// SawLinksIn reports whether the cache may hold a file that has several names, one of
+// them in this directory.
+func (c *Client) SawLinksIn(dir Node) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.linked[dir.Ino%linkedSlots]) < 2*MaxAge
 }
 
 // learn is absorb, with Client.mu held, for a caller that must see the record.

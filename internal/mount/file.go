@@ -3,6 +3,7 @@ package mount
 import (
 	"os"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -194,6 +195,9 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 	defer r.end()
 	file := f.files.get(in.Fh)
 	err := file.Flush(r.ctx)
+	if file.Created() {
+		f.saved.Store(new(time.Now()))
+	}
 	if unlockErr := r.unlockAll(file, in.LockOwner); err == nil {
 		err = unlockErr
 	}

@@ -18,6 +18,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -59,8 +60,9 @@ type fileSystem struct {
 	files  handles[client.File]
 	dirs   handles[listing]
 
-	dir          string      // The mount point.
-	sawExclusive atomic.Bool // Some caller has used O_EXCL, so it pays to look for the next.
+	dir          string                    // The mount point.
+	sawExclusive atomic.Bool               // Some caller has used O_EXCL, so it pays to look for the next.
+	saved        atomic.Pointer[time.Time] // When a new file was last closed.
 }
 
 // Run mounts the file system and serves it, until ctx ends or somebody unmounts

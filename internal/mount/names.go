@@ -11,13 +11,18 @@ import (
 )
 
 // Lookup asks the shard. The kernel is the cache, and asks only when its time is up
-// or it needs the truth. ahead.go and exclusive.go have the exceptions.
+// or it needs the truth. ahead.go, exclusive.go and replace.go have the exceptions.
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
 	r.step(place{r.node, name})
 	if r.precedesCreate(name) {
 		return fuse.ENOENT
+	}
+	if r.precedesRename(name) {
+		if status, ok := f.table.repeat(r.node, name, out); ok {
+			return status
+		}
 	}
 	held := f.table.dentry(r.node, name)
 	if attr, ok := r.passThrough(held); ok {

@@ -46,6 +46,7 @@ var pathScenarios = []scenario{
 	{"a path that has changed since it expired", testExpiredPath},
 	{"what was confirmed ahead is still checked", testConfirmedAhead},
 	{"exclusive creates ask once", testExclusiveCreates},
+	{"saves by rename ask once", testSavesByRename},
 	{"stat storms stay at the client", testStatStorm},
 }
 

@@ -148,3 +148,23 @@ func (t Thread) CreatesExclusively() string {
 	}
 	return t.readPath(arguments[1])
 }
+
+// RenamesInPlace returns the last names if the thread is in a rename without flags,
+// whose two paths are otherwise the same.
+func (t Thread) RenamesInPlace() (from, to string) {
+	line, _ := t.peek("syscall")
+	number, arguments := parseCall(line)
+	shape, at := calls[number]
+	if !at {
+		shape = oldCalls[number]
+	}
+	if shape.kind != Renaming || at && int32(arguments[0]) != int32(arguments[2]) || number == unix.SYS_RENAMEAT2 && arguments[4] != 0 {
+		return "", ""
+	}
+	fromDir, from := path.Split(t.readPath(arguments[shape.paths[0]]))
+	toDir, to := path.Split(t.readPath(arguments[shape.paths[1]]))
+	if fromDir != toDir {
+		return "", ""
+	}
+	return from, to
+}
