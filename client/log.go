@@ -37,6 +37,7 @@ type stretch struct {
 	writes        uint64
 	cost          int64
 	began, latest time.Time
+	caller        uint64 // Of the latest write.
 }
 
 // change is what one stretch did to one file, and how far staging that has got.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -80,5 +81,31 @@ func TestATruncatingOpenAsksForTheLeaseBesideItsLookup(t *testing.T) {
 		w.holds(w.b, "f", []byte("newer"))
 		w.equal("being written", w.stat(w.b, "moved").Writing, false)
 		w.tidy()
+	})
+}
+
+func TestTwoSavesThatMeetTakeTurnsToWrite(t *testing.T) {
+	run(t, func(w *world) {
+		x, y := w.twoShards()
+		const pace = 300 * time.Microsecond
+		save := func(f *client.File, caller uint64, writes int) error {
+			for i := range writes {
+				if _, err := f.Write(w.ctx, client.Write{Data: []byte{1}, Offset: int64(i), Caller: caller}); err != nil {
+					return err
+				}
+				time.Sleep(pace)
+			}
+			return f.Close(w.ctx)
+		}
+		for writes, crossings := range map[int]int{5: 0, 100: 1} { // Nobody waits for the end of a long one.
+			first, second := w.open(w.a, fmt.Sprint(x, "/", writes), create), w.open(w.a, fmt.Sprint(y, "/", writes), create)
+			cost := w.cost(func() {
+				wait := background(func() error { return save(first, 1, writes) })
+				time.Sleep(pace / 2)
+				w.ok(save(second, 2, 5))
+				w.ok(wait())
+			})
+			w.equal("steps across shards", cost.CrossShardSteps, crossings)
+		}
 	})
 }

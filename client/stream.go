@@ -19,6 +19,15 @@ const (
 	maxGiveWay = 10 * time.Millisecond
 )
 
+// Two saves whose writes interleave can only be committed together, and across shards that
+// takes four times as long. So a file's first write lets a burst to another shard finish.
+const (
+	// burstGap is the longest silence within a burst.
+	burstGap = 750 * time.Microsecond
+	// maxBurst is about what a step across shards would cost.
+	maxBurst = 3 * time.Millisecond
+)
+
 // waiters tracks the callers who wait for the log.
 type waiters struct {
 	count int
@@ -48,5 +57,23 @@ func (f *File) giveWay(ctx context.Context, bytes int) {
 		c.mu.Unlock()
 		_ = wire.Sleep(ctx, lull/2)
 		c.mu.Lock()
+	}
+}
+
+// awaitTurn is called, with Client.mu held, before a handle writes.
+func (f *File) awaitTurn(ctx context.Context, caller uint64) {
+	c := f.client
+	for start := time.Now(); c.wholeFiles < wholeStreak && c.ties[f] == nil && ctx.Err() == nil; {
+		open := &c.session.open
+		if len(open.changes) != 1 || open.changes[0].span.Shard == f.inode.node.shard() || open.caller == caller {
+			return
+		}
+		left := min(burstGap-time.Since(open.latest), maxBurst-time.Since(open.began), maxBurst-time.Since(start))
+		if left <= 0 {
+			return
+		}
+		turn, cancel := context.WithTimeout(ctx, left)
+		_ = c.await(turn, c.changed.next())
+		cancel()
 	}
 }

@@ -103,6 +103,7 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		t.busy = true
 	}
 	f.giveWay(ctx, len(w.Data))
+	f.awaitTurn(ctx, w.Caller)
 	s, err := f.prepareToGrow(ctx, w.More, w.sizeAfter)
 	if offset = uint64(w.Offset); w.Append {
 		offset = n.size()
@@ -115,6 +116,7 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		err = syscall.ENOSPC
 	default:
 		c.record(s, f, offset, w.Data, pieces)
+		s.open.caller = w.Caller
 		if w.More {
 			c.extendTie(f, w.Caller, offset, len(w.Data))
 		}
