@@ -149,7 +149,9 @@ func (r *round) tend(ctx context.Context, dir uint64) error {
 	wanted := len(taken) == 0
 	if !wanted {
 		newest := taken[len(taken)-1]
-		wanted = newest.Created < r.slot.UnixNano() && (!s.SkipUnchanged || !r.unchanged(ctx, newest, spread))
+		// One from well ahead was dated by a wrong clock, and must not stop the schedule until then.
+		age := r.slot.UnixNano() - newest.Created
+		wanted = (age > 0 || -age > 2*s.EveryNanoseconds) && (!s.SkipUnchanged || !r.unchanged(ctx, newest, spread))
 	}
 	chore := &pb.Chore{Schedule: s.Id, Dir: dir}
 	if now := time.Now(); wanted {

@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"context"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -45,6 +47,31 @@ func TestBadSchedulesAreRefused(t *testing.T) {
 		s := &pb.Schedule{EveryNanoseconds: int64(time.Minute), Last: 1, Pattern: []byte("*/sq*")}
 		if spoil(s); (Check(s) == nil) != (i == 0) {
 			t.Errorf("%v: %v", s, Check(s))
+		}
+	}
+}
+
+// oneRealm is a timeline with one directory.
+type oneRealm struct{ taken []*pb.Snapshot }
+
+func (o *oneRealm) Realm(uint64) ([]*pb.Snapshot, *pb.Milestone) {
+	return slices.Clone(o.taken), &pb.Milestone{Shards: []uint32{1}}
+}
+
+func (o *oneRealm) Do(_ context.Context, chore *pb.Chore) error {
+	if len(chore.Take) > 0 {
+		o.taken = append(o.taken, &pb.Snapshot{Name: chore.Take})
+	}
+	return nil
+}
+
+func TestASnapshotFromTheFutureStopsNoSchedule(t *testing.T) {
+	for ahead, want := range map[time.Duration]int{-2 * time.Hour: 2, 30 * time.Minute: 1, 365 * day: 2} {
+		timeline := &oneRealm{[]*pb.Snapshot{{Schedule: 1, Created: time.Now().Add(ahead).UnixNano()}}}
+		clock := NewClock(nil, timeline, slog.New(slog.DiscardHandler))
+		clock.Tick(t.Context(), []*pb.Schedule{{Id: 1, EveryNanoseconds: int64(time.Hour), Last: 3}})
+		if clock.Wait(); len(timeline.taken) != want {
+			t.Errorf("after one that is dated %v from now there are %d, want %d", ahead, len(timeline.taken), want)
 		}
 	}
 }
