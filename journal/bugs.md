@@ -585,3 +585,19 @@ thing had been lost: exchanges of two directories with the same last name. They 
 **Symptom.** On two cores, a test ran the `force-recovery` that `status` had offered, and was told that too few metas answer.
 **Cause.** A waiting meta offered it even when it was alone. There, the second meta had not yet begun to listen.
 **Fix.** Without a majority it advises what the refusal would: start empty metas first. That test is unchanged.
+
+## A retry that met a second move
+
+**Symptom.** With racing calls, an open from a descriptor gave ESTALE, in two of four loaded runs.
+**Cause.** A retry was excused only from the names that had proved stale. The descriptor's directory moved again between the tries.
+**Fix.** A retry's first lookup is where its path begins, and each later one is where the last has led. Nothing above those is checked.
+
+## `bind` tried again
+
+**Cause.** Found by reading. The kernel never retries `bind`, so the mount took the program's own next try for the retry, and excused it.
+**Fix.** It leaves no excuse, and answers ESTALE only once the stale name has expired.
+
+## A clock that had been ahead stopped a schedule
+
+**Cause.** Found by reading. A snapshot was due once the newest was older than the slot, which one from next year never was.
+**Fix.** A snapshot dated more than two slots ahead counts as old.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/procfs"
 )
 
 // The kernel walks a path through its cached dentries and sends only the last
@@ -39,10 +40,12 @@ func (r *request) arrive(about place) {
 func (r *request) progress() (call string, again extent) {
 	c := r.thread.Call()
 	switch {
-	case !c.HasTwoPaths():
+	case !c.HasTwoPaths() && c.Kind != procfs.Binding:
 		return c.Identity(), itsPath
 	case !r.arriving && r.thread.Purpose().Walking:
-		return c.Identity(), oneOfTwo
+		return c.Identity(), aPart
+	case c.Kind == procfs.Binding:
+		return c.Identity(), nothing
 	}
 	return c.Identity(), bothPaths
 }
@@ -50,12 +53,14 @@ func (r *request) progress() (call string, again extent) {
 // turnBack is called as the request gets ESTALE for these edges.
 func (r *request) turnBack(stale []*edge) {
 	call, again := r.progress()
-	if again == oneOfTwo {
-		// The other path may be still to come, and the kernel would follow the stale
-		// names on it. We could not tell that from a path that begins below them.
+	if again == aPart || again == nothing {
+		// The call's other path, or the program's own next try, would follow the stale
+		// names. We could not tell that from a path that begins below them.
 		time.Sleep(time.Until(r.table.lastExpiry(stale)))
 	}
-	r.table.turnBack(r.thread, call, again, stale)
+	if again != nothing {
+		r.table.turnBack(r.thread, call, again, stale)
+	}
 }
 
 // againIfGone turns a first try back if its file has gone, since the name by which

@@ -19,6 +19,9 @@ type retry struct {
 	excused map[*edge]time.Time
 	// reached are the nodes to which its lookups have led, or in which they were made.
 	reached map[*node]bool
+	// stands is where its walk has come to by asking, or begins. No loop's next call
+	// looks anything up there, so the way there needs no check, whatever happens to it.
+	stands *node
 	// missing is where its latest lookup found nothing, if so. Unless the next
 	// request is about that very name, the call has failed.
 	missing place
@@ -29,10 +32,13 @@ type extent int
 
 const (
 	itsPath extent = iota
-	// oneOfTwo is a retry that ends with the walking. The call can then be turned back once more.
-	oneOfTwo
+	// aPart is one path, up to its last name. That retry ends with the walking, and
+	// a link or a rename can then be turned back once more.
+	aPart
 	// bothPaths may begin below stale edges that the first try had not come to.
 	bothPaths
+	// nothing is walked again: the program gets the error.
+	nothing
 )
 
 func (r *retry) excuse(edges []*edge) {
@@ -65,7 +71,20 @@ type walker struct {
 	unasked bool
 }
 
-func (w walker) hasChecked(n *node) bool { return w.arriving && w.retry != nil && w.retry.reached[n] }
+func (w walker) hasChecked(n *node) bool {
+	return w.retry != nil && (n == w.retry.stands || w.arriving && w.retry.reached[n])
+}
+
+// found notes where a lookup in dir has led, or nil. If the kernel held another node under
+// that name, it now asks again.
+func (r *retry) found(dir, child *node, held *edge) {
+	if r == nil {
+		return
+	}
+	if r.reached[dir], r.stands = true, child; held != nil && held.child != child {
+		r.stands = dir
+	}
+}
 
 // turnBack notes that a system call gets ESTALE, and will walk again.
 func (t *table) turnBack(caller thread, call string, again extent, stale []*edge) {
@@ -79,7 +98,7 @@ func (t *table) turnBack(caller thread, call string, again extent, stale []*edge
 		r = &retry{call: call, excused: map[*edge]time.Time{}}
 		t.retries[caller] = r
 	}
-	r.began, r.reached, r.missing = now, map[*node]bool{}, place{}
+	r.began, r.reached, r.stands, r.missing = now, map[*node]bool{}, nil, place{}
 	r.again = again
 	r.excuse(stale)
 	t.walks.await(now)
@@ -98,11 +117,13 @@ func (t *table) resume(caller thread, about place, progress func() (call string,
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	failed := r.missing != (place{}) && r.missing != about
-	if r.call != call || failed || r.again == oneOfTwo && again != oneOfTwo || t.walks.hasPassed(r.began) {
+	if r.call != call || failed || r.again == aPart && again != aPart || t.walks.hasPassed(r.began) {
 		delete(t.retries, caller)
 		return nil
 	}
-	r.missing = place{}
+	if r.missing = (place{}); len(r.reached) == 0 {
+		r.stands = about.dir
+	}
 	return r
 }
 

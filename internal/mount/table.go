@@ -152,6 +152,7 @@ func (t *table) enter(w walker, dir *node, name string, attr client.Attr, out *f
 	defer t.mu.Unlock()
 	now := time.Now()
 	child := t.reference(dir.keyOf(attr.Node))
+	w.retry.found(dir, child, dir.dentries[name])
 	if old := dir.dentries[name]; old != nil && old.child != child {
 		t.heat(old, now)
 		t.drop(old, now)
@@ -187,7 +188,7 @@ func (t *table) enter(w walker, dir *node, name string, attr client.Attr, out *f
 // that node. A file's other names stay in the kernel, for the thread's next call.
 func (t *table) passed(w walker, e *edge) {
 	if w.retry != nil {
-		w.retry.reached[e.parent], w.retry.reached[e.child] = true, true
+		w.retry.reached[e.child] = true
 		w.retry.excuse(e.child.edges)
 	}
 	if w.thread == 0 || !e.child.id.IsDir() {
@@ -206,11 +207,12 @@ func (t *table) enterApart(w walker, dir *node, name string, attr client.Attr, o
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
+	t.last++
+	child := &node{nodeKey: dir.keyOf(attr.Node), number: t.last, lookups: 1}
+	w.retry.found(dir, child, dir.dentries[name])
 	if old := dir.dentries[name]; old != nil {
 		t.drop(old, now)
 	}
-	t.last++
-	child := &node{nodeKey: dir.keyOf(attr.Node), number: t.last, lookups: 1}
 	t.byNumber[child.number] = child
 	t.passed(w, t.hold(dir, name, child))
 	*out = fuse.EntryOut{NodeId: child.number}
@@ -274,7 +276,8 @@ func (t *table) missing(w walker, dir *node, name string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if w.retry != nil {
-		w.retry.reached[dir], w.retry.missing = true, place{dir, name}
+		w.retry.found(dir, nil, dir.dentries[name])
+		w.retry.missing = place{dir, name}
 	}
 	if e := dir.dentries[name]; e != nil {
 		now := time.Now()
@@ -343,7 +346,8 @@ func (c change) finish(done bool, moved int) {
 	for i, e := range c.edges[:moved] {
 		if done && e != nil && e.child.lookups > 0 {
 			to := c.places[1-i]
-			c.table.hold(to.dir, to.name, e.child).expires = e.expires
+			successor := c.table.hold(to.dir, to.name, e.child)
+			successor.cached, successor.expires = e.cached, e.expires
 			if e.child.id.IsDir() {
 				c.table.unlist(e.child)
 				e.child.parent = to.dir

@@ -390,6 +390,17 @@ func testInsideAndThrough(t *testing.T, d dirs) {
 	check(t, unix.Renameat(inside, "old", unix.AT_FDCWD, b+"/shot/sub/sub"))
 	wantFile(t, a+"/shot/sub/sub", "old")
 
+	// The kernel does not try bind again, so the program must.
+	_, a, b = swap("/b")
+	socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	check(t, err)
+	defer unix.Close(socket)
+	address := &unix.SockaddrUnix{Name: fmt.Sprintf("/proc/self/fd/%d/shot/sub/socket", open(t, b, os.O_RDONLY).Fd())} // Short enough.
+	if err = unix.Bind(socket, address); err == unix.ESTALE {
+		err = unix.Bind(socket, address)
+	}
+	check(t, errors.Join(err, lists(a+"/shot/sub", "[new socket]")))
+
 	// As in C, both calls have the same arguments.
 	inside, _, b = swap("/stat")
 	var buffer [unix.PathMax]byte

@@ -35,6 +35,7 @@ const (
 	Making                // mkdir, mknod and symlink pass on ESTALE from their last lookup.
 	Linking               // As does link. After any other lookup it walks only that path again.
 	Renaming              // It walks only one path again, unless it had come to the last names.
+	Binding               // bind makes a socket, and never tries again once it has come to the last name.
 )
 
 type callShape struct {
@@ -56,6 +57,7 @@ var calls = map[int]callShape{
 	unix.SYS_SYMLINKAT:  {Making, []int{2}},
 	unix.SYS_LINKAT:     {Linking, []int{1, 3}},
 	unix.SYS_RENAMEAT2:  {Renaming, []int{1, 3}},
+	unix.SYS_BIND:       {kind: Binding},
 	sysRenameat:         {Renaming, []int{1, 3}},
 }
 
@@ -113,7 +115,7 @@ func (c Call) IsKnown() bool { return c.line != "" }
 func (c Call) HasTwoPaths() bool { return len(c.paths) == 2 }
 
 // Makes reports whether the call passes on ESTALE from its last lookup.
-func (c Call) Makes() bool { return c.Kind == Making || c.Kind == Linking }
+func (c Call) Makes() bool { return c.Kind == Making || c.Kind == Linking || c.Kind == Binding }
 
 // Identity tells a call from the thread's next, unless that is just the same. A loop
 // passes each path in one buffer, and may give it another meaning with chdir or open.
