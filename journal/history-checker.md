@@ -43,3 +43,13 @@ confirmed. A rollback in the writers' tree would have ended every writer's line 
   for a few seconds, and only one rival in eight is busy, or that excuse would hide other errors.
 - The director first trusted `stat` by path right after its rollback, which may lag by a second. It
   now opens the file first, after which no lag is allowed.
+
+**Half-alive nodes** (`--harsh`). Every fault had been total: a node was dead, stopped or cut off. A frozen ext4 gives a
+process that answers heartbeats and finishes no write, one that is shut down under it gives EIO from `fsync`, and nftables
+can drop only large packets or reset connections at random. An operator's fence gives twenty fences in the time of one.
+These are in a deck of their own, so that old seeds play as before. We expected a leader with a hung disk to stall its
+group. It does not: the slowest call in 32 s of that took 3.3 s, since a commit does not wait for the leader's own disk.
+
+The first run with a render node's mount ran out of time in the final reading. Four mounts took snapshots and three deleted
+them, on a machine with a load of 130, so 303 were left, and each was read four times. The load now has more deleters
+then, and the final reading keeps its three mounts and its limit.

@@ -1,0 +1,112 @@
+# Campaigns of faults
+
+[docs/reliability.md](../docs/reliability.md) has the rules and the latest check. These came before it.
+
+## On one machine
+
+Bug 20 came once in about 17,000 links, and had passed a campaign
+of 10,000 snapshots. Each row below is a later commit, and the last four have the same seeds.
+
+| Commit | Clusters × minutes | Faults | Snapshots | Rollbacks | Clones | Violations (bugs, as numbered below) |
+|---|---|--:|--:|--:|--:|---|
+| 6498d9a | 4 × 6, cut short | 604 | 8,184 | 1,717 | 328 | 18 or more (8, 9, 10) |
+| aecf99f | 5 × 11 | 1,564 | 18,283 | 4,179 | 780 | 2 (11, 12) |
+| 666e42c | 5 × 10 | 1,501 | 17,836 | 4,918 | 857 | 6 (13, 14) |
+| 1969af5 | 5 × 8 | 1,130 | 12,348 | 2,655 | 508 | 2 (14, 15) |
+| e2834a2 | 4 × 8, two ended by bug 16 | 581 | 8,875 | 1,951 | 343 | 4 (16, 17) |
+| The first with `--operator` | 1 × 2, ended by bug 18 | 64 | 524 | | | 32 (18) |
+| 8dc1774 | 3 × 5 | 472 | 5,423 | 1,088 | 208 | 0 |
+| 29e3b33 | 4 × 8 | 899 | 10,006 | 2,045 | 370 | 0 |
+| 598b60e | 2 × 6 | 346 | 4,032 | 889 | 159 | 4 (19, 21) |
+| 871925c | 6 × 8 | 1,405 | 16,556 | 3,800 | 737 | 4 (19, 20) |
+| 77fcea9 | 6 × 5, cut short | 814 | 9,122 | 1,736 | 319 | 0 |
+| 8932e6d | 6 × 8 | 1,377 | 14,897 | 2,944 | 577 | 0 |
+| adebd7a | 6 × 8 | 1,415 | 17,343 | 4,220 | 769 | 0 |
+
+In none of them did a snapshot hold wrong bytes or names, or a confirmed write get lost.
+
+These are the bugs that all campaigns have found. [The list of bugs](bugs.md) tells of the fixes.
+
+| | Bug | State |
+|--:|---|---|
+| 1 | ESTALE on opening a path after its directory had moved | Fixed |
+| 2 | An open that a partition held up used a name that had gone | Fixed |
+| 3 | A meta that woke from a long pause stalled the cluster for up to 21 s | Fixed |
+| 4 | ENOENT for ESTALE from `ftruncate` after a fence | Fixed |
+| 5 | A rename succeeded and did nothing; after the first fix, it gave ESTALE | Fixed |
+| 6 | A rollback under a writer gives EIO to that mount's writers elsewhere | Kept and documented (R14). The judge now allows it. |
+| 7 | One open's retry excused the next from checking its name | Fixed |
+| 8 | ESTALE from `link` | Fixed, but for one documented case |
+| 9 | An overflow let the kernel cache a name for good | Fixed |
+| 10 | A rollback or a clone reported EIO and happened | Fixed where it ends its own mount's session. Otherwise documented, and now allowed. |
+| 11 | An open beside its own mount's rename read a replaced file | Fixed. It was seen only once. |
+| 12 | ESTALE from an open that a partition held up for 26 s | Fixed on a guess. It was seen only once. |
+| 13 | An open by a cached name read a file that had got another name and then been rolled back, under 0.2 s before | Fixed, at the third try |
+| 14 | `link` gives ENOENT for a source that another client has replaced within a second | Fixed |
+| 15 | EIO, not ENOTCONN, from an open at the instant that its mount was killed | It is the kernel's: a file system that never answers EIO shows it too. The judge now allows it, for that instant. |
+| 16 | Stores kept versions that had been replaced before their session settled them, so `fsck` was never clean under load | Fixed |
+| 17 | ENOTCONN through a descriptor of a mount that had been killed long before | The judge was wrong. It now allows that, after a recorded kill. |
+| 18 | With a quota anywhere, a shard could hang for good after a change of leader, and clients were then fenced | Fixed |
+| 19 | A `link` whose source was replaced and reaped while it waited never returned | Fixed |
+| 20 | A `link` beside its own mount's rename led to a file that had been replaced 30 ms before | Fixed |
+| 21 | Removing a tree took 5.5 s, where the judge allows 5 | Not changed. The overloaded machine stood still for 3.4 s, in both clusters at once. |
+
+## Planted bugs
+
+| Planted bug | Reported as |
+|---|---|
+| `close` does not wait for its commit | P1, P2, close-to-open |
+| Handles are not told that a fence dropped their writes | P1, P2, P4, and others |
+| A snapshot returns at once, and shards apply it up to 20 ms late | P1 |
+| The same without the added delay | Only as deleted snapshots that are still listed. No later write was caught in five runs of a minute. |
+| Writes that alternate between shards are committed shard by shard | P2 |
+| A commit overtakes writes that are still being staged | P2, and others |
+| Trimming drops entries that older snapshots hold | P3, P1, P2 |
+| Membership ignores a file's other hard links | P3 |
+| A store acknowledges writes without syncing | P4, and others |
+| A restarted meta trusts one other, not both | As a cluster that never heals, and EIO |
+| A snapshot waits for writers to flush | P5 |
+| Clients are fenced after 20 s, or only after 55 s (two patches) | P5 |
+| Snapshots are taken while a rollback changes names | R16 |
+| Readers are let in meanwhile, and shards switch up to 40 ms apart | R16 |
+| The same without the added delay | Not reliably: the gap is shorter than two opens. |
+| A rollback leaves writers their leases | R16 |
+| Retention deletes held snapshots | Holds |
+| A new leader does not run the schedules that it finds | Schedules |
+| A lease ends at `fsync` without marking its file as open | Frames |
+| A meta that has restarted hides earlier deeds | The audit |
+| A revoked credential keeps its open connections | Revocation |
+| A directory that moves stays counted in its old quota | Quotas |
+| A shard does not load its quotas when it starts | Quotas, after rolling restarts. A minute of crashes missed it. |
+| A group counts as whole before its new member has fetched anything | Drains |
+| A drained store is let go at once | **Missed** in both kinds of drain, so it is not among the patches. The other copies were enough. |
+| Files that share data are not counted | As metas that stop, by a check of their own |
+
+All 25 patches were run again between 8459afc and 3a8f4c2, on an overloaded machine, and each was caught, but five
+not at the first try. The two on a snapshot that returns early and the two on P2 went unnoticed, or broke only
+other promises, in their runs of up to a minute. They were caught by two clusters in 90 s, which they now get. The fence
+after 20 s was missed twice and then caught twice, and we do not know why. So a short run proves little.
+
+## On separate machines
+
+We ran the load four times on twelve virtual machines (3 metas, 6 stores, 3 mounts), 1 to 2 ms apart, for about four
+minutes each. Each run had 10 power cuts that dropped unsynced writes (one of all servers at once, and two
+followed by an empty disk), 6 partitions (one one-way, one long enough to fence a mount), and a spell of
+lost, repeated and reordered packets. They were judged with `--skew 50ms --unknown-faults`, so delays were not.
+The last two had TLS and quotas, and their audit was judged too. In each, one of the power cuts hit a mount, and one
+hit all twelve machines. The last one's machines had 8 cores, of which the busiest used 32% and the median 4%, and at most
+6% of their memory, as measured from outside near the end.
+
+| Commit | Snapshots | Rollbacks | Violations | `fsck` | All space back after | Clones by context, and late |
+|---|--:|--:|--:|---|--:|--:|
+| e41d3e6 | 1,363 | | 0 | clean | 7 s | 5,740 and 484 |
+| aecf99f | 1,019 | 364 | 0 | clean | 6 s | 4,296 and 414 |
+| 8932e6d | 1,286 | 487 | 0 | clean | 5 s | 5,331 and 331 |
+| adebd7a | 1,382 | 490 | 0 | clean | 6 s | 5,604 and 394 |
+
+## In simulation
+
+At commit 871925c, seeds 1 to 10,000 all passed, on one machine. From there to adebd7a only the mount changed, which
+is not simulated. They made 3.7 million calls and 17,204 rollbacks, met 70,800 faults of 19 kinds, and checked 181,780
+snapshots. At 1969af5 the same seeds passed, as did 500 of `TestModel`, 300 of `TestRestores` and 200 of `TestGrowth`.
+Two earlier runs of 10,000 had one failure and three; each led to a fix, and [the list of bugs](bugs.md) tells of them.
