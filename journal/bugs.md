@@ -601,3 +601,8 @@ thing had been lost: exchanges of two directories with the same last name. They 
 
 **Cause.** Found by reading. A snapshot was due once the newest was older than the slot, which one from next year never was.
 **Fix.** A snapshot dated more than two slots ahead counts as old.
+
+## Two additions to the judge
+
+A second reader accepted both. EIO is excused after an operator's fence, as after any other, and a wait for a lock is not
+judged as a delay. They touch only a new fault and a new call.
