@@ -186,7 +186,7 @@ func (g *Group) tick() {
 }
 
 // balance hands the group back to its preferred leader, or to anyone if this
-// member is being drained or stopped, or its disk has fallen far behind.
+// member limps, is being drained or stopped, or its disk has fallen far behind.
 func (g *Group) balance() {
 	h, r := g.host, g.reign
 	if r == nil {
@@ -198,10 +198,12 @@ func (g *Group) balance() {
 		if progress.State != tracker.StateReplicate || progress.Match < r.lastCommit {
 			return
 		}
-		if m == g.preferred {
+		sound := !h.linkTo(m).limps
+		if m == g.preferred && sound {
 			streak = r.keptUp + 1
 		}
-		if h.writer.overloaded() || h.draining || h.leaving || m == g.preferred && streak >= handBackTicks {
+		wanted := sound && (h.limps() || m == g.preferred && streak >= handBackTicks)
+		if wanted || h.writer.overloaded() || h.draining || h.leaving {
 			heir = m.raftID()
 		}
 	})

@@ -138,12 +138,13 @@ type Host struct {
 	writer      logWriter
 	touched     []*Group // May have work that settle has yet to see.
 	ticks       uint64
-	lastWrite   uint64   // The writer's number at the last tick.
-	started     bool     // A poll has succeeded, so the groups have Raft nodes.
-	awaits      string   // Why the last poll did not.
-	nextWarning uint64   // The tick before which that is not logged again.
-	askers      []uint64 // By member, the run that polled last.
-	polls       uint64   // How often askers has changed.
+	lost        time.Duration // To stalls, lately (limp.go).
+	lastWrite   uint64        // The writer's number at the last tick.
+	started     bool          // A poll has succeeded, so the groups have Raft nodes.
+	awaits      string        // Why the last poll did not.
+	nextWarning uint64        // The tick before which that is not logged again.
+	askers      []uint64      // By member, the run that polled last.
+	polls       uint64        // How often askers has changed.
 	challenge   uint64
 	gapTimer    bool // A call of skipGaps is on its way.
 	flushing    bool

@@ -49,10 +49,12 @@ type link struct {
 	urgency urgency           // Of the outbox.
 	commits []*pb.RaftMessage // Appends that bring nothing. Each waits for the tick, or yields to its group's next.
 	sent    uint64
+	padded  uint64             // The tick of the last batch that was.
 	reached map[uint32]entryID // By group, the term and index last sent or acknowledged.
 
 	// From the peer's latest batch.
 	run, polls, challenge, echo uint64
+	limps                       bool
 	received                    uint64
 	heard                       uint64 // The tick of the last batch that counted.
 	early                       []*pb.RaftBatch
@@ -168,6 +170,7 @@ func (h *Host) flushLink(l *link, tick bool) {
 		batch := &pb.RaftBatch{
 			Cluster: id.Cluster, Era: id.Era, Tenure: id.Tenure, Run: h.run, Number: l.sent,
 			Polls: h.polls, Challenge: h.challenge, Echo: l.challenge, Messages: l.outbox[:n:n],
+			Limps: h.limps(), Padding: h.pad(l),
 		}
 		if l.outbox = l.outbox[n:]; len(l.outbox) == 0 {
 			l.outbox, l.urgency = nil, routine
@@ -271,7 +274,7 @@ func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
 	if batch.Echo != h.challenge || !sameEra(batch.Era, h.identity().Era) {
 		return
 	}
-	l.heard = h.ticks
+	l.heard, l.limps = h.ticks, batch.Limps
 	for _, m := range batch.Messages {
 		if g := h.Group(realm.Shard(m.Group)); g != nil { // A new one may not be known yet.
 			g.receive(l.peer, m)

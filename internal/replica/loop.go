@@ -93,7 +93,8 @@ func (h *Host) keepTime() {
 	h.baton <- struct{}{}
 	// Members that start together must not time out together.
 	share := tickEvery / time.Duration(max(h.seats, 1))
-	ticker := time.NewTimer(time.Duration(h.self)*share + rand.N(share/2))
+	pause := time.Duration(h.self)*share + rand.N(share/2)
+	ticker, due := time.NewTimer(pause), time.Now().Add(pause)
 	defer ticker.Stop()
 	for {
 		h.takeTurns()
@@ -101,8 +102,11 @@ func (h *Host) keepTime() {
 		case <-h.relief:
 		case <-ticker.C:
 			<-h.baton
+			h.noteTick(time.Since(due))
 			h.turn(true)
-			ticker.Reset(time.Duration(h.pause.Load()))
+			pause = time.Duration(h.pause.Load())
+			due = time.Now().Add(pause)
+			ticker.Reset(pause)
 		case <-h.life.Done():
 			<-h.baton
 			return

@@ -177,6 +177,8 @@ type RaftBatch struct {
 	Challenge     uint64                 `protobuf:"fixed64,7,opt,name=challenge,proto3" json:"challenge,omitempty"` // What the receiver must echo to be heard.
 	Echo          uint64                 `protobuf:"fixed64,8,opt,name=echo,proto3" json:"echo,omitempty"`
 	Messages      []*RaftMessage         `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
+	Limps         bool                   `protobuf:"varint,10,opt,name=limps,proto3" json:"limps,omitempty"` // The sender is held up most of the time, and should not lead.
+	Padding       []byte                 `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +272,20 @@ func (x *RaftBatch) GetEcho() uint64 {
 func (x *RaftBatch) GetMessages() []*RaftMessage {
 	if x != nil {
 		return x.Messages
+	}
+	return nil
+}
+
+func (x *RaftBatch) GetLimps() bool {
+	if x != nil {
+		return x.Limps
+	}
+	return false
+}
+
+func (x *RaftBatch) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
 	}
 	return nil
 }
@@ -1073,7 +1089,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x03era\x18\x06 \x01(\v2\f.realmfs.EraR\x03era\"1\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04kept\x18\x02 \x01(\x04R\x04kept\"\x81\x02\n" +
+	"\x04kept\x18\x02 \x01(\x04R\x04kept\"\xb1\x02\n" +
 	"\tRaftBatch\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +
 	"\x03era\x18\x02 \x01(\v2\f.realmfs.EraR\x03era\x12\x16\n" +
@@ -1083,7 +1099,10 @@ const file_replica_proto_rawDesc = "" +
 	"\x05polls\x18\x06 \x01(\x04R\x05polls\x12\x1c\n" +
 	"\tchallenge\x18\a \x01(\x06R\tchallenge\x12\x12\n" +
 	"\x04echo\x18\b \x01(\x06R\x04echo\x120\n" +
-	"\bmessages\x18\t \x03(\v2\x14.realmfs.RaftMessageR\bmessages\"\xd4\x02\n" +
+	"\bmessages\x18\t \x03(\v2\x14.realmfs.RaftMessageR\bmessages\x12\x14\n" +
+	"\x05limps\x18\n" +
+	" \x01(\bR\x05limps\x12\x18\n" +
+	"\apadding\x18\v \x01(\fR\apadding\"\xd4\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
