@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -37,6 +38,9 @@ const (
 	opReadDirPlus = 44
 )
 
+// maxSpare workers wait for their turn to read, since a new one must first grow its stack.
+const maxSpare = 32
+
 // Device is the connection of one mount.
 type Device struct {
 	file     *os.File
@@ -44,9 +48,10 @@ type Device struct {
 	protocol *fuse.ProtocolServer
 	log      *slog.Logger
 
-	serving sync.WaitGroup
-	abandon func()
-	failure error // Set by the last reader.
+	workers sync.WaitGroup
+	spare   atomic.Int32
+	turn    chan *buffer // Whoever has this buffer is the one reader.
+	ended   chan error
 }
 
 // Mount mounts a file system, whose requests wait until Serve is called. Of the
@@ -61,7 +66,10 @@ func Mount(dir string, fs fuse.RawFileSystem, options fuse.MountOptions, log *sl
 	if err := unix.SetNonblock(fd, true); err != nil {
 		return nil, errors.Join(err, unix.Close(fd), Detach(dir))
 	}
-	d := &Device{file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, &options), log: log}
+	d := &Device{
+		file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, &options), log: log,
+		turn: make(chan *buffer), ended: make(chan error),
+	}
 	d.conn, _ = d.file.SyscallConn() // Fails only on nil.
 	return d, nil
 }
@@ -69,36 +77,59 @@ func Mount(dir string, fs fuse.RawFileSystem, options fuse.MountOptions, log *sl
 // Serve answers requests until the kernel ends the connection, calls abandon, and waits
 // for those under way. The kernel bounds them: one for each thread, and MaxBackground more.
 func (d *Device) Serve(abandon func()) error {
-	d.abandon = abandon
-	inbox := take(MaxRequest)
-	d.serving.Go(func() { d.serveOne(inbox) })
-	d.serving.Wait()
-	return errors.Join(d.failure, d.file.Close())
+	d.passTurn(take(MaxRequest))
+	err := <-d.ended
+	abandon()
+	close(d.turn)
+	d.workers.Wait()
+	// The poller knows of no other error here than the end of the connection.
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != unix.ENODEV {
+		return errors.Join(fmt.Errorf("reading /dev/fuse: %w", err), d.file.Close())
+	}
+	return d.file.Close()
 }
 
-// serveOne reads a request, starts the next reader, and answers. So requests begin
-// in the order in which they came, and none waits for a goroutine to be woken.
-func (d *Device) serveOne(inbox *buffer) {
-	for {
-		size, err := d.read(inbox.bytes)
+func (d *Device) passTurn(inbox *buffer) {
+	select {
+	case d.turn <- inbox:
+	default:
+		d.workers.Go(func() { d.work(inbox) })
+	}
+}
+
+// work reads a request, lets another read on, and answers. So requests begin in the
+// order in which they came, and none waits for a goroutine to be woken.
+func (d *Device) work(inbox *buffer) {
+	for ; inbox != nil; inbox = d.awaitTurn() {
+		size, err := d.readRequest(inbox.bytes)
 		if err != nil {
-			// The poller knows of no other error here than the end of the connection.
-			if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != unix.ENODEV {
-				d.failure = fmt.Errorf("reading /dev/fuse: %w", err)
-			}
-			d.abandon()
+			d.ended <- err
 			return
 		}
-		// These have no answer and no bound, so they are not allowed to pile up.
-		if op := as[fuse.InHeader](inbox.bytes).Opcode; op == opForget || op == opBatchForget {
-			d.protocol.HandleRequest([][]byte{inbox.bytes[:size]}, nil)
-			continue
-		}
 		request, next := inbox.split(size)
-		d.serving.Go(func() { d.serveOne(next) })
+		d.passTurn(next)
 		d.answer(request.bytes[:size])
 		request.free()
-		return
+	}
+}
+
+// awaitTurn returns nil if the worker is not needed.
+func (d *Device) awaitTurn() *buffer {
+	defer d.spare.Add(-1)
+	if d.spare.Add(1) > maxSpare {
+		return nil
+	}
+	return <-d.turn
+}
+
+// readRequest deals with FORGETs itself. They have no answer and no bound, so they could pile up.
+func (d *Device) readRequest(p []byte) (size int, err error) {
+	for {
+		size, err = d.read(p)
+		if op := as[fuse.InHeader](p).Opcode; err != nil || op != opForget && op != opBatchForget {
+			return size, err
+		}
+		d.protocol.HandleRequest([][]byte{p[:size]}, nil)
 	}
 }
 
