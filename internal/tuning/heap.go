@@ -21,9 +21,9 @@ const heapSlack = 24 << 20
 type GarbageLimits struct{ least, most uint64 }
 
 var (
-	// MountGarbage is low, since by default the heap grows to twice what is live, which
+	// MountGarbage falls low, since by default the heap grows to twice what is live, which
 	// would double a mount's caches. They hold no pointers, so collecting costs little.
-	MountGarbage = GarbageLimits{15, 100}
+	MountGarbage = GarbageLimits{15, 600}
 	// MetaGarbage is high, since a heap so small would be collected many times a second.
 	MetaGarbage = GarbageLimits{100, 600}
 )
@@ -43,7 +43,12 @@ func (limits GarbageLimits) steer(ctx context.Context) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for percent := uint64(100); wire.Sleep(ctx, time.Second) == nil; {
 		metrics.Read(live)
-		next := min(max(100*heapSlack/max(live[0].Value.Uint64(), 1), limits.least), limits.most)
+		// Go collects every two minutes, but only once it has collected at all. Until
+		// then an idle node would fill all the slack that it was given.
+		if live[0].Value.Uint64() == 0 {
+			continue
+		}
+		next := min(max(100*heapSlack/live[0].Value.Uint64(), limits.least), limits.most)
 		if next != percent {
 			percent = next
 			debug.SetGCPercent(int(percent))
