@@ -189,6 +189,7 @@ same time. A mount may be killed and mounted again meanwhile, and so may the loa
 }
 
 func newTortureAudit() *cobra.Command {
+	var config load.Config
 	var record recordFlags
 	cmd := &cobra.Command{
 		Use:     "audit [NAME=]DIR...",
@@ -196,9 +197,10 @@ func newTortureAudit() *cobra.Command {
 		Example: `  realmfs torture audit --record audit.jsonl /mnt/fresh`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return record.run(cmd.Context(), load.Config{}, args, load.Audit)
+			return record.run(cmd.Context(), config, args, load.Audit)
 		},
 	}
+	cmd.Flags().IntVar(&config.Readers, "readers", 1, "how many snapshots to read at once")
 	record.register(cmd)
 	return cmd
 }

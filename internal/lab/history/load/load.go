@@ -51,6 +51,8 @@ type Config struct {
 	Locks bool
 	// RenderNode names a mount, not the first, whose role lets it delete no snapshot.
 	RenderNode string
+	// Readers is how many snapshots Audit reads at once, if more than one.
+	Readers int
 }
 
 // pace is the mean rest between two things that a busy writer does.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/internal/lab/history"
@@ -196,13 +197,16 @@ func Audit(ctx context.Context, config Config) error {
 		}
 		e := &history.Event{Kind: history.Audit, Path: ".", Entries: map[string]history.Entry{}}
 		c.observe(e, func() error { return c.scan(".", ".", e.Entries) })
+		var readers errgroup.Group
+		readers.SetLimit(max(1, config.Readers))
 		for _, dir := range history.Dirs() {
 			for _, s := range c.list(dir) {
 				if s.name == plainName(s.name) {
-					c.review(s)
+					readers.Go(func() error { c.review(s); return nil })
 				}
 			}
 		}
+		_ = readers.Wait() // Their errors are in the record.
 		stages, err := c.readDir(history.StagesDir)
 		for _, name := range stages {
 			c.inspect(history.Owner(name))
