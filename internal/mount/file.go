@@ -163,6 +163,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	r := f.start(interrupt, &in.InHeader)
 	defer r.end()
+	r.ctx = relieving{r.ctx, f.kernel}
 	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		if err := r.dropPrivileges(); err != nil {
 			return 0, r.status(err)

@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/device"
 	"github.com/realmfs/realmfs/internal/mount/procfs"
 )
 
@@ -62,6 +63,18 @@ func (f *fileSystem) start(interrupt <-chan struct{}, header *fuse.InHeader) req
 		fileSystem: f, ctx: ctx, cancel: cancel, watch: watch, walker: walker{thread: caller},
 		caller: header.Caller, node: f.table.node(header.NodeId), round: f.table.walks.begin(),
 	}
+}
+
+// relieving is the context of a write, which keeps the device's reader until it has to wait.
+// Whatever waits asks for Done first.
+type relieving struct {
+	context.Context
+	kernel *device.Device
+}
+
+func (c relieving) Done() <-chan struct{} {
+	c.kernel.Relieve()
+	return c.Context.Done()
 }
 
 func (r *request) end() {

@@ -28,6 +28,7 @@ import (
 const (
 	opForget      = 2
 	opRead        = 15
+	opWrite       = 16
 	opRelease     = 18
 	opGetXattr    = 22
 	opListXattr   = 23
@@ -41,6 +42,9 @@ const (
 // maxSpare workers wait for their turn to read, since a new one must first grow its stack.
 const maxSpare = 32
 
+// briefWrite is the largest request for a write that others can be left to wait for.
+const briefWrite = 257 << 10
+
 // Device is the connection of one mount.
 type Device struct {
 	file     *os.File
@@ -52,6 +56,8 @@ type Device struct {
 	spare   atomic.Int32
 	turn    chan *buffer // Whoever has this buffer is the one reader.
 	ended   chan error
+	aside   atomic.Pointer[buffer] // It lies here while nobody reads.
+	linger  linger
 }
 
 // Mount mounts a file system, whose requests wait until Serve is called. Of the
@@ -98,18 +104,40 @@ func (d *Device) passTurn(inbox *buffer) {
 }
 
 // work reads a request, lets another read on, and answers. So requests begin in the
-// order in which they came, and none waits for a goroutine to be woken.
+// order in which they came, and none waits for a goroutine to be woken. A brief write
+// seldom waits, so its worker reads on afterwards, unless it has been relieved.
 func (d *Device) work(inbox *buffer) {
-	for ; inbox != nil; inbox = d.awaitTurn() {
+	for inbox != nil {
 		size, err := d.readRequest(inbox.bytes)
 		if err != nil {
 			d.ended <- err
 			return
 		}
 		request, next := inbox.split(size)
-		d.passTurn(next)
+		brief := as[fuse.InHeader](request.bytes).Opcode == opWrite && size <= briefWrite
+		if brief {
+			d.aside.Store(next)
+		} else {
+			d.passTurn(next)
+		}
 		d.answer(request.bytes[:size])
 		request.free()
+		if inbox = nil; brief {
+			inbox = d.aside.Swap(nil)
+		}
+		if inbox != nil {
+			d.linger.begin()
+		} else {
+			inbox = d.awaitTurn()
+		}
+	}
+}
+
+// Relieve lets other requests be read while a write is under way. The file system must
+// call it before a write waits for anything but a mutex.
+func (d *Device) Relieve() {
+	if inbox := d.aside.Swap(nil); inbox != nil {
+		d.passTurn(inbox)
 	}
 }
 
@@ -134,10 +162,11 @@ func (d *Device) readRequest(p []byte) (size int, err error) {
 }
 
 func (d *Device) read(p []byte) (size int, err error) {
+	defer d.linger.end()
 	var errno syscall.Errno
 	err = d.conn.Read(func(fd uintptr) bool {
 		// ENOENT is a request that was interrupted while it was being read.
-		for errno = unix.EINTR; errno == unix.EINTR || errno == unix.ENOENT; {
+		for errno = unix.EINTR; errno == unix.EINTR || errno == unix.ENOENT || errno == unix.EAGAIN && d.linger.lasts(); {
 			size, errno = briefCall(unix.SYS_READ, fd, p)
 		}
 		return errno != unix.EAGAIN
