@@ -170,6 +170,9 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		}
 	}
 	mapped := in.WriteFlags&fuse.WRITE_CACHE != 0
+	if mapped {
+		f.kernel.Relieve() // The kernel finishes its writeback inside our answer.
+	}
 	// The kernel sends no fsync after a direct write, so any piece may be the last.
 	synchronous := !mapped && in.Flags&syscall.O_DSYNC != 0
 	file := f.files.get(in.Fh)
