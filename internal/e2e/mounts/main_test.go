@@ -73,6 +73,7 @@ func TestMounts(t *testing.T) {
 		play(s)
 	}
 	t.Run("a walk that is held up is still checked", func(t *testing.T) { testHeldUpWalk(t, cluster) })
+	t.Run("a write that waits holds up no other request", func(t *testing.T) { testWaitingWrite(t, cluster) })
 	t.Run("a link whose source is reaped meanwhile returns", func(t *testing.T) { testLinkToReaped(t, cluster) })
 	t.Run("a path is checked beside this mount's own rename", func(t *testing.T) { testBesideOwnRename(t, cluster) })
 	t.Run("a caller can be killed during an outage", func(t *testing.T) { testKillDuringOutage(t, cluster) })

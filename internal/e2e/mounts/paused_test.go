@@ -243,3 +243,30 @@ func eachStore(t *testing.T, cluster *local.Cluster, do func(local.Node) error) 
 		check(t, do(store))
 	}
 }
+
+// testWaitingWrite has a write wait for its lease, on the goroutine that reads requests.
+func testWaitingWrite(t *testing.T, cluster *local.Cluster) {
+	a := cluster.MountPath(0)
+	write(t, a+"/contested", "old")
+	write(t, a+"/bystander", "here")
+	file, other := open(t, a+"/contested", os.O_WRONLY), open(t, a+"/bystander", os.O_RDONLY)
+	for _, meta := range cluster.Nodes(local.Meta) {
+		check(t, cluster.Pause(meta))
+	}
+	written, closed := make(chan error, 1), make(chan error, 1)
+	go func() {
+		_, err := file.WriteString("new")
+		written <- err
+	}()
+	time.AfterFunc(100*time.Millisecond, func() { closed <- other.Close() })
+	select {
+	case err := <-closed:
+		check(t, err)
+	case <-time.After(20 * time.Second):
+		t.Error("a write that waits held up another file's close")
+	}
+	for _, meta := range cluster.Nodes(local.Meta) {
+		check(t, cluster.Resume(meta))
+	}
+	check(t, <-written)
+}
