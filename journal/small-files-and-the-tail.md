@@ -50,7 +50,7 @@ create one would be refused. Before a rename, the kernel would count the links o
 ## CPU
 
 **Go's monitor thread** was 22% of a store's CPU for large frames. It sleeps 20 µs at a time, and a timer slack of
-1 ms on that one thread stretches that (`internal/tuning/sysmon.go`). That takes 24 processors, and CAP_SYS_NICE, which the
+1 ms on that one thread stretches that (it has [since gone](server-cpu.md)). That takes 24 processors, and CAP_SYS_NICE, which the
 packaged servers do not have. In one pair of runs of the main job, a save cost the mounts 13.2 ms of CPU with it and 18.0 without, the
 stores 6.5 and 8.0, and the metas 16.1 and 17.7.
 

@@ -28,6 +28,7 @@ spent much of their time faulting in fresh buffers and collecting them.
   nothing on 1 MiB writes, and makes nothing faster. So it is kept only for batches up to 512 KiB, and
   only while the disk answers within 5 ms. The price is that a collection waits for the call, and the
   process for the collection: a disk that hangs all at once can make its store look paused.
+  They have [since gone](server-cpu.md).
 
 We did not reach 0.5 ms. The profile is flat now, and mostly the kernel putting threads to sleep and
 waking them. At 1,600 files a second a store's batches hold little more than one write. Holding a

@@ -10,7 +10,8 @@
 //   - A vote or an acknowledgement leaves only when what it promises is synced.
 //   - The state holds committed commands only, with the id of the last one. It
 //     has no write-ahead log, so a crash takes it back to its last flush, and
-//     the Raft log is truncated only below that.
+//     the Raft log is truncated only below that. Its latest changes are not even
+//     in Pebble yet: see writeback.go.
 //   - No member trusts the disk that it starts on (R15): see recovery.go. Nobody
 //     counts what an earlier run of a member promised: see link.go.
 //   - A node that has lost its seat counts no more, even unawares: see seat.go.
