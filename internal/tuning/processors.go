@@ -12,15 +12,12 @@ import (
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
-// The fewest processors leave one for calls: beside a flush or the collector in a store,
-// and beside both in a meta node.
+// The fewest processors for each kind of node. They leave one for calls beside:
 const (
-	StoreProcessors = 2
-	MetaProcessors  = 3
+	StoreProcessors = 2 // a flush or the collector,
+	MetaProcessors  = 3 // both,
+	MountProcessors = 2 // a system call that waits in the kernel.
 )
-
-// MountProcessors leaves one for requests beside a call that waits in the kernel.
-const MountProcessors = 2
 
 const (
 	reviewEvery = 250 * time.Millisecond

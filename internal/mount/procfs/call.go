@@ -61,6 +61,14 @@ var calls = map[int]callShape{
 	sysRenameat:         {Renaming, []int{1, 3}},
 }
 
+// shapeOf also reports whether a directory's descriptor comes before each path.
+func shapeOf(number int) (shape callShape, at bool) {
+	if shape, at = calls[number]; !at {
+		shape = oldCalls[number]
+	}
+	return shape, at
+}
+
 // parseCall gives the number -1 if the line shows no system call.
 func parseCall(line string) (number int, arguments [6]uint64) {
 	words := strings.Fields(line)
@@ -78,10 +86,7 @@ func parseCall(line string) (number int, arguments [6]uint64) {
 func (t Thread) Call() Call {
 	call := Call{line: t.asleep("syscall", func(line string) bool { return !strings.HasPrefix(line, "running") })}
 	number, arguments := parseCall(call.line)
-	shape, at := calls[number]
-	if !at {
-		shape = oldCalls[number]
-	}
+	shape, at := shapeOf(number)
 	call.Kind = shape.kind
 	for _, argument := range shape.paths {
 		given := givenPath{text: t.readPath(arguments[argument])}
@@ -156,10 +161,7 @@ func (t Thread) CreatesExclusively() string {
 func (t Thread) RenamesInPlace() (from, to string) {
 	line, _ := t.peek("syscall")
 	number, arguments := parseCall(line)
-	shape, at := calls[number]
-	if !at {
-		shape = oldCalls[number]
-	}
+	shape, at := shapeOf(number)
 	if shape.kind != Renaming || at && int32(arguments[0]) != int32(arguments[2]) || number == unix.SYS_RENAMEAT2 && arguments[4] != 0 {
 		return "", ""
 	}
