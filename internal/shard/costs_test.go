@@ -44,7 +44,7 @@ func (w *world) trimCost(snapshot *pb.Snapshot) (visited, freed uint64) {
 	for _, m := range w.shards {
 		before, untrimmed := m.records.Old()
 		for range (untrimmed + trimBudget - 1) / trimBudget {
-			w.apply(m, &pb.ShardCommand{What: &pb.ShardCommand_Trim{Trim: &pb.Empty{}}})
+			w.apply(m, &pb.ShardCommand{What: &pb.ShardCommand_Trim{Trim: trimBudget}})
 		}
 		if m.records.NeedsTrim() {
 			w.Fatalf("trimming visits more than the %d records that were filed under the snapshot", untrimmed)

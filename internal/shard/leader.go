@@ -136,25 +136,13 @@ func (l *leader) follow() {
 }
 
 // paced runs a command of background work, and then leaves the log to the
-// clients for as long as that took.
-func (l *leader) paced(command *pb.ShardCommand) error {
+// clients for so many times as long as that took.
+func (l *leader) paced(command *pb.ShardCommand, rest time.Duration) error {
 	start := time.Now()
 	if err := l.run(l.ctx, command); err != nil {
 		return err
 	}
-	return wire.Sleep(l.ctx, time.Since(start))
-}
-
-func (l *leader) trim() {
-	l.everyTick(func() {
-		for l.needsTrim() && l.paced(&pb.ShardCommand{What: &pb.ShardCommand_Trim{Trim: &pb.Empty{}}}) == nil {
-		}
-	})
-}
-
-func (l *leader) needsTrim() (needs bool) {
-	l.group.View(func(pebble.Reader) { needs = l.machine.records.NeedsTrim() })
-	return needs
+	return wire.Sleep(l.ctx, min(rest*time.Since(start), tick))
 }
 
 // reap removes the orphans that have had their grace and that nobody has open.
@@ -191,7 +179,7 @@ func (l *leader) reap() {
 // reapAll goes on until each orphan is gone, or has been leased after all.
 func (l *leader) reapAll(doomed []*pb.ShardCommand_Orphan) error {
 	for len(doomed) > 0 {
-		if err := l.paced(&pb.ShardCommand{What: &pb.ShardCommand_Reap_{Reap: &pb.ShardCommand_Reap{Orphans: doomed}}}); err != nil {
+		if err := l.paced(&pb.ShardCommand{What: &pb.ShardCommand_Reap_{Reap: &pb.ShardCommand_Reap{Orphans: doomed}}}, 1); err != nil {
 			return err
 		}
 		l.group.View(func(state pebble.Reader) {

@@ -29,6 +29,7 @@ package shard
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -59,6 +60,8 @@ type keys struct {
 type Machine struct {
 	id   realm.Shard
 	keys keys
+
+	commits atomic.Uint64 // Applied since the process started.
 
 	records  *records.Records
 	totals   *pb.ShardTotals
@@ -154,6 +157,7 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 		}
 		u.advance(what.Advance.Events)
 	case *pb.ShardCommand_Commit:
+		m.commits.Add(1)
 		u.limits = command.Limits
 		return u.commit(what.Commit)
 	case *pb.ShardCommand_Prepare:
@@ -168,7 +172,7 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	case *pb.ShardCommand_Reap_:
 		u.reap(what.Reap.Orphans)
 	case *pb.ShardCommand_Trim:
-		u.Trim(trimBudget)
+		u.Trim(int(what.Trim))
 	case *pb.ShardCommand_Delivered_:
 		u.delivered(what.Delivered.Stretches)
 	}

@@ -139,7 +139,7 @@ func (l *leader) finished(_ context.Context, request *pb.FinishedRequest) (*pb.E
 
 func (l *leader) removeMarks() {
 	for marks := range slices.Chunk(l.closed.list(), marksPerCommand) {
-		if l.paced(&pb.ShardCommand{Finished: marks}) != nil {
+		if l.paced(&pb.ShardCommand{Finished: marks}, 1) != nil {
 			return
 		}
 		l.closed.forget(marks)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -181,4 +183,34 @@ func TestSnapshotsAndTheirDiffsSurviveDeletionsInAnyOrder(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTrimmingYieldsToClientsUnlessItWouldFallBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pace trimPace
+		var commits uint64
+		var kept int
+		for _, step := range []struct {
+			name    string
+			wait    time.Duration
+			commits uint64
+			kept    int
+			records int
+			rest    time.Duration
+		}{
+			{"a client commits", 0, 1, 0, trimBudget, trimRest},
+			{"soon after", tick / 2, 0, 0, trimBudget, trimRest},
+			{"all is quiet", tick, 0, 0, trimBudget, 0},
+			{"a few overwrites", 0, 2, 4, trimBudget, trimRest},
+			{"many overwrites", 0, 50, 100, 100 * trimLead, 0},
+			{"a flood", 0, 1, 1 << 20, maxTrim, 0},
+			{"only new files again", 0, 1, 0, trimBudget, trimRest},
+		} {
+			time.Sleep(step.wait)
+			commits, kept = commits+step.commits, kept+step.kept
+			if records, rest := pace.next(commits, kept); records != step.records || rest != step.rest {
+				t.Errorf("%s: %d records and a rest of %d, want %d and %d", step.name, records, rest, step.records, step.rest)
+			}
+		}
+	})
 }

@@ -266,7 +266,7 @@ func (w *world) drop(snapshot *pb.Snapshot) {
 	w.delete(snapshot)
 	for id := range w.shards {
 		for w.shards[id].records.NeedsTrim() {
-			w.apply(w.shards[id], &pb.ShardCommand{What: &pb.ShardCommand_Trim{Trim: &pb.Empty{}}})
+			w.apply(w.shards[id], &pb.ShardCommand{What: &pb.ShardCommand_Trim{Trim: trimBudget}})
 			w.restart()
 		}
 	}

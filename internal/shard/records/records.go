@@ -72,6 +72,7 @@ type Records struct {
 	deleted   []realm.Position          // Those that wait for trimming, ascending.
 
 	recent recent
+	kept   int // Old versions made since Load.
 
 	linksMu sync.Mutex // Readers share the cache.
 	links   map[realm.Ino]link

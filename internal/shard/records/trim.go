@@ -43,6 +43,9 @@ func (w *Writer) DeleteSnapshot(sequence realm.Position) {
 // NeedsTrim reports whether anything is filed under a deleted snapshot.
 func (r *Records) NeedsTrim() bool { return len(r.deleted) > 0 }
 
+// Kept returns a count that rises by one for each new old version.
+func (r *Records) Kept() int { return r.kept }
+
 // Trim deals with so many of the old versions that are filed under deleted
 // snapshots: each is filed under another snapshot that holds it, or dropped.
 func (w *Writer) Trim(budget int) {

@@ -64,6 +64,7 @@ func (w *Writer) keep(k kind, id kv.Key, v value, holder realm.Position) {
 		key := w.oldKey(k, id, w.Now)
 		kv.Set(w.batch, key, v)
 		w.file(key, holder)
+		w.kept++
 	}
 }
 

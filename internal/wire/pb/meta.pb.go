@@ -1762,13 +1762,13 @@ func (x *ShardCommand) GetReap() *ShardCommand_Reap {
 	return nil
 }
 
-func (x *ShardCommand) GetTrim() *Empty {
+func (x *ShardCommand) GetTrim() uint32 {
 	if x != nil {
 		if x, ok := x.What.(*ShardCommand_Trim); ok {
 			return x.Trim
 		}
 	}
-	return nil
+	return 0
 }
 
 func (x *ShardCommand) GetDelivered() *ShardCommand_Delivered {
@@ -1821,7 +1821,7 @@ type ShardCommand_Reap_ struct {
 }
 
 type ShardCommand_Trim struct {
-	Trim *Empty `protobuf:"bytes,6,opt,name=trim,proto3,oneof"`
+	Trim uint32 `protobuf:"varint,6,opt,name=trim,proto3,oneof"` // So many records.
 }
 
 type ShardCommand_Delivered_ struct {
@@ -3085,15 +3085,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
-	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\x98\a\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\x88\a\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
 	"\x06commit\x18\x02 \x01(\v2\x16.realmfs.CommitRequestH\x00R\x06commit\x12-\n" +
 	"\aprepare\x18\x03 \x01(\v2\x11.realmfs.PreparedH\x00R\aprepare\x129\n" +
 	"\aacquire\x18\x04 \x01(\v2\x1d.realmfs.ShardCommand.AcquireH\x00R\aacquire\x120\n" +
-	"\x04reap\x18\x05 \x01(\v2\x1a.realmfs.ShardCommand.ReapH\x00R\x04reap\x12$\n" +
-	"\x04trim\x18\x06 \x01(\v2\x0e.realmfs.EmptyH\x00R\x04trim\x12?\n" +
+	"\x04reap\x18\x05 \x01(\v2\x1a.realmfs.ShardCommand.ReapH\x00R\x04reap\x12\x14\n" +
+	"\x04trim\x18\x06 \x01(\rH\x00R\x04trim\x12?\n" +
 	"\tdelivered\x18\a \x01(\v2\x1f.realmfs.ShardCommand.DeliveredH\x00R\tdelivered\x12-\n" +
 	"\x05edits\x18( \x01(\v2\x15.realmfs.EditsRequestH\x00R\x05edits\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x1ag\n" +
@@ -3287,28 +3287,27 @@ var file_meta_proto_depIdxs = []int32{
 	5,  // 53: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
 	32, // 54: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
 	34, // 55: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	38, // 56: realmfs.ShardCommand.trim:type_name -> realmfs.Empty
-	35, // 57: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	60, // 58: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	61, // 59: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	29, // 60: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	62, // 61: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	11, // 62: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	2,  // 63: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	63, // 64: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	64, // 65: realmfs.Locks.locks:type_name -> realmfs.Lock
-	42, // 66: realmfs.Remains.inode:type_name -> realmfs.Inode
-	45, // 67: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	65, // 68: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	2,  // 69: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	39, // 70: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	33, // 71: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	36, // 72: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	35, // 56: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	60, // 57: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	61, // 58: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	29, // 59: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	62, // 60: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	11, // 61: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	2,  // 62: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	63, // 63: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	64, // 64: realmfs.Locks.locks:type_name -> realmfs.Lock
+	42, // 65: realmfs.Remains.inode:type_name -> realmfs.Inode
+	45, // 66: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	65, // 67: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	2,  // 68: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	39, // 69: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	33, // 70: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	36, // 71: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
