@@ -112,7 +112,7 @@ func benchLoadFlags(c *bench.Config) *pflag.FlagSet {
 	f.IntVar(&c.Held, "held", c.Held, "files held open for patches")
 	f.IntVar(&c.Assets, "assets", c.Assets, "shared assets, read with Zipf traffic")
 	f.IntVar(&c.Count, "count", c.Count, "the scenario's own scale")
-	f.IntVar(&c.Rounds, "rounds", c.Rounds, "how often the phases of big-tree and paused-writer take turns")
+	f.IntVar(&c.Rounds, "rounds", c.Rounds, "how often the phases of churn, big-tree and paused-writer take turns")
 	f.Float64Var(&c.Library, "library", c.Library, "share of a clone storm that comes from the client library, beside the mounts' saves")
 	f.IntVar(&c.Group, "group", c.Group, "whose leader fails: 0 is the timeline, 1 and up are shards")
 	f.Uint64Var(&c.Seed, "seed", c.Seed, "fixes when operations fall due")

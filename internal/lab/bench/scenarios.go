@@ -166,14 +166,16 @@ func snapshotLatency(r *run, c Config) error {
 }
 
 func churn(r *run, c Config) error {
-	none := c
-	none.Snapshots = 0
 	if err := r.deleteAll(&r.retained, opUntimed); err != nil {
 		return err
 	}
-	r.baseline("no snapshots", none)
-	r.measure("churn", c)
-	return nil
+	return r.inTurns(c, func(c Config) error {
+		none := c
+		none.Snapshots = 0
+		r.baseline("no snapshots", none)
+		r.measure("churn", c)
+		return errors.Join(r.deleteAll(&r.retained, opUntimed), r.awaitTrim(r.result.Phases[0]))
+	})
 }
 
 // directories compares a mkdir with the same work inside one shard.
@@ -248,11 +250,11 @@ func manySnapshots(r *run, c Config) error {
 	if err := errors.Join(r.deleteAll(&r.retained, opUntimed), stock(" snapshot", 1, r.shots), stock(" on one directory", tenth, r.shots[:1])); err != nil {
 		return err
 	}
-	if err := errors.Join(r.deleteAll(&r.stock, opUntimed), r.awaitTrim()); err != nil {
+	if err := errors.Join(r.deleteAll(&r.stock, opUntimed), r.awaitTrim(r.lastPhase())); err != nil {
 		return err
 	}
 	err := errors.Join(stock(" spread out", tenth, r.shots), stock(" spread out", max(c.Count, 1), r.shots))
-	if err = errors.Join(err, r.deleteAll(&r.stock, opUntimed), r.awaitTrim()); err != nil {
+	if err = errors.Join(err, r.deleteAll(&r.stock, opUntimed), r.awaitTrim(r.lastPhase())); err != nil {
 		return err
 	}
 	if _, err = r.worker(0).takeSnapshot(r.shots[0], &r.stock, opUntimed); err == nil {
@@ -315,7 +317,7 @@ func trim(r *run, c Config) error {
 	var took time.Duration
 	phase := r.measure("trimming", c, once(func(*worker) error {
 		start := time.Now()
-		err := errors.Join(r.deleteAll(&r.stock, opSnapshotDelete+"/stock"), r.awaitTrim())
+		err := errors.Join(r.deleteAll(&r.stock, opSnapshotDelete+"/stock"), r.awaitTrim(r.lastPhase()))
 		if took = time.Since(start); r.Status == nil {
 			sleep(r.ctx, c.Duration-took)
 		}
@@ -327,11 +329,11 @@ func trim(r *run, c Config) error {
 	return nil
 }
 
-// awaitTrim waits until the backlog is under twice what it was at the end of the
-// last phase, since a load that overwrites never lets it reach nothing. Releases
+// awaitTrim waits until the backlog is under twice what it was at the end of a
+// phase, since a load that overwrites never lets it reach nothing. Releases
 // wait a few seconds for readers, which dominates the time at a small scale.
-func (r *run) awaitTrim() error {
-	usual := r.result.Phases[len(r.result.Phases)-1].Status
+func (r *run) awaitTrim(like *Phase) error {
+	usual := like.Status
 	lowest, since := uint64(math.MaxUint64), time.Now()
 	for usual != nil && sleep(r.ctx, 500*time.Millisecond) {
 		status, err := r.Status(r.ctx)
@@ -346,6 +348,8 @@ func (r *run) awaitTrim() error {
 	}
 	return nil
 }
+
+func (r *run) lastPhase() *Phase { return r.result.Phases[len(r.result.Phases)-1] }
 
 // treeRemoval removes the tree as rm -rf does, from a client that also saves.
 func treeRemoval(r *run, c Config) error {
