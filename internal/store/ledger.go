@@ -277,6 +277,16 @@ func (l *ledger) urgency(id uint32) int {
 	return routine
 }
 
+// rest returns for how many times as long as a copy took its worker gives way to clients.
+func (l *ledger) rest(group uint32) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.urgency(group) == endangered {
+		return endangeredRest
+	}
+	return repairRest
+}
+
 // stage notes versions that are held with no word from a shard.
 func (l *ledger) stage(ids ...engine.ID) {
 	l.mu.Lock()

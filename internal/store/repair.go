@@ -22,8 +22,9 @@ const (
 	repairWorkers = 8
 	// repairRound is how often repair looks again at what is most endangered.
 	repairRound = 2 * time.Second
-	// While clients write, each repair worker rests this many times as long as it works.
-	repairRest = 3
+	// While clients write, each repair worker rests this many times as long as it works:
+	// hardly at all if another store of the group is down.
+	repairRest, endangeredRest = 11, 1
 	// hedgeAfter is how long a peer may be silent before the next is asked too.
 	hedgeAfter = 100 * time.Millisecond
 	fetchLimit = 3 * time.Second
@@ -167,7 +168,7 @@ func (s *store) repairSome(ctx context.Context, ids []engine.ID) (got int, faile
 				}
 				mu.Unlock()
 				if s.engine.Busy() {
-					_ = wire.Sleep(ctx, min(repairRest*time.Since(start), hedgeAfter))
+					_ = wire.Sleep(ctx, min(s.ledger.rest(ids[i].Group)*time.Since(start), hedgeAfter))
 				}
 			}
 		})

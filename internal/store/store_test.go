@@ -408,6 +408,9 @@ func TestMostEndangeredIsRepairedFirst(t *testing.T) {
 	if ids, _ := l.dueWanted(0); ids[0].Group != 2 {
 		t.Errorf("%v is fetched first", ids)
 	}
+	if l.rest(2) >= l.rest(1) {
+		t.Errorf("the endangered group's repair rests %d times as long as it works, and the other's %d", l.rest(2), l.rest(1))
+	}
 }
 
 func TestOverflowOfWantedFallsBackToAListing(t *testing.T) {
