@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -27,6 +28,11 @@ const (
 	// moveBytes is copied at a time, and may delay a client's write by that much.
 	moveBytes = 1 << 20
 	maxSpares = 8
+	// So many blobs get a segment of their own. Among the clients' writes, most of
+	// which soon die, they would be copied again and again, and each costs CPU.
+	manyBlobs = 1024
+	// aheadBytes is read for a small blob, whose neighbours are likely to follow.
+	aheadBytes = 64 << 10
 	// sparesFor is how much writing, at the present rate, the spares should last for.
 	sparesFor = 2 * time.Second
 	// While clients write, space goes back so much at a time, with a rest that is so
@@ -234,21 +240,28 @@ func (e *Engine) sparesWanted() int {
 	return int(min(1+int64(k.rate*sparesFor.Seconds())/size, maxSpares, e.space.stats().FreeBytes/size/4))
 }
 
-// compact copies a segment's live blocks to the end of the log, which leaves it
-// dead. Their checksums are copied too, so damage is not made to look sound.
+// compact copies a segment's live blocks to the end of the log, or aside, which leaves
+// it dead. Their checksums are copied too, so damage is not made to look sound.
 func (e *Engine) compact(ctx context.Context, victim segmentID, hurry bool) error {
 	ids, err := e.blobsOf(victim)
+	from, put := &source{Engine: e, id: victim}, e.append
+	if len(ids) >= manyBlobs && !hurry {
+		aside := &appender{aside: true}
+		defer aside.recent.release()
+		defer e.seal(aside)
+		put = func(moves ...*appending) error { return e.commit(aside, moves, sizeOf(moves)) }
+	}
 	for len(ids) > 0 && err == nil {
 		start := time.Now()
 		var moves []*appending
 		for size := 0; len(ids) > 0 && !enoughMoves(len(moves), size) && err == nil; ids = ids[1:] {
 			var move *appending
-			if move, err = e.planMove(ids[0], victim); move != nil {
+			if move, err = e.planMove(ids[0], from); move != nil {
 				moves, size = append(moves, move), size+move.size()
 			}
 		}
 		if len(moves) > 0 {
-			err = errors.Join(err, e.append(moves...))
+			err = errors.Join(err, put(moves...))
 		}
 		if err == nil && !hurry && e.Busy() {
 			err = wire.Sleep(ctx, 2*time.Since(start))
@@ -284,13 +297,41 @@ func (e *Engine) blobsOf(id segmentID) (ids []blobID, err error) {
 	return ids, err
 }
 
+func sizeOf(batch []*appending) (size int) {
+	for _, a := range batch {
+		size = a.after(size)
+	}
+	return size
+}
+
+// source is a sealed segment that is being compacted.
+type source struct {
+	*Engine
+	id    segmentID
+	pass  Pass
+	start int64 // Of ahead.
+	ahead []byte
+}
+
+func (s *source) read(offset int64, length int) (_ []byte, err error) {
+	if offset < s.start || offset+int64(length) > s.start+int64(len(s.ahead)) {
+		if s.start, s.ahead = offset, nil; length < aheadBytes {
+			s.ahead, err = s.readAt(s.id, offset, aheadBytes, &s.pass)
+		}
+		if s.ahead == nil || err != nil { // What lies ahead may be the file's end, or unreadable.
+			return s.readAt(s.id, offset, length, &Pass{})
+		}
+	}
+	return bytes.Clone(s.ahead[offset-s.start:][:length]), nil
+}
+
 // planMove returns nil if the blob is no longer in the segment.
-func (e *Engine) planMove(id blobID, from segmentID) (*appending, error) {
+func (e *Engine) planMove(id blobID, from *source) (*appending, error) {
 	b, err := get(e, e.db, blobKey(id), decodeBlob)
-	if err != nil || b == nil || b.at.segment() != from {
+	if err != nil || b == nil || b.at.segment() != from.id {
 		return nil, err
 	}
-	run, err := e.readAt(from, b.at.offset()+int64(b.header), b.size(b.present), &Pass{})
+	run, err := from.read(b.at.offset()+int64(b.header), b.size(b.present))
 	if err != nil {
 		return nil, err
 	}

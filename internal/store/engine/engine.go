@@ -7,14 +7,15 @@
 // places, and counts the users of each block of a blob.
 //
 // Invariants:
-//   - A record enters the index only once it is durable, and in the order of the log.
+//   - A record enters the index only once it is durable, and a write in the order of the log.
 //   - A segment is removed only once an index that does not need it is durable.
 //   - No byte is returned unless its checksum held.
 //   - After a failed sync nothing is written again.
 //
 // Every version whose Write has returned survives a crash: the segments are the
 // index's write-ahead log, and their tail is replayed. Drops and marks are not
-// logged, so the latest may be undone, and the owner must repeat them.
+// logged, so the latest may be undone, and the owner must repeat them. So may
+// compaction's moves.
 package engine
 
 import (
@@ -72,6 +73,7 @@ type Engine struct {
 	fail    context.CancelCauseFunc
 
 	indexDamaged atomic.Bool
+	newest       atomic.Uint32 // The highest segment number so far.
 	written      atomic.Int64
 	lastWrite    atomic.Int64 // Unix nanoseconds; repair and compaction don't count.
 
@@ -150,7 +152,7 @@ func (e *Engine) Close() error {
 		cancel()
 	}
 	e.fail(errors.New("the store is closing"))
-	e.seal()
+	e.seal(&e.log)
 	e.log.recent.release()
 	if e.db != nil {
 		err = e.db.Close()

@@ -3,7 +3,9 @@ package engine
 import (
 	"errors"
 	"io"
+	"maps"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -412,5 +414,87 @@ func TestCompactionOfTinyVersionsEnds(t *testing.T) {
 			t.Fatalf("an idle store wrote %d bytes in a minute", r.Stats().WrittenBytes-before)
 		}
 		r.check()
+	})
+}
+
+// sprinkle fills the first segment with small versions that stay, among large ones that do not.
+func (r *rig) sprinkle() {
+	var writers sync.WaitGroup
+	for range manyBlobs + 100 {
+		w, want := r.prepare(ID{}, 0, 300, Range{0, 300})
+		r.model[w.ID] = want
+		writers.Go(func() {
+			if _, err := r.Write(w); err != nil {
+				r.t.Error(err)
+			}
+		})
+	}
+	writers.Wait()
+	for !r.segments[1].sealed {
+		r.drop(r.create(realm.ObjectSize))
+	}
+}
+
+func TestSmallVersionsAreCopiedOnceWhileLargeOnesComeAndGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, vfs.NewMem(), "", 512<<20)
+		r.sprinkle()
+		first := r.ids()[0]
+		places := map[place]bool{}
+		for range 60 {
+			r.drop(r.create(realm.ObjectSize))
+			r.idle(time.Second)
+			v, err := r.view(first, Range{0, 1})
+			must(t, err)
+			for _, b := range v.blobs {
+				places[b.at] = true
+			}
+			v.close()
+		}
+		if len(places) > 2 || r.segments[1] != nil {
+			t.Errorf("a version has been in %d places, and the first segment is %v", len(places), r.segments[1])
+		}
+		r.check()
+	})
+}
+
+// Clients go on writing to an older segment than the one that is set aside.
+func TestPowerCutWhileBlobsAreSetAside(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		var cuts []*rig
+		var r *rig
+		var recording atomic.Bool
+		cut := func() {
+			clone := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 60, RNG: r.random})
+			cuts = append(cuts, &rig{config: Config{FS: clone}, model: maps.Clone(r.model)})
+		}
+		r = newRig(t, injecting(disk, func(kind, _ string) error {
+			if recording.Load() && (kind == "sync segment" || kind == "remove segment") {
+				cut()
+			}
+			return nil
+		}), "", 512<<20)
+		r.sprinkle()
+		recording.Store(true)
+		for i := range 8 {
+			base := r.ids()[i]
+			r.write(base, 300, 310, Range{300, 10})
+			r.drop(base)
+			r.idle(time.Second)
+		}
+		recording.Store(false)
+		if cut(); r.segments[1] != nil || segmentID(r.newest.Load()) == r.log.id {
+			t.Fatal("nothing was set aside")
+		}
+		for _, c := range cuts {
+			after := newRig(t, c.config.FS, "", 512<<20)
+			after.model, after.count = c.model, 1<<20
+			after.create(10)
+			after.dropStrays()
+			after.idle(2 * settleFor)
+			after.check()
+			after.close()
+		}
 	})
 }

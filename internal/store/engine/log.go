@@ -35,6 +35,10 @@ type appender struct {
 	mu    sync.Mutex
 	queue []*appending
 
+	// aside says that this is not the log, but compaction's own segment, which is no
+	// larger than its records. A crash may undo its moves, as it may any.
+	aside bool
+
 	// The rest belongs to the caller at the front.
 	file   vfs.File // The active segment; nil until a record needs one.
 	id     segmentID
@@ -113,8 +117,8 @@ func (e *Engine) lead() {
 	l.mu.Unlock()
 
 	if batch[0].record == nil {
-		e.seal()
-	} else if err := e.commit(batch, size); err != nil {
+		e.seal(l)
+	} else if err := e.commit(l, batch, size); err != nil {
 		for _, a := range batch {
 			a.err = err
 		}
@@ -131,17 +135,16 @@ func (e *Engine) lead() {
 	}
 }
 
-func (e *Engine) commit(batch []*appending, size int) error {
-	l := &e.log
+func (e *Engine) commit(l *appender, batch []*appending, size int) error {
 	size = roundUp(size)
 	if err := e.err(); err != nil {
 		return err
 	}
-	if err := e.makeRoom(int64(size)); err != nil {
+	if err := e.makeRoom(l, int64(size)); err != nil {
 		return e.writeFailed(err)
 	}
 	if unwritten, unsynced := l.write(batch, size, e.config.Salt); unwritten != nil {
-		e.seal() // Its end is in doubt.
+		e.seal(l) // Its end is in doubt.
 		return e.writeFailed(unwritten)
 	} else if unsynced != nil {
 		// The kernel may have let go of the bytes, and would say nothing a second time.
@@ -158,7 +161,9 @@ func (e *Engine) commit(batch []*appending, size int) error {
 				a.err = errBaseGone
 			}
 		}
-		e.head.next, e.segments[l.id].end = placeAt(l.id, l.end), l.end
+		if e.segments[l.id].end = l.end; !l.aside {
+			e.head.next = placeAt(l.id, l.end)
+		}
 	})
 }
 
@@ -211,15 +216,14 @@ func (e *Engine) writeFailed(err error) error {
 
 // makeRoom sees to it that the active segment has blocks for a batch, so that a
 // full disk shows here, and not in a sync that could not be tried again.
-func (e *Engine) makeRoom(size int64) error {
-	l := &e.log
+func (e *Engine) makeRoom(l *appender, size int64) error {
 	limit := e.space.segmentSize()
 	if l.file != nil && l.end >= limit { // Never earlier, which would waste what is preallocated.
-		e.seal()
+		e.seal(l)
 		l.filled = true
 	}
 	if l.file == nil {
-		if err := e.startSegment(); err != nil {
+		if err := e.startSegment(l); err != nil {
 			return err
 		}
 	}
@@ -229,7 +233,9 @@ func (e *Engine) makeRoom(size int64) error {
 	// Grow by doubling: a store with little data should take little disk. But a file
 	// in many pieces has a block that lists them, which each sync must write too.
 	step := min(max(l.size, 256<<10), 8<<20)
-	if l.filled && e.space.stats().FreeBytes > 4*limit {
+	if l.aside {
+		step = 0
+	} else if l.filled && e.space.stats().FreeBytes > 4*limit {
 		step = limit
 	}
 	most := l.size + e.space.forSegments()
@@ -249,11 +255,14 @@ func (e *Engine) makeRoom(size int64) error {
 	return nil
 }
 
-func (e *Engine) startSegment() (err error) {
-	l, fs := &e.log, e.config.FS
-	id := l.id + 1
+func (e *Engine) startSegment(l *appender) (err error) {
+	fs, id := e.config.FS, segmentID(e.newest.Add(1))
 	var file vfs.File
-	spare, reuse := e.keeper.takeSpare()
+	var spare spare
+	var reuse bool
+	if !l.aside {
+		spare, reuse = e.keeper.takeSpare()
+	}
 	if reuse {
 		file, err = fs.ReuseForWrite(e.segmentPath(spare.id), e.segmentPath(id), vfs.WriteCategoryUnspecified)
 	} else {
@@ -287,8 +296,7 @@ func (l *appender) rest() {
 }
 
 // seal ends the active segment, if there is one.
-func (e *Engine) seal() {
-	l := &e.log
+func (e *Engine) seal(l *appender) {
 	if l.file == nil {
 		return
 	}

@@ -30,10 +30,10 @@ func (e *Engine) recover() (err error) {
 		return err
 	}
 	from, cut := e.head.next, false
-	e.log.id = from.segment()
+	e.newest.Store(uint32(from.segment()))
 	for _, id := range slices.Sorted(maps.Keys(e.segments)) {
 		segment := e.segments[id]
-		e.log.id = max(e.log.id, id)
+		e.newest.Store(max(e.newest.Load(), uint32(id)))
 		e.space.took(segment.size)
 		cut = cut || segment.needed > segment.end
 		if start := max(from, placeAt(id, 0)); start < placeAt(id, segment.end) {
@@ -138,7 +138,7 @@ func (c *change) replay(r *record, at place, header int, sound bool) {
 	case r.moved == 0:
 		c.put(r, at, header)
 	case c.blob(r.moved) != nil:
-		c.move(r, at, header)
+		// Its old place is still sound. The copy may lack blocks that a later write shares.
 	case r.layout != nil && c.version(r.id) == nil:
 		c.put(r, at, header) // The first record went with its segment.
 	}
