@@ -137,12 +137,12 @@ func (l *leader) follow() {
 
 // paced runs a command of background work, and then leaves the log to the
 // clients for so many times as long as that took.
-func (l *leader) paced(command *pb.ShardCommand, rest time.Duration) error {
+func (l *leader) paced(command *pb.ShardCommand, rest int) error {
 	start := time.Now()
 	if err := l.run(l.ctx, command); err != nil {
 		return err
 	}
-	return wire.Sleep(l.ctx, min(rest*time.Since(start), tick))
+	return wire.Sleep(l.ctx, min(time.Duration(rest)*time.Since(start), tick))
 }
 
 // reap removes the orphans that have had their grace and that nobody has open.

@@ -28,7 +28,7 @@ type trimPace struct {
 
 // next takes in the counts of commits and of old versions. It returns the size of the
 // next command, and for how many times its duration to rest after it.
-func (p *trimPace) next(commits uint64, kept int) (records int, rest time.Duration) {
+func (p *trimPace) next(commits uint64, kept int) (records, rest int) {
 	if commits != p.commits {
 		p.commits, p.committed = commits, time.Now()
 	}

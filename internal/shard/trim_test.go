@@ -196,7 +196,7 @@ func TestTrimmingYieldsToClientsUnlessItWouldFallBehind(t *testing.T) {
 			commits uint64
 			kept    int
 			records int
-			rest    time.Duration
+			rest    int
 		}{
 			{"a client commits", 0, 1, 0, trimBudget, trimRest},
 			{"soon after", tick / 2, 0, 0, trimBudget, trimRest},

@@ -278,7 +278,7 @@ func (l *ledger) urgency(id uint32) int {
 }
 
 // rest returns for how many times as long as a copy took its worker gives way to clients.
-func (l *ledger) rest(group uint32) time.Duration {
+func (l *ledger) rest(group uint32) int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.urgency(group) == endangered {

@@ -168,7 +168,7 @@ func (s *store) repairSome(ctx context.Context, ids []engine.ID) (got int, faile
 				}
 				mu.Unlock()
 				if s.engine.Busy() {
-					_ = wire.Sleep(ctx, min(s.ledger.rest(ids[i].Group)*time.Since(start), hedgeAfter))
+					_ = wire.Sleep(ctx, min(time.Duration(s.ledger.rest(ids[i].Group))*time.Since(start), hedgeAfter))
 				}
 			}
 		})
