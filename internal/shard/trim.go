@@ -10,7 +10,7 @@ import (
 
 const (
 	// While clients commit on this node, trimming rests this many times as long as it works.
-	trimRest = 4
+	trimRest = 6
 	// trimLead is how many records trimming visits for each old version that is made
 	// meanwhile. It visits most of them once or twice, so this keeps it ahead.
 	trimLead = 3

@@ -205,11 +205,15 @@ func (e *Engine) mark(ids []ID, mark uint8) (int, error) {
 	return count, err
 }
 
+// While clients write, a long list rests this many times as long as it works. The
+// limit leaves each shard's notices a pace of about 10,000 a second.
+const updateRest, maxUpdateRest = 4, time.Millisecond
+
 // updateEach visits those of the versions that are here. It takes a few at a
 // time, because writes wait for the index meanwhile.
 func (e *Engine) updateEach(ids []ID, visit func(*change, ID, *layout)) error {
 	for len(ids) > 0 {
-		few := ids[:min(len(ids), 16)]
+		few, start := ids[:min(len(ids), 16)], time.Now()
 		ids = ids[len(few):]
 		err := e.update(func(c *change) {
 			for _, id := range few {
@@ -220,6 +224,9 @@ func (e *Engine) updateEach(ids []ID, visit func(*change, ID, *layout)) error {
 		})
 		if err != nil {
 			return err
+		}
+		if len(ids) > 0 && e.Busy() {
+			time.Sleep(min(updateRest*time.Since(start), maxUpdateRest))
 		}
 	}
 	return nil
