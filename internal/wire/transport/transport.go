@@ -33,6 +33,10 @@ import (
 const (
 	dialLimit = 2 * time.Second
 	idleAfter = time.Minute
+	// A node with few connections keeps idle ones for longer, so that a render node that
+	// saves every few minutes need not dial each time. Their number stays linear in the nodes.
+	fewLinks     = 16
+	fewIdleAfter = 10 * idleAfter
 	// maxBacklog bounds the memos that wait for one connection. More are dropped.
 	maxBacklog = 32 << 20
 )
@@ -261,13 +265,15 @@ func (n *Network) run(to peer, l *link) {
 
 	idle := time.NewTicker(idleAfter)
 	defer idle.Stop()
-	for seen := uint64(0); ; {
+	for seen, used := uint64(0), time.Now(); ; {
 		select {
 		case <-l.ring:
 			l.sendCancels()
 			l.sendBacklog()
 		case <-idle.C:
-			seen = n.endIfIdle(l, seen)
+			if last := n.endIfIdle(l, seen, time.Since(used)); last != seen {
+				seen, used = last, time.Now()
+			}
 		case <-l.ctx.Done():
 			return
 		}
@@ -298,12 +304,12 @@ func (n *Network) dial(address string, l *link) error {
 }
 
 // endIfIdle holds the network's lock, so that no call begins on the link meanwhile.
-func (n *Network) endIfIdle(l *link, seen uint64) (last uint64) {
+func (n *Network) endIfIdle(l *link, seen uint64, idle time.Duration) (last uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.last == seen && len(l.waiting) == 0 {
+	if l.last == seen && len(l.waiting) == 0 && (len(n.links) > fewLinks || idle >= fewIdleAfter) {
 		l.end(errClosed)
 	}
 	return l.last

@@ -393,3 +393,20 @@ func TestACallToOneselfFailsOnceItsContextHasEnded(t *testing.T) {
 		t.Errorf("the call gave %v", err)
 	}
 }
+
+func TestIdleConnectionsEndSoonerAmongMany(t *testing.T) {
+	for _, c := range []struct {
+		links int
+		idle  time.Duration
+		ends  bool
+	}{{fewLinks, idleAfter, false}, {fewLinks, fewIdleAfter, true}, {fewLinks + 1, idleAfter, true}} {
+		n, l := New(), &link{}
+		l.ctx, l.end = context.WithCancelCause(t.Context())
+		for i := range c.links {
+			n.links[peer{address: fmt.Sprint(i)}] = l
+		}
+		if n.endIfIdle(l, 0, c.idle); (l.ctx.Err() != nil) != c.ends {
+			t.Errorf("%+v: %v", c, l.ctx.Err())
+		}
+	}
+}
