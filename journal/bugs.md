@@ -615,3 +615,12 @@ judged as a delay. They touch only a new fault and a new call.
 **Fix.** (`replica/limp.go`) Each second or two a batch is padded to 10 KiB, so the first kind falls silent. A member whose ticks keep coming
 late says so, hands its groups to one that does not, and is not given them back meanwhile. Our first measure, late for longer than
 the tick itself, missed an idle member that was held up 99% of the time.
+
+## A slow write was started afresh until it was too late
+
+**Symptom.** While 10,000 clients were starting, four closes took 5.1 to 5.4 s, on machines whose cores were all busy.
+**Cause.** As far as the records show: each had to dial three stores, ran out of patience, and began again with three others.
+**Fix.** A small write also [goes on where it was](the-whole-farm.md#the-third-round). Test:
+`TestASmallWriteToSlowStoresIsNotStartedAfreshAgainAndAgain`. The first form of that lost three sessions in 10,000 starts:
+an attempt that won between two lines of the loop ended the write with an error. The winner is now looked for once, after
+any error. No test can place a goroutine there; the farm found it.

@@ -237,9 +237,10 @@ func (t *turns[K]) enter(ctx context.Context, key K) (leave func(), err error) {
 	}
 }
 
-// crowded reports whether others wait behind the caller whose turn it is.
+// crowded reports whether callers wait in line.
 func (t *turns[K]) crowded(key K) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.lines[key].callers > 1
+	l := t.lines[key]
+	return l != nil && l.callers > cap(l.turn)
 }

@@ -119,6 +119,7 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 	at := realm.Position(request.Snapshot)
 	reply.Position, err = l.readInTurn(ctx, request.Place.GetDir(), request.Snapshot, func(r records.Reader) (err error) {
 		s := scopeOf(ctx, r)
+		reply.Crowded = l.readers.crowded(request.Place.GetDir())
 		reply.Entry, err = s.lookup(request.Place, at)
 		if ino := realm.Ino(reply.Entry.GetIno()); ino.Shard() == l.machine.id {
 			if reply.Inode, err = s.stat(0, ino, nil, at); err != nil {
@@ -137,6 +138,7 @@ func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.S
 	reply = &pb.StatReply{}
 	ino, at := realm.Ino(request.Ino), realm.Position(request.Snapshot)
 	reply.Position, err = l.readInTurn(ctx, request.Ino, request.Snapshot, func(r records.Reader) (err error) {
+		reply.Crowded = l.readers.crowded(request.Ino)
 		if reply.Inode, err = scopeOf(ctx, r).stat(request.Header.Session, ino, request.Trail, at); err != nil {
 			return err
 		}

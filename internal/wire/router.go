@@ -34,7 +34,9 @@ type Router struct {
 
 	mu       sync.Mutex
 	troubles map[realm.Shard]trouble
-	crowd    time.Duration // The least gap between probes.
+	crowd    time.Duration             // The least gap between probes.
+	crowded  map[realm.Shard]time.Time // Until when reads are gathered,
+	seed     uint                      // and by which member.
 	routes   map[realm.Shard]*route
 	contacts map[string]contact
 	attempts map[uint64]*attempt // By number: the order of addresses would differ when a simulation is replayed.
@@ -59,7 +61,7 @@ func (r *route) hop() string { return cmp.Or(r.via, r.address) }
 func NewRouter(node *Node, seeds []string, known *pb.Cluster) *Router {
 	r := &Router{
 		Node: node, seeds: seeds, troubles: map[realm.Shard]trouble{}, routes: map[realm.Shard]*route{},
-		contacts: map[string]contact{}, attempts: map[uint64]*attempt{},
+		contacts: map[string]contact{}, attempts: map[uint64]*attempt{}, crowded: map[realm.Shard]time.Time{}, seed: rand.Uint(),
 	}
 	r.roster.Store(known)
 	r.revoke(known)
@@ -157,6 +159,11 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 	if err := r.Find(ctx, group); err != nil {
 		return nil, err
 	}
+	if gatherable(m.ID) {
+		if reply, final, err := m.askGathered(ctx, r, group, build()); final {
+			return reply, err
+		}
+	}
 	ctx, cancel := context.WithCancel(ctx) // Ends the searches.
 	defer cancel()
 	for backoff, tries := (Backoff{}), 0; ; tries++ {
@@ -164,6 +171,7 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 		reply, err := m.Call(a.ctx, r.through(a.route.via), a.route.address, build())
 		final := err == nil || !Passing(err)
 		if r.end(a, final); final {
+			r.noteCrowd(group, reply)
 			return reply, err
 		}
 		// The first failure is most often a wrong guess at the leader.

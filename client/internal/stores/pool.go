@@ -39,12 +39,13 @@ const (
 type Pool struct {
 	StagedObjects, StagedBytes, Moved, FetchedBytes, Hedged atomic.Uint64
 
-	ctx     context.Context
-	node    *wire.Node
-	refresh func()
-	calls   sync.WaitGroup
-	seed    uint64
-	current atomic.Pointer[view]
+	ctx       context.Context
+	node      *wire.Node
+	refresh   func()
+	launching func() time.Duration
+	calls     sync.WaitGroup
+	seed      uint64
+	current   atomic.Pointer[view]
 
 	mu        sync.Mutex
 	suspects  map[uint32]time.Time // Until when.
@@ -68,10 +69,10 @@ type view struct {
 }
 
 // NewPool returns a pool whose calls end with the context. It calls refresh,
-// which must not wait, when it would like a newer map.
-func NewPool(ctx context.Context, node *wire.Node, refresh func()) *Pool {
+// which must not wait, when it would like a newer map. For launching, see wire.Router.
+func NewPool(ctx context.Context, node *wire.Node, refresh func(), launching func() time.Duration) *Pool {
 	p := &Pool{
-		ctx: ctx, node: node, refresh: refresh, seed: rand.Uint64(),
+		ctx: ctx, node: node, launching: launching, refresh: refresh, seed: rand.Uint64(),
 		suspects: map[uint32]time.Time{}, late: map[uint32]time.Time{}, behind: map[uint32]int{},
 	}
 	p.current.Store(&view{Map: &placement.Map{}})
@@ -124,6 +125,9 @@ func (p *Pool) publish(next *view) {
 
 // scatter maps a number to one that looks random, and differs between clients.
 func (p *Pool) scatter(n uint64) uint64 { return rand.NewPCG(p.seed, n).Uint64() }
+
+// manyGroups reports whether there are too many stores to keep a connection to each.
+func (v *view) manyGroups() bool { return len(v.ranked) > 2*favourites }
 
 func (v *view) hasRoom(group *pb.Group) bool {
 	return !slices.ContainsFunc(group.GetMembers(), func(id uint32) bool {
@@ -192,7 +196,7 @@ func (p *Pool) choose(v *view, base *pb.Group, needsBase bool, bytes int) *pb.Gr
 	if len(candidates) == 0 || base != nil && own >= best && own != broken {
 		return base
 	}
-	if best < healthy || len(v.ranked) <= 2*favourites {
+	if best < healthy || !v.manyGroups() {
 		bytes = turnBytes
 	}
 	p.turn += min(max(bytes, minTurnCost), turnBytes)

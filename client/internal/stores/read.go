@@ -56,7 +56,8 @@ func (p *Pool) Read(ctx context.Context, version *pb.Version, offset, length, le
 	defer cancel()
 	request := &pb.ReadRequest{Version: version, Offset: uint32(offset), Length: uint32(length)}
 	answers := make(chan answer, len(sources))
-	delay := minHedge + 4*p.typical(&p.readTime)
+	// In a launch all three are busy, and asking them all would triple their work.
+	delay := max(minHedge+4*p.typical(&p.readTime), p.launching())
 	hedge := time.NewTimer(delay)
 	defer hedge.Stop()
 
@@ -108,13 +109,17 @@ func (p *Pool) readFrom(ctx context.Context, v *view, store uint32, request *pb.
 }
 
 // sources lists whom to ask for a version, in order. Clients start at different
-// members, so that a hot asset loads all three.
+// members, so that a hot asset loads all three. Among many groups each keeps to one
+// member, so that a group's assets cost it one connection.
 func (p *Pool) sources(v *view, version *pb.Version) []uint32 {
 	group := v.Group(version.GetGroup())
 	members := group.GetMembers()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now, start := time.Now(), p.scatter(version.GetNumber())>>1
+	if v.manyGroups() {
+		start = p.scatter(^uint64(group.GetId())) >> 1
+	}
 	var working, doubtful []uint32
 	for i := range uint64(len(members)) {
 		if store := members[(start+i)%uint64(len(members))]; p.working(v, store, now) {

@@ -93,16 +93,30 @@ func (s *Staged) Record() *pb.Staged {
 // a store refuses the write, the base is gone, or there has been no
 // room for RoomPatience.
 func (p *Pool) Stage(ctx context.Context, numbers *Numbers, w Write) (*Staged, error) {
+	var r race
+	defer r.end()
+	staged, err := p.persist(ctx, numbers, w, &r)
+	// A winner ends the later attempts, with whatever error they had come to.
+	if late := r.winner.Load(); err != nil && late != nil {
+		return late, nil
+	}
+	return staged, err
+}
+
+func (p *Pool) persist(ctx context.Context, numbers *Numbers, w Write, r *race) (*Staged, error) {
 	patience := minPatience + 4*p.typical(&p.writeTime)
 	var backoff wire.Backoff
 	var absence Absence
 	var shortage shortage
 	for first := true; ; first = false {
-		staged, err := p.attempt(ctx, numbers, &w, patience)
+		out, err := p.attempt(ctx, numbers, &w, patience)
+		if out != nil && out.lingers {
+			ctx = r.enter(ctx, out)
+		}
 		switch {
 		case err == nil:
-			staged.Abandoned = !first || w.Earlier != nil
-			return staged, nil
+			out.staged.Abandoned = !first || w.Earlier != nil
+			return out.staged, nil
 		case ctx.Err() != nil, final(err), absence.Lasts(err):
 			return nil, err
 		case shortage.lasts(err):
@@ -145,7 +159,7 @@ func final(err error) bool {
 
 // attempt chooses a group and sends the write there. If it has to read the base,
 // it leaves the result in w for later attempts.
-func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience time.Duration) (*Staged, error) {
+func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience time.Duration) (*sending, error) {
 	v := p.current.Load()
 	plan := *w
 	if w.Earlier != nil {
@@ -175,7 +189,7 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience
 		ended:  make(map[uint32]chan struct{}, placement.Replicas),
 	}
 	out := &sending{pool: p, staged: staged, earlier: plan.Earlier, request: request, bulk: bulk, bytes: plan.Extents.Bytes()}
-	return staged, out.run(ctx, v, group, patience)
+	return out, out.run(ctx, v, group, patience)
 }
 
 // probe fails unless enough of the stores can be reached to deserve such patience.
@@ -255,6 +269,13 @@ type sending struct {
 	bulk    [][]byte
 	bytes   int
 	head    headStart
+
+	started time.Time
+	cancel  context.CancelFunc // Ends the calls.
+	answers chan answer
+	silent  []uint32 // Who has yet to answer.
+	acks    int
+	lingers bool // It has run out of patience, and its calls go on: see race.
 }
 
 type answer struct {
@@ -264,9 +285,9 @@ type answer struct {
 }
 
 func (s *sending) run(ctx context.Context, v *view, group *pb.Group, patience time.Duration) error {
-	p, started := s.pool, time.Now()
+	p := s.pool
 	calls, cancel := context.WithCancel(p.ctx)
-	answers := make(chan answer, len(group.Members))
+	s.started, s.cancel, s.answers, s.silent = time.Now(), cancel, make(chan answer, len(group.Members)), slices.Clone(group.Members)
 	for _, store := range group.Members {
 		s.staged.ended[store] = make(chan struct{})
 	}
@@ -276,17 +297,26 @@ func (s *sending) run(ctx context.Context, v *view, group *pb.Group, patience ti
 	for _, store := range group.Members {
 		p.calls.Go(func() {
 			defer close(s.staged.ended[store])
-			answers <- answer{store: store, err: s.call(calls, store, v.Store(store).GetAddress())}
+			s.answers <- answer{store: store, err: s.call(calls, store, v.Store(store).GetAddress())}
 		})
 	}
-	silent, err := s.quorum(ctx, slices.Clone(group.Members), answers, patience)
-	if err != nil || len(silent) == 0 {
-		cancel()
+	err := s.quorum(ctx, patience)
+	if s.lingers = errors.Is(err, errStuck) && s.bytes <= maxRaceBytes; s.lingers {
+		return err
+	}
+	return s.conclude(err)
+}
+
+// conclude takes the outcome of quorum.
+func (s *sending) conclude(err error) error {
+	p := s.pool
+	if err != nil || len(s.silent) == 0 {
+		s.cancel()
 	} else {
-		p.finishLater(silent[0], max(s.bytes, minBehindCost), answers, cancel)
+		p.finishLater(s.silent[0], max(s.bytes, minBehindCost), s.answers, s.cancel)
 	}
 	if err == nil {
-		p.observe(&p.writeTime, time.Since(started))
+		p.observe(&p.writeTime, time.Since(s.started))
 		p.StagedObjects.Add(1)
 		p.StagedBytes.Add(uint64(s.bytes))
 	}
@@ -331,33 +361,33 @@ func (s *sending) call(ctx context.Context, store uint32, address string) error 
 	return err
 }
 
-// quorum waits for enough acknowledgements, and returns who has yet to answer.
-func (s *sending) quorum(ctx context.Context, silent []uint32, answers <-chan answer, patience time.Duration) ([]uint32, error) {
+// quorum waits for enough acknowledgements.
+func (s *sending) quorum(ctx context.Context, patience time.Duration) error {
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	failure := errStuck
-	for acks := 0; acks < placement.Quorum; {
-		if acks+len(silent) < placement.Quorum {
-			return nil, failure
+	for s.acks < placement.Quorum {
+		if s.acks+len(s.silent) < placement.Quorum {
+			return failure
 		}
 		select {
-		case a := <-answers:
-			silent = slices.DeleteFunc(silent, func(store uint32) bool { return store == a.store })
+		case a := <-s.answers:
+			s.silent = slices.DeleteFunc(s.silent, func(store uint32) bool { return store == a.store })
 			if a.err == nil {
-				acks++
+				s.acks++
 			} else if s.head.end(); !wire.Is(failure, pb.Failure_NO_SPACE) || final(a.err) {
 				failure = a.err
 			}
 		case <-timer.C:
-			for _, store := range silent {
+			for _, store := range s.silent {
 				s.pool.judge(store, false)
 			}
-			return nil, errStuck
+			return errStuck
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return ctx.Err()
 		}
 	}
-	return silent, nil
+	return nil
 }
 
 // finishLater lets the last store go on receiving, if the budget allows.

@@ -145,3 +145,84 @@ func TestOneBrokenLinkToALeaderFencesNobody(t *testing.T) {
 		}
 	})
 }
+
+func TestASmallWriteToSlowStoresIsNotStartedAfreshAgainAndAgain(t *testing.T) {
+	directed(t, Options{Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
+		const slowness = 1700 * time.Millisecond
+		fs := c.Connect("render").FS()
+		c.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+			if call.Request.Method == wire.Write.ID {
+				held := make(chan struct{})
+				time.AfterFunc(slowness, func() { close(held) })
+				fate.HoldRequest = held
+			}
+			return fate
+		})
+		began := time.Now()
+		must(fs.WriteFile(ctx, "frame", []byte("take 1")))
+		if took := time.Since(began); took > slowness+200*time.Millisecond {
+			t.Errorf("the save took %v", took)
+		}
+		if data, err := c.Connect("review").FS().ReadFile(ctx, "frame"); err != nil || string(data) != "take 1" {
+			t.Errorf("read %q, %v", data, err)
+		}
+		must(Await(ctx, c.Tidy))
+	})
+}
+
+// launch has a crowd open one asset twice at once, and returns what each read the second time.
+func launch(ctx context.Context, readers []*client.Client, between func()) (read []string) {
+	read = make([]string, len(readers)*400) // More than may read at once, so that each is told.
+	for _, step := range []func(){between, func() {}} {
+		var opens sync.WaitGroup
+		for i := range read {
+			opens.Go(func() {
+				data, err := readers[i%len(readers)].FS().ReadFile(ctx, "asset")
+				read[i] = fmt.Sprint(string(data), " ", err)
+			})
+		}
+		opens.Wait()
+		step()
+	}
+	return slices.Compact(read)
+}
+
+func TestTheCrewGathersALaunchAndItSeesTheLatestClose(t *testing.T) {
+	directed(t, Options{Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
+		writer := c.Connect("artist").FS()
+		must(writer.WriteFile(ctx, "asset", []byte("old")))
+		var readers []*client.Client
+		for i := range 2 {
+			readers = append(readers, c.Connect(fmt.Sprint("render", i)))
+		}
+		var direct, batches atomic.Int32
+		read := launch(ctx, readers, func() {
+			must(writer.WriteFile(ctx, "asset", []byte("newer")))
+			c.Net.SetHook(func(call simnet.Call) simnet.Fate {
+				switch call.Request.Method {
+				case wire.Lookup.ID, wire.Stat.ID:
+					direct.Add(1)
+				case wire.Gathered.ID:
+					batches.Add(1)
+				}
+				return simnet.Fate{}
+			})
+		})
+		if !slices.Equal(read, []string{"newer <nil>"}) || direct.Load() > 0 || batches.Load() > 100 {
+			t.Errorf("800 opens took %d calls and %d batches, and read %q", direct.Load(), batches.Load(), read)
+		}
+		// Whichever member stops, readers go round it.
+		for _, meta := range c.Metas {
+			soon, cancel := context.WithTimeout(ctx, 4*time.Second)
+			read := launch(soon, readers, func() {
+				must(writer.WriteFile(ctx, "asset", []byte(meta.Name)))
+				c.Net.Pause(meta.Name)
+			})
+			cancel()
+			c.Net.Resume(meta.Name)
+			if must(Await(ctx, c.Healthy)); !slices.Equal(read, []string{meta.Name + " <nil>"}) {
+				t.Errorf("with %s paused they read %q", meta.Name, read)
+			}
+		}
+	})
+}

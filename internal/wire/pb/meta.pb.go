@@ -2204,7 +2204,8 @@ type Relayed struct {
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Method        uint32                 `protobuf:"varint,2,opt,name=method,proto3" json:"method,omitempty"`
 	Message       []byte                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	Caller        *Holder                `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"` // Set on the second leg, and believed only from a server.
+	Caller        *Holder                `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`    // Set on the second leg, and believed only from a server.
+	Subject       uint64                 `protobuf:"varint,5,opt,name=subject,proto3" json:"subject,omitempty"` // Of a read that is gathered: the inode. It only picks the line to wait in.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2267,6 +2268,154 @@ func (x *Relayed) GetCaller() *Holder {
 	return nil
 }
 
+func (x *Relayed) GetSubject() uint64 {
+	if x != nil {
+		return x.Subject
+	}
+	return 0
+}
+
+// Batch is reads that a member of a crew has gathered for a crowded leader.
+type Batch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*Relayed             `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch) Reset() {
+	*x = Batch{}
+	mi := &file_meta_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch) ProtoMessage() {}
+
+func (x *Batch) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
+func (*Batch) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Batch) GetCalls() []*Relayed {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type Answer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Failed        bool                   `protobuf:"varint,1,opt,name=failed,proto3" json:"failed,omitempty"` // The message is a Failure.
+	Message       []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answer) Reset() {
+	*x = Answer{}
+	mi := &file_meta_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answer) ProtoMessage() {}
+
+func (x *Answer) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answer.ProtoReflect.Descriptor instead.
+func (*Answer) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Answer) GetFailed() bool {
+	if x != nil {
+		return x.Failed
+	}
+	return false
+}
+
+func (x *Answer) GetMessage() []byte {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+type Answers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answers       []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"` // To the first calls of a Batch, in their order.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answers) Reset() {
+	*x = Answers{}
+	mi := &file_meta_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answers) ProtoMessage() {}
+
+func (x *Answers) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answers.ProtoReflect.Descriptor instead.
+func (*Answers) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Answers) GetAnswers() []*Answer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
 type Decision_Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
@@ -2278,7 +2427,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2439,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2486,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2498,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2539,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2551,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2600,7 @@ type Part_LinkEdit struct {
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2612,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2666,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2678,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2718,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2730,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2770,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2782,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2824,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2836,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2890,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2902,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2941,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2953,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2836,7 +2985,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +2997,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2883,7 +3032,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +3044,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,12 +3291,20 @@ const file_meta_proto_rawDesc = "" +
 	"\aRemains\x12$\n" +
 	"\x05inode\x18\x01 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12\x1f\n" +
 	"\vnext_object\x18\x02 \x01(\x04R\n" +
-	"nextObject\"~\n" +
+	"nextObject\"\x98\x01\n" +
 	"\aRelayed\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\rR\x06method\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessage\x12'\n" +
-	"\x06caller\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06callerB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x06caller\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06caller\x12\x18\n" +
+	"\asubject\x18\x05 \x01(\x04R\asubject\"/\n" +
+	"\x05Batch\x12&\n" +
+	"\x05calls\x18\x01 \x03(\v2\x10.realmfs.RelayedR\x05calls\":\n" +
+	"\x06Answer\x12\x16\n" +
+	"\x06failed\x18\x01 \x01(\bR\x06failed\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\"4\n" +
+	"\aAnswers\x12)\n" +
+	"\aanswers\x18\x01 \x03(\v2\x0f.realmfs.AnswerR\aanswersB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_meta_proto_rawDescOnce sync.Once
@@ -3161,7 +3318,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 	return file_meta_proto_rawDescData
 }
 
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_meta_proto_goTypes = []any{
 	(*Event)(nil),                          // 0: realmfs.Event
 	(*Restoring)(nil),                      // 1: realmfs.Restoring
@@ -3188,126 +3345,131 @@ var file_meta_proto_goTypes = []any{
 	(*Locks)(nil),                          // 22: realmfs.Locks
 	(*Remains)(nil),                        // 23: realmfs.Remains
 	(*Relayed)(nil),                        // 24: realmfs.Relayed
-	(*Decision_Move)(nil),                  // 25: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 26: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 27: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 28: realmfs.Part.LinkEdit
-	(*Seed_Mark)(nil),                      // 29: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 30: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 31: realmfs.TimelineCommand.Replan
-	(*ShardCommand_Acquire)(nil),           // 32: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 33: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 34: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 35: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Delivered_Stretch)(nil), // 36: realmfs.ShardCommand.Delivered.Stretch
-	(*Snapshot)(nil),                       // 37: realmfs.Snapshot
-	(*Empty)(nil),                          // 38: realmfs.Empty
-	(*MapChange)(nil),                      // 39: realmfs.MapChange
-	(*Quota)(nil),                          // 40: realmfs.Quota
-	(*Restore)(nil),                        // 41: realmfs.Restore
-	(*Inode)(nil),                          // 42: realmfs.Inode
-	(*Changes)(nil),                        // 43: realmfs.Changes
-	(*Header)(nil),                         // 44: realmfs.Header
-	(*Holder)(nil),                         // 45: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 46: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 47: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 48: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 49: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 50: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 51: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 52: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 53: realmfs.KeepRequest
-	(*Chore)(nil),                          // 54: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 55: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 56: realmfs.Cluster
-	(*Session)(nil),                        // 57: realmfs.Session
-	(*Schedule)(nil),                       // 58: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 59: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 60: realmfs.EditsRequest
-	(*Mark)(nil),                           // 61: realmfs.Mark
-	(*Outcome)(nil),                        // 62: realmfs.Outcome
-	(*Claims)(nil),                         // 63: realmfs.Claims
-	(*Lock)(nil),                           // 64: realmfs.Lock
-	(*Entry)(nil),                          // 65: realmfs.Entry
+	(*Batch)(nil),                          // 25: realmfs.Batch
+	(*Answer)(nil),                         // 26: realmfs.Answer
+	(*Answers)(nil),                        // 27: realmfs.Answers
+	(*Decision_Move)(nil),                  // 28: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 29: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 30: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 31: realmfs.Part.LinkEdit
+	(*Seed_Mark)(nil),                      // 32: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 33: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 34: realmfs.TimelineCommand.Replan
+	(*ShardCommand_Acquire)(nil),           // 35: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 36: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 37: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 38: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Delivered_Stretch)(nil), // 39: realmfs.ShardCommand.Delivered.Stretch
+	(*Snapshot)(nil),                       // 40: realmfs.Snapshot
+	(*Empty)(nil),                          // 41: realmfs.Empty
+	(*MapChange)(nil),                      // 42: realmfs.MapChange
+	(*Quota)(nil),                          // 43: realmfs.Quota
+	(*Restore)(nil),                        // 44: realmfs.Restore
+	(*Inode)(nil),                          // 45: realmfs.Inode
+	(*Changes)(nil),                        // 46: realmfs.Changes
+	(*Header)(nil),                         // 47: realmfs.Header
+	(*Holder)(nil),                         // 48: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 49: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 50: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 51: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 52: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 53: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 54: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 55: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 56: realmfs.KeepRequest
+	(*Chore)(nil),                          // 57: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 58: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 59: realmfs.Cluster
+	(*Session)(nil),                        // 60: realmfs.Session
+	(*Schedule)(nil),                       // 61: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 62: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 63: realmfs.EditsRequest
+	(*Mark)(nil),                           // 64: realmfs.Mark
+	(*Outcome)(nil),                        // 65: realmfs.Outcome
+	(*Claims)(nil),                         // 66: realmfs.Claims
+	(*Lock)(nil),                           // 67: realmfs.Lock
+	(*Entry)(nil),                          // 68: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	37, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	38, // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	40, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	41, // 1: realmfs.Event.opened:type_name -> realmfs.Empty
 	3,  // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	39, // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	42, // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	1,  // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	40, // 5: realmfs.Event.quota:type_name -> realmfs.Quota
-	37, // 6: realmfs.Event.held:type_name -> realmfs.Snapshot
-	41, // 7: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	25, // 8: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	43, // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	40, // 6: realmfs.Event.held:type_name -> realmfs.Snapshot
+	44, // 7: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	28, // 8: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
 	2,  // 9: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	25, // 10: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	42, // 11: realmfs.Decision.made:type_name -> realmfs.Inode
-	26, // 12: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	27, // 13: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	28, // 14: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	43, // 15: realmfs.Part.changes:type_name -> realmfs.Changes
+	28, // 10: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	45, // 11: realmfs.Decision.made:type_name -> realmfs.Inode
+	29, // 12: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	30, // 13: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	31, // 14: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	46, // 15: realmfs.Part.changes:type_name -> realmfs.Changes
 	2,  // 16: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	4,  // 17: realmfs.Prepared.part:type_name -> realmfs.Part
-	44, // 18: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	47, // 18: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	5,  // 19: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	29, // 20: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	32, // 20: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
 	0,  // 21: realmfs.Events.events:type_name -> realmfs.Event
 	10, // 22: realmfs.Events.seed:type_name -> realmfs.Seed
-	29, // 23: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	29, // 24: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	25, // 25: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	37, // 26: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	30, // 27: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	39, // 28: realmfs.Seed.map:type_name -> realmfs.MapChange
-	40, // 29: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	44, // 30: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	45, // 31: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	46, // 32: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	47, // 33: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	48, // 34: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	49, // 35: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	32, // 23: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	32, // 24: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	28, // 25: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	40, // 26: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	33, // 27: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	42, // 28: realmfs.Seed.map:type_name -> realmfs.MapChange
+	43, // 29: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	47, // 30: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	48, // 31: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	49, // 32: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	50, // 33: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	51, // 34: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	52, // 35: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	3,  // 36: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	50, // 37: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	31, // 38: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	51, // 39: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	52, // 40: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	53, // 41: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	54, // 42: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	55, // 43: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	56, // 44: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	57, // 45: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	53, // 37: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	34, // 38: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	54, // 39: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	55, // 40: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	56, // 41: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	57, // 42: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	58, // 43: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	59, // 44: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	60, // 45: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	2,  // 46: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	37, // 47: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	40, // 47: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	11, // 48: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	58, // 49: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	45, // 50: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	61, // 49: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	48, // 50: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
 	9,  // 51: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	59, // 52: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	62, // 52: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	5,  // 53: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	32, // 54: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	34, // 55: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	35, // 56: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	60, // 57: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	61, // 58: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	29, // 59: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	62, // 60: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	35, // 54: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	37, // 55: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	38, // 56: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	63, // 57: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	64, // 58: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	32, // 59: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	65, // 60: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
 	11, // 61: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
 	2,  // 62: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	63, // 63: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	64, // 64: realmfs.Locks.locks:type_name -> realmfs.Lock
-	42, // 65: realmfs.Remains.inode:type_name -> realmfs.Inode
-	45, // 66: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	65, // 67: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	2,  // 68: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	39, // 69: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	33, // 70: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	36, // 71: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	66, // 63: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	67, // 64: realmfs.Locks.locks:type_name -> realmfs.Lock
+	45, // 65: realmfs.Remains.inode:type_name -> realmfs.Inode
+	48, // 66: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	24, // 67: realmfs.Batch.calls:type_name -> realmfs.Relayed
+	26, // 68: realmfs.Answers.answers:type_name -> realmfs.Answer
+	68, // 69: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	2,  // 70: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	42, // 71: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	36, // 72: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	39, // 73: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3365,7 +3527,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

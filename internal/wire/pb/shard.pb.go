@@ -278,6 +278,7 @@ type LookupReply struct {
 	Entry         *Entry                 `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"` // Unset if there is no such name.
 	Inode         *Inode                 `protobuf:"bytes,3,opt,name=inode,proto3" json:"inode,omitempty"` // Unset if it lives on another shard.
 	Objects       []*Object              `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`
+	Crowded       bool                   `protobuf:"varint,5,opt,name=crowded,proto3" json:"crowded,omitempty"` // Readers wait in line: go through the rest of the crew for a while.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +339,13 @@ func (x *LookupReply) GetObjects() []*Object {
 		return x.Objects
 	}
 	return nil
+}
+
+func (x *LookupReply) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 // An inode that is gone is refused with ESTALE.
@@ -430,6 +438,7 @@ type StatReply struct {
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Inode         *Inode                 `protobuf:"bytes,2,opt,name=inode,proto3" json:"inode,omitempty"`
 	Objects       []*Object              `protobuf:"bytes,3,rep,name=objects,proto3" json:"objects,omitempty"`
+	Crowded       bool                   `protobuf:"varint,4,opt,name=crowded,proto3" json:"crowded,omitempty"` // As in LookupReply.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +492,13 @@ func (x *StatReply) GetObjects() []*Object {
 		return x.Objects
 	}
 	return nil
+}
+
+func (x *StatReply) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
 }
 
 type ListRequest struct {
@@ -3201,23 +3217,25 @@ const file_shard_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12$\n" +
 	"\x05place\x18\x03 \x01(\v2\x0e.realmfs.PlaceR\x05place\x12\x18\n" +
-	"\aobjects\x18\x04 \x01(\rR\aobjects\"\xa0\x01\n" +
+	"\aobjects\x18\x04 \x01(\rR\aobjects\"\xba\x01\n" +
 	"\vLookupReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x05entry\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x05entry\x12$\n" +
 	"\x05inode\x18\x03 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12)\n" +
-	"\aobjects\x18\x04 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\xc6\x01\n" +
+	"\aobjects\x18\x04 \x03(\v2\x0f.realmfs.ObjectR\aobjects\x12\x18\n" +
+	"\acrowded\x18\x05 \x01(\bR\acrowded\"\xc6\x01\n" +
 	"\vStatRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12!\n" +
 	"\ffirst_object\x18\x04 \x01(\x04R\vfirstObject\x12\x18\n" +
 	"\aobjects\x18\x05 \x01(\rR\aobjects\x12#\n" +
-	"\x05trail\x18\x06 \x03(\v2\r.realmfs.EdgeR\x05trail\"x\n" +
+	"\x05trail\x18\x06 \x03(\v2\r.realmfs.EdgeR\x05trail\"\x92\x01\n" +
 	"\tStatReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12)\n" +
-	"\aobjects\x18\x03 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\xcd\x01\n" +
+	"\aobjects\x18\x03 \x03(\v2\x0f.realmfs.ObjectR\aobjects\x12\x18\n" +
+	"\acrowded\x18\x04 \x01(\bR\acrowded\"\xcd\x01\n" +
 	"\vListRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
