@@ -107,6 +107,7 @@ func benchLoadFlags(c *bench.Config) *pflag.FlagSet {
 	f.Float64Var(&c.Snapshots, "snapshots", c.Snapshots, "snapshots made, reviewed and deleted a second")
 	f.Float64Var(&c.Publishes, "publishes", c.Publishes, "directories moved between shots a second")
 	f.IntVar(&c.Retain, "retain", c.Retain, "snapshots that stay live")
+	f.IntVar(&c.Review, "review", c.Review, "frames read from a snapshot when it is new, and again before it is deleted")
 	f.IntVar(&c.Shots, "shots", c.Shots, "directories that are saved into, with Zipf traffic")
 	f.IntVar(&c.Frames, "frames", c.Frames, "frames in a shot: a new one deletes the oldest (0: none at first, and none deleted)")
 	f.IntVar(&c.Held, "held", c.Held, "files held open for patches")

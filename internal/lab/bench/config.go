@@ -38,7 +38,8 @@ type Config struct {
 	Reads     float64 `json:"reads_per_second"`
 	Snapshots float64 `json:"snapshots_per_second"`
 	Publishes float64 `json:"publishes_per_second"`
-	Retain    int     `json:"retain"` // Snapshots that stay live before the oldest is deleted.
+	Retain    int     `json:"retain"`        // Snapshots that stay live before the oldest is deleted.
+	Review    int     `json:"review_frames"` // Frames that a supervisor reads in each look at a snapshot.
 
 	Shots  int `json:"shots"`
 	Frames int `json:"frames"` // In each shot at the start. Each new one then retires the oldest.
@@ -63,7 +64,7 @@ func mainJob() Config {
 		Scenario: "main", Seed: 1, Duration: 30 * time.Second, Warmup: 2 * time.Second,
 		Rate: 70, Workers: 64, Size: 1 << 20, Chunk: 256 << 10,
 		Mix:   Mix{wayNew: 40, wayRename: 25, wayRewrite: 20, wayPatch: 15},
-		Reads: 200, Snapshots: 3, Publishes: 1, Retain: 12,
+		Reads: 200, Snapshots: 3, Publishes: 1, Retain: 12, Review: 2,
 		Shots: 8, Frames: 16, Held: 48, Assets: 64, Rounds: 1,
 	}
 }
@@ -73,7 +74,7 @@ func (c Config) validate() error {
 	case c.Duration <= 0 || c.Workers < 1 || c.Shots < 1 || c.Rounds < 1 || c.Size < 1 || c.Chunk < blockSize:
 		return errors.New("--duration, --workers, --shots, --rounds and --size must be positive, and --chunk at least 4KiB")
 	case !(min(c.Rate, c.Reads, c.Snapshots, c.Publishes) >= 0),
-		min(c.Retain, c.Frames, c.Held, c.Assets, c.Count, c.Group) < 0, min(c.Warmup, c.Series) < 0:
+		min(c.Retain, c.Review, c.Frames, c.Held, c.Assets, c.Count, c.Group) < 0, min(c.Warmup, c.Series) < 0:
 		return errors.New("rates, counts and times cannot be negative")
 	case !(c.Library >= 0 && c.Library < 1):
 		return errors.New("--library must be at least 0, and under 1")

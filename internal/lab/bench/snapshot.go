@@ -8,9 +8,6 @@ import (
 	"sync"
 )
 
-// reviewFrames is how many frames a supervisor opens in each look at a snapshot.
-const reviewFrames = 2
-
 type snapshot struct {
 	shot *shot
 	path string
@@ -98,7 +95,7 @@ func (w *worker) review(s *snapshot, listName, readName string) error {
 		}
 	}
 	slices.SortFunc(frames, func(a, b *file) int { return int(distance[a] - distance[b]) })
-	for _, f := range frames[:min(len(frames), reviewFrames)] {
+	for _, f := range frames[:min(len(frames), w.config.Review)] {
 		err = errors.Join(err, w.read(client, f, s, readName))
 	}
 	return err
