@@ -61,7 +61,9 @@ type Machine struct {
 	id   realm.Shard
 	keys keys
 
-	commits atomic.Uint64 // Applied since the process started.
+	// The node's other shards read these two, to pace their trimming.
+	commits  atomic.Uint64 // Applied since the process started.
+	trimming atomic.Bool
 
 	records  *records.Records
 	totals   *pb.ShardTotals
@@ -181,6 +183,7 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 
 func (u *update) finish() {
 	u.Finish()
+	u.trimming.Store(u.NeedsTrim())
 	u.queueNotices()
 	kv.Put(u.state, u.keys.totals, u.totals)
 }

@@ -21,7 +21,7 @@ type Service struct {
 	group   *replica.Group
 	router  *wire.Router
 	outage  func() bool
-	commits func() uint64 // How many all of this node's shards have applied.
+	load    func() nodeLoad
 	log     *slog.Logger
 	leader  atomic.Pointer[leader]
 }
@@ -36,17 +36,10 @@ type Dispatcher struct {
 
 // Attach serves a shard from now on.
 func (d *Dispatcher) Attach(group *replica.Group) *Machine {
-	s := &Service{machine: NewMachine(group.ID()), group: group, router: d.router, outage: d.outage, commits: d.commits, log: d.log.With("shard", group.ID())}
+	s := &Service{machine: NewMachine(group.ID()), group: group, router: d.router, outage: d.outage, load: d.load, log: d.log.With("shard", group.ID())}
 	group.OnLead(s.lead)
 	d.shards.Store(group.ID(), s)
 	return s.machine
-}
-
-func (d *Dispatcher) commits() (sum uint64) {
-	for _, s := range d.shards.Range {
-		sum += s.(*Service).machine.commits.Load()
-	}
-	return sum
 }
 
 // Serve makes the router's node answer calls to shards. While outage reports that

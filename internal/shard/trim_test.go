@@ -208,9 +208,12 @@ func TestTrimmingYieldsToClientsUnlessItWouldFallBehind(t *testing.T) {
 		} {
 			time.Sleep(step.wait)
 			commits, kept = commits+step.commits, kept+step.kept
-			if records, rest := pace.next(commits, kept); records != step.records || rest != step.rest {
+			if records, rest := pace.next(nodeLoad{commits, 1}, kept); records != step.records || rest != step.rest {
 				t.Errorf("%s: %d records and a rest of %d, want %d and %d", step.name, records, rest, step.records, step.rest)
 			}
+		}
+		if _, rest := pace.next(nodeLoad{commits + 1, 3}, kept); rest != 3*trimRest {
+			t.Errorf("three shards of a node each rest %d times as long as they work", rest)
 		}
 	})
 }
