@@ -116,6 +116,47 @@ failed to start, through a clash of ports. On others, 15 s of 700 saves a second
 
 So most of the doubling is the machines'. The tail may have grown with other changes, and one run each cannot tell.
 
+## The third round
+
+**553 small machines.** We asked for 128 and then for more. The run [did not pass](../docs/scale.md#on-553-small-machines),
+for two reasons. Some machines lacked links to others, which was the network's doing. And a launch took 11.6 s, while the
+three one-core stores that held its assets were at 100%. Every client found its store slow after 20 ms and asked the other
+two as well, so each store did the work of all, and shook hands with 4,000 clients instead of 1,333.
+
+**The launch.** Three changes, of which the first is the one that the second round proposed:
+
+- A leader at which more than 256 readers wait for one inode says so, and they go through the rest of its crew for 5 s, which
+  passes them on 128 at a time. The leader still answers each, so nothing about freshness, pins or rights is new. Followers that
+  answer by themselves would need all three thought out again, to save CPU that was not short.
+- While it lasts, a client gives a store as long as it would give a leader before it asks the next.
+- Among many groups, a client reads all of a group's objects from one member.
+
+10,000 clients with TLS, on the same machines, one launch a line. Packets are thousands a second, into a machine:
+
+| | p99 launch | p99 save | Packets: the leader | The busiest store's |
+|---|---|---|---|---|
+| Before | 3.9 s | 90 ms | 112 | 102 |
+| One line for each leader | 3.1 s | 395 ms | 55 | 170 |
+| One for each inode | 3.8 s | 257 ms | 62 | 146 |
+| **And later hedges** | **3.9 s** | **175 ms** | **58** | **71** |
+
+So the launch is no faster, and with 550 saves a line their p99 is rough, but no better. What we gained is that the
+load is even. One line for each leader put saves behind the launch. Until the last line, hedges waited for twice the latest
+read's time, which came too late for the first read, the one that dials.
+
+Eight small assets that were written together still lie in one group. Dealing them out to eight would cost each
+reader eight handshakes, which are dearer than the reads. Assets of megabytes are spread anyway.
+
+**The slow closes** of the run that failed were all on client machines whose cores were taken by 312 processes starting.
+A write that has to dial three stores there runs out of patience, and moving meant dialling three more. A small write now also goes
+on where it was. The slowest close of such a start was 3.7 s before, and 2.5 to 2.6 s in three starts after.
+
+**Saves after a snapshot of everything.** The second round had no control. With one, in which all clients hold dirty data and
+nobody takes a snapshot, the p99 in the next second was 34 ms, against 38 and 54 in two phases with snapshots, and the
+median did not move. Four in five of the slow saves were on one machine, from which its host took 45% of the time.
+
+**Dials** after all: a node with at most 16 connections now keeps idle ones for ten minutes. That stays linear.
+
 ## Wrong guesses
 
 - That the machines' clocks agreed within 20 ms. They differed by up to 79 ms, and the judge reported
