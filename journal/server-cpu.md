@@ -86,8 +86,15 @@ Three runs each, in turn. "After" has the same hour's changes to the mounts and 
 | server CPU for a save, ms | 21.6, 18.0, 20.7 | 17.7, 19.7, 19.7 |
 | Idle store, MiB | 32.1, 32.1, 32.1 | 31.6, 31.7, 31.8 |
 
-**Both targets are still missed**: 1.66 ms for a file, and 3.7 s for a GiB. Only the gain on small files is beyond the
+**Both targets are still missed**: 1.66 ms for a file, and 3.2 to 4.0 s for a GiB. Only the gain on small files is beyond the
 noise. On 8 cores of the same kind the same work cost 0.92 to 1.16 ms and 2.1 to 2.2 s, but CephFS was not run there.
+
+Large frames were slower in two of the three pairs, so we ran them again on another machine, with 2 GiB. The loss did not recur:
+
+| | Before | After | After, with `GOMAXPROCS=32` everywhere |
+|---|---|---|---|
+| MiB/s | 735, 885, 856 | 838, 922, 847 | 858, 818, 866 |
+| server CPU for a GiB, s | 5.17, 3.95, 3.72 | 3.74, 3.35, 3.24 | 3.89, 3.94, 3.77 |
 
 ## Not done
 

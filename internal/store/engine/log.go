@@ -143,13 +143,13 @@ func (e *Engine) commit(l *appender, batch []*appending, size int) error {
 	if err := e.makeRoom(l, int64(size)); err != nil {
 		return e.writeFailed(err)
 	}
-	if unwritten, unsynced := l.write(batch, size, e.config.Salt); unwritten != nil {
-		e.seal(l) // Its end is in doubt.
-		return e.writeFailed(unwritten)
-	} else if unsynced != nil {
+	if unwritten, unsynced := l.write(batch, size, e.config.Salt); unsynced != nil {
 		// The kernel may have let go of the bytes, and would say nothing a second time.
 		e.fail(fmt.Errorf("syncing %s: %w", e.segmentPath(l.id), unsynced))
 		return e.err()
+	} else if unwritten != nil {
+		e.seal(l) // Its end is in doubt.
+		return e.writeFailed(unwritten)
 	}
 	l.end += int64(size)
 	e.written.Add(int64(size))
