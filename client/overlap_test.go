@@ -20,7 +20,7 @@ func delayed(by time.Duration) simnet.Fate {
 }
 
 func TestTheThirdCopyFollowsTheSaveUnlessItIsNeeded(t *testing.T) {
-	runWith(t, sim.Options{Stores: 3}, func(w *world) {
+	runWith(t, sim.Options{Stores: 3, OneHost: true}, func(w *world) {
 		const usual, frame = 4 * time.Millisecond, 256 << 10
 		var slow atomic.Value
 		calls := make(chan string, 1000)

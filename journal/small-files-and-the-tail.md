@@ -45,7 +45,8 @@ waiting at that very moment. After one miss, though, all threads are answered to
 
 **No lookup before `O_EXCL`** (`internal/mount/exclusive.go`). The create asks the same question. This needs an
 absolute path without links, and procfs. Without `O_EXCL` it would be wrong: a sandbox that may write a file and not
-create one would be refused. Before a rename, the kernel would count the links of the wrong file.
+create one would be refused. Before a rename, the kernel would count the links of the wrong file
+([which can be avoided](slowest-saves.md#the-rename)).
 
 ## CPU
 

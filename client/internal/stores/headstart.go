@@ -3,15 +3,16 @@ package stores
 import (
 	"context"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// A commit waits for two copies, and the third competes with them for the client's link,
-// and with them and the commit for any disk that they share. So it starts later, when the
-// save is usually over. If one of the two is slow or fails, it takes that one's place.
+// A commit waits for two copies. Where a group is all on one machine, the third competes with
+// them for its link and often its disk. So it starts later, when the save is usually over, or
+// in the place of one that is slow or fails. Between machines, two of three answers are quicker.
 const (
 	// minHeldBytes is the size below which a copy is in nobody's way.
 	minHeldBytes = 128 << 10
@@ -32,9 +33,12 @@ type headStart struct {
 
 // giveHeadStart holds back the member that is least likely to answer promptly.
 func (p *Pool) giveHeadStart(v *view, group *pb.Group, bytes int) headStart {
+	if bytes < minHeldBytes || !v.onOneMachine(group) {
+		return headStart{}
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if bytes < minHeldBytes || p.held+bytes > maxHeldBytes {
+	if p.held+bytes > maxHeldBytes {
 		return headStart{}
 	}
 	now, members := time.Now(), group.Members
@@ -49,6 +53,14 @@ func (p *Pool) giveHeadStart(v *view, group *pb.Group, bytes int) headStart {
 	}
 	p.held += bytes
 	return headStart{members[last], min(headStartFactor*p.writeTime, maxHeadStart), make(chan struct{}, 1)}
+}
+
+func (v *view) onOneMachine(group *pb.Group) bool {
+	host := func(store uint32) string {
+		name, _, _ := net.SplitHostPort(v.Store(store).GetAddress()) // A store joins only with a valid one.
+		return name
+	}
+	return !slices.ContainsFunc(group.Members, func(store uint32) bool { return host(store) != host(group.Members[0]) })
 }
 
 func (h headStart) end() {
