@@ -19,8 +19,8 @@ func delayed(by time.Duration) simnet.Fate {
 	return simnet.Fate{HoldRequest: over}
 }
 
-func TestTheThirdCopyFollowsTheSaveUnlessItIsNeeded(t *testing.T) {
-	runWith(t, sim.Options{Stores: 3, OneHost: true}, func(w *world) {
+func TestASaveWaitsForNoThirdCopy(t *testing.T) {
+	runWith(t, sim.Options{Stores: 3}, func(w *world) {
 		const usual, frame = 4 * time.Millisecond, 256 << 10
 		var slow atomic.Value
 		calls := make(chan string, 1000)
@@ -37,23 +37,12 @@ func TestTheThirdCopyFollowsTheSaveUnlessItIsNeeded(t *testing.T) {
 			save(i)
 		}
 		time.Sleep(time.Second)
-		before := len(calls)
 		alone := save(40)
-		w.equal("copies sent by the end of the save", len(calls)-before, 2)
-		time.Sleep(25 * time.Millisecond)
-		w.equal("copies sent soon after", len(calls)-before, 3)
-
 		slow.Store(<-calls)
-		waited := 0
 		for i := range 20 {
-			if took := save(i + 50); took > alone+30*time.Millisecond {
+			if took := save(i + 50); took > alone+2*usual {
 				w.t.Fatalf("a slow store held a save up for %v", took)
-			} else if took > alone+2*usual {
-				waited++
 			}
-		}
-		if waited > 1 {
-			w.t.Fatalf("%d saves waited for the same slow store", waited)
 		}
 		w.tidy()
 	})

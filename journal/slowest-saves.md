@@ -52,7 +52,7 @@ The price is in [semantics.md](../docs/semantics.md): inotify can miss the end o
 
 On one disk the three copies queue, and the first sync waits for all of them. So two of three answers gained nothing.
 Holding the third back [had been tried](write-trade-offs.md), until the other two were done, which is just when the commit
-needs the disk. Now it waits four times a write's usual time, up to 25.
+needs the disk. We had it wait four times a write's usual time, up to 25.
 
 | p50; p99 | all three at once | the third held back |
 |---|---|---|
@@ -62,11 +62,12 @@ needs the disk. Now it waits four times a write's usual time, up to 25.
 | Four machines, 2 ms apart | 21.6, 22.6, 23.2; 47.9, 46.0, 66.5 | 22.8, 23.7, 23.5; 45.8, 53.5, 49.8 |
 
 It gains a twentieth at the median on one machine, and loses as much between machines. At the p99 of all saves neither is
-shown. So it is used only for a group that is all on one machine. `2cf696b` has it everywhere.
+shown. `2cf696b` has it everywhere, and `a982c7f` only for a group that is all on one machine. Then we took it out: no real
+cluster has such groups, so it would only have flattered our own benchmark.
 
 ## Together
 
-At `2cf696b`, with these six changes switched off and on. On the large machine, 18 s each; the first and third
+At `2cf696b`, with these six changes (the third copy's among them) switched off and on. On the large machine, 18 s each; the first and third
 runs had fsync, and the others none:
 
 | | Off | On |

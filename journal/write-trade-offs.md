@@ -36,7 +36,7 @@ a hedge. On the same machines, against the same code without it:
 
 Perhaps a tenth at the median, and nothing that we could show at the p99, for a longer time with two
 copies. It was removed. With 180 saves in a run, the p99 is the second slowest, so it may deserve a longer trial.
-[It got one](slowest-saves.md#the-third-copy), and is back for groups on one machine.
+[It got one](slowest-saves.md#the-third-copy), and lost again.
 
 ## 2. Create as a commit of its own
 

@@ -51,8 +51,6 @@ type Pool struct {
 	suspects  map[uint32]time.Time // Until when.
 	behind    map[uint32]int       // Bytes of third copies still on their way, by store,
 	behindAll int                  // and in all.
-	held      int                  // Bytes of those that have not started yet.
-	late      map[uint32]time.Time // When each store last outlasted a head start.
 	turn      int                  // Bytes of new objects so far.
 	writeTime time.Duration        // Moving averages.
 	readTime  time.Duration
@@ -73,7 +71,7 @@ type view struct {
 func NewPool(ctx context.Context, node *wire.Node, refresh func(), launching func() time.Duration) *Pool {
 	p := &Pool{
 		ctx: ctx, node: node, launching: launching, refresh: refresh, seed: rand.Uint64(),
-		suspects: map[uint32]time.Time{}, late: map[uint32]time.Time{}, behind: map[uint32]int{},
+		suspects: map[uint32]time.Time{}, behind: map[uint32]int{},
 	}
 	p.current.Store(&view{Map: &placement.Map{}})
 	return p

@@ -12,7 +12,7 @@ import (
 // it was, too, and the first version to have a quorum is taken.
 const (
 	// maxRaceBytes keeps a write from competing with itself for the client's link.
-	maxRaceBytes = minHeldBytes
+	maxRaceBytes = 128 << 10
 	// raceLimit is how long a write goes on at stores that it has left.
 	raceLimit = 5 * time.Second
 )

@@ -268,7 +268,6 @@ type sending struct {
 	request *pb.WriteRequest
 	bulk    [][]byte
 	bytes   int
-	head    headStart
 
 	started time.Time
 	cancel  context.CancelFunc // Ends the calls.
@@ -289,14 +288,10 @@ func (s *sending) run(ctx context.Context, v *view, group *pb.Group, patience ti
 	calls, cancel := context.WithCancel(p.ctx)
 	s.started, s.cancel, s.answers, s.silent = time.Now(), cancel, make(chan answer, len(group.Members)), slices.Clone(group.Members)
 	for _, store := range group.Members {
-		s.staged.ended[store] = make(chan struct{})
-	}
-	if s.earlier == nil { // Else one member may be waiting for that already.
-		s.head = p.giveHeadStart(v, group, s.bytes)
-	}
-	for _, store := range group.Members {
+		ended := make(chan struct{})
+		s.staged.ended[store] = ended
 		p.calls.Go(func() {
-			defer close(s.staged.ended[store])
+			defer close(ended)
 			s.answers <- answer{store: store, err: s.call(calls, store, v.Store(store).GetAddress())}
 		})
 	}
@@ -331,14 +326,7 @@ func (s *sending) call(ctx context.Context, store uint32, address string) error 
 		case <-ctx.Done():
 		}
 	}
-	if store == s.head.store {
-		s.holdBack(ctx)
-	}
-	started := time.Now()
 	reply, _, err := wire.Write.CallBulk(ctx, s.pool.node, address, s.request, s.bulk)
-	if s.head.store != 0 && time.Since(started) > s.head.lasts {
-		s.pool.noteLate(store)
-	}
 	if err == nil && reply.Store != store {
 		err = fmt.Errorf("%s is now store %d, not %d", address, reply.Store, store)
 	}
@@ -375,7 +363,7 @@ func (s *sending) quorum(ctx context.Context, patience time.Duration) error {
 			s.silent = slices.DeleteFunc(s.silent, func(store uint32) bool { return store == a.store })
 			if a.err == nil {
 				s.acks++
-			} else if s.head.end(); !wire.Is(failure, pb.Failure_NO_SPACE) || final(a.err) {
+			} else if !wire.Is(failure, pb.Failure_NO_SPACE) || final(a.err) {
 				failure = a.err
 			}
 		case <-timer.C:

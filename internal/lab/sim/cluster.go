@@ -53,8 +53,6 @@ type Options struct {
 	// Place gives store k its failure domain and capacity. By default each is a domain,
 	// and has its whole disk.
 	Place func(k int) (domain string, capacity int64)
-	// OneHost gives all stores the same host in their addresses.
-	OneHost bool
 	// CacheBytes and DirtyBytes are passed to each client.
 	CacheBytes, DirtyBytes int64
 	// KeepLogBytes is passed to each meta. With little, a short absence needs a state transfer.
@@ -134,12 +132,8 @@ func (c *Cluster) runMeta(ctx context.Context, name string, network wire.Network
 }
 
 func (c *Cluster) runStore(ctx context.Context, name string, network wire.Network, disk *simdisk.Disk) error {
-	address := name + ":7200"
-	if c.options.OneHost {
-		address = fmt.Sprint("stores:", 7200+slices.Index(Names(c.Stores), name))
-	}
 	config := store.Config{
-		Network: network, FS: disk, Dir: "/data", Listen: address, Advertise: address,
+		Network: network, FS: disk, Dir: "/data", Listen: name + ":7200", Advertise: name + ":7200",
 		Domain: name, Metas: Names(c.Metas), Log: c.logger(name),
 	}
 	if c.options.Place != nil {
