@@ -12,8 +12,12 @@ other work also used:
 | Four cluster tests at once, not two | 205 | 339 | 56 |
 | `c809db7`, two again | 256 | 412 | 64 |
 | `d68efb4` | 236 | 365 | 40 |
+| `8edcc3f` | 252 | 345 | 62 |
+| `470ecc6` | 234 | 369 | 84 |
 
-**Our guess was that the time went on sleeps and on starting clusters.** But the cores are busy about nine tenths of
+**With an empty build cache it misses:** `2cf696b` took 366 s, and 609 s of CPU. The difference is compiling.
+
+**Our guess was that the time went on sleeps and on starting clusters.** But the cores are busy eight or nine tenths of
 the time. Of the CPU, `e2e/mounts` takes about 110 s, `e2e` 65, the simulation 35, linking the test programs 25 and
 `client` 15. A cluster starts for well under a second of it.
 

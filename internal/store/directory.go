@@ -117,7 +117,8 @@ func (d *directory) readStamp() error {
 		}
 	}
 	if d.copies > 0 && d.stamp.Format != engine.Format {
-		return fmt.Errorf("%s has format %d, and this version of realmfs knows only format %d: run the release that wrote it, or empty the directory and let repair fill it",
+		return fmt.Errorf("%s has format %d, and this version of realmfs knows only format %d: "+
+			"run the release that wrote it, or empty the directory and let repair fill it",
 			d.path, d.stamp.Format, engine.Format)
 	}
 	return nil
