@@ -624,3 +624,10 @@ the tick itself, missed an idle member that was held up 99% of the time.
 `TestASmallWriteToSlowStoresIsNotStartedAfreshAgainAndAgain`. The first form of that lost three sessions in 10,000 starts:
 an attempt that won between two lines of the loop ended the write with an error. The winner is now looked for once, after
 any error. No test can place a goroutine there; the farm found it.
+
+## A great deletion held back all other space
+
+**Symptom.** While a million clones were trimmed beside the main job, the stores grew by 190 MB a second until the disk was full.
+**Cause.** Deleted snapshots were trimmed oldest first, so those that retention deleted meanwhile waited for the whole backlog.
+It had always been so, and a gentler pace made it last long enough to show.
+**Fix.** Each command works on both ends of the list. Test: `TestAGreatDeletionHoldsBackNoOtherSnapshotsSpace`.

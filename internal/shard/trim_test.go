@@ -217,3 +217,26 @@ func TestTrimmingYieldsToClientsUnlessItWouldFallBehind(t *testing.T) {
 		}
 	})
 }
+
+func TestAGreatDeletionHoldsBackNoOtherSnapshotsSpace(t *testing.T) {
+	w := newWorld(t)
+	w.mkdir("a", "a/great", "a/shot")
+	rewrite := func() {
+		for i := range 4 * trimBudget {
+			w.write(fmt.Sprint("a/great/", i))
+		}
+	}
+	rewrite()
+	first := w.write("a/shot/frame")
+	earlier := w.snapshot("a/shot")
+	second := w.write("a/shot/frame")
+	great, later := w.snapshot("a/great"), w.snapshot("a/shot")
+	rewrite()
+	w.write("a/shot/frame")
+	for _, snapshot := range []*pb.Snapshot{great, earlier, later} {
+		w.delete(snapshot)
+	}
+	w.apply(w.shards[w.ino("a/shot/frame").Shard()], &pb.ShardCommand{What: &pb.ShardCommand_Trim{Trim: trimBudget}})
+	w.judges(first, pb.JudgeReply_RELEASED)
+	w.judges(second, pb.JudgeReply_RELEASED)
+}

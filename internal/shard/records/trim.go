@@ -48,9 +48,20 @@ func (r *Records) Kept() int { return r.kept }
 
 // Trim deals with so many of the old versions that are filed under deleted
 // snapshots: each is filed under another snapshot that holds it, or dropped.
+// Half goes to the newest of those snapshots and half to the oldest, so that one
+// great deletion does not hold back the space that retention frees meanwhile.
 func (w *Writer) Trim(budget int) {
+	w.trimEnd(budget/2, true)
+	w.trimEnd(budget-budget/2, false)
+}
+
+func (w *Writer) trimEnd(budget int, newest bool) {
 	for budget > 0 && w.NeedsTrim() {
-		sequence := w.deleted[0]
+		i := 0
+		if newest {
+			i = len(w.deleted) - 1
+		}
+		sequence := w.deleted[i]
 		filed, progress := w.filedKeys(sequence), w.prefix.Byte(deletedKeys).Uint(uint64(sequence))
 		// Starting after the last key avoids stepping over all those deleted so far.
 		last := filed
@@ -68,7 +79,7 @@ func (w *Writer) Trim(budget int) {
 		switch {
 		case w.filed[sequence] == 0:
 			kv.Delete(w.batch, progress)
-			w.deleted = w.deleted[1:]
+			w.deleted = slices.Delete(w.deleted, i, i+1)
 		case budget == 0:
 			kv.Set(w.batch, progress, last[len(filed):])
 		default:
