@@ -14,6 +14,7 @@ other work also used:
 | `d68efb4` | 236 | 365 | 40 |
 | `8edcc3f` | 252 | 345 | 62 |
 | `470ecc6` | 234 | 369 | 84 |
+| `87803fc`, with the machine nearly quiet | 207 | 338 | 69 |
 
 **With an empty build cache it misses:** `2cf696b` took 366 s, and 609 s of CPU. The difference is compiling.
 
