@@ -600,7 +600,8 @@ thing had been lost: exchanges of two directories with the same last name. They 
 ## A clock that had been ahead stopped a schedule
 
 **Cause.** Found by reading. A snapshot was due once the newest was older than the slot, which one from next year never was.
-**Fix.** A snapshot dated more than two slots ahead counts as old.
+**Fix.** A snapshot dated more than two slots ahead counts as old. That was only half: with the clock set back on real machines,
+the same leader still waited for the time that it had planned. A round that is more than a slot away is now due at once.
 
 ## Two additions to the judge
 

@@ -66,7 +66,8 @@ func (c *Clock) Tick(ctx context.Context, schedules []*pb.Schedule) {
 		})
 	}
 	for _, s := range schedules {
-		if !c.running[s.Id] && !time.Now().Before(c.due[s.Id]) {
+		// It is more than a slot away only if the clock has been set back.
+		if wait := time.Until(c.due[s.Id]); !c.running[s.Id] && (wait <= 0 || wait > time.Duration(s.EveryNanoseconds)) {
 			c.running[s.Id] = true
 			c.rounds.Go(func() { c.run(ctx, s) })
 		}

@@ -75,3 +75,15 @@ func TestASnapshotFromTheFutureStopsNoSchedule(t *testing.T) {
 		}
 	}
 }
+
+func TestAClockThatIsSetBackStopsNoSchedule(t *testing.T) {
+	for ahead, want := range map[time.Duration]int{30 * time.Minute: 0, 3 * time.Hour: 1} {
+		timeline := &oneRealm{}
+		clock := NewClock(nil, timeline, slog.New(slog.DiscardHandler))
+		clock.due[1] = time.Now().Add(ahead)
+		clock.Tick(t.Context(), []*pb.Schedule{{Id: 1, EveryNanoseconds: int64(time.Hour), Last: 3}})
+		if clock.Wait(); len(timeline.taken) != want {
+			t.Errorf("with the next round %v away, %d were taken, want %d", ahead, len(timeline.taken), want)
+		}
+	}
+}
