@@ -632,3 +632,8 @@ any error. No test can place a goroutine there; the farm found it.
 **Cause.** Deleted snapshots were trimmed oldest first, so those that retention deleted meanwhile waited for the whole backlog.
 It had always been so, and a gentler pace made it last long enough to show.
 **Fix.** Each command works on both ends of the list. Test: `TestAGreatDeletionHoldsBackNoOtherSnapshotsSpace`.
+
+The next campaign found a third kind: a leader that lost 15% of its packets kept its groups, or got them back, and walks of a whole
+tree took 25 s. Batches now carry their sender's clock, so a member sees which come a TCP timeout late. No group is handed back over a link
+where that keeps happening, and a member all of whose links do it hands over. TCP's own counters would miss packets that are dropped on
+their way out, and the simulation has none.

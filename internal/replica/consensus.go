@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -198,11 +199,11 @@ func (g *Group) balance() {
 		if progress.State != tracker.StateReplicate || progress.Match < r.lastCommit {
 			return
 		}
-		sound := !h.linkTo(m).limps
-		if m == g.preferred && sound {
+		l := h.linkTo(m)
+		if m == g.preferred && !l.limps && !l.flow.halts(time.Since(h.born)) {
 			streak = r.keptUp + 1
 		}
-		wanted := sound && (h.limps() || m == g.preferred && streak >= handBackTicks)
+		wanted := h.limps() && !l.limps || m == g.preferred && streak >= handBackTicks
 		if wanted || h.writer.overloaded() || h.draining || h.leaving {
 			heir = m.raftID()
 		}

@@ -106,6 +106,7 @@ type Host struct {
 	self   member
 	seats  int
 	run    uint64 // Names this start of the member.
+	born   time.Time
 	disk   *disk
 
 	// These follow the stored roster. Only the loop replaces them.
@@ -196,6 +197,7 @@ func open(config Config) (*Host, error) {
 		config:    config,
 		log:       config.Log,
 		run:       nonce(),
+		born:      time.Now(),
 		events:    make(chan func(), maxEvents),
 		baton:     make(chan struct{}, 1),
 		relief:    make(chan struct{}, 1),

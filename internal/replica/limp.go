@@ -1,9 +1,14 @@
 package replica
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
 
 // Raft replaces a leader that is silent, and keeps one that only limps, though every
-// caller then limps with it. Two kinds of limp are made to show here.
+// caller then limps with it. Three kinds of limp are made to show here.
 
 const (
 	// A member limps once its ticks have been late by limpAfter in all, beyond usualDelay for
@@ -17,6 +22,15 @@ const (
 	// then a batch is larger than a jumbo frame: TCP then holds up all that follows it.
 	padTicks = 10
 	padBytes = 10 << 10
+
+	// A link that loses some packets has hitches: batches that come a TCP timeout late. Each
+	// counts against it for hitchCost, and a long one once in every hitchGap. So it is
+	// halting after three seconds of congestion, or seven with one hitch in each.
+	hitchDelay = 150 * time.Millisecond
+	hitchGap   = 500 * time.Millisecond
+	hitchCost  = 4 * time.Second
+	haltAfter  = 5 * hitchCost
+	maxOwed    = 7 * hitchCost
 )
 
 var padding = make([]byte, padBytes)
@@ -25,7 +39,41 @@ func (h *Host) noteTick(late time.Duration) {
 	h.lost = min(max(h.lost+min(late, maxStall)-usualDelay, 0), maxLost)
 }
 
-func (h *Host) limps() bool { return h.lost > limpAfter }
+// limps takes one halting link for the peer's fault, and all of them for this member's.
+func (h *Host) limps() bool {
+	now := time.Since(h.born)
+	return h.lost > limpAfter || len(h.links) > 1 && !slices.ContainsFunc(h.links, func(l *link) bool { return !l.flow.halts(now) })
+}
+
+// flow is how smoothly batches pass on a link, both ways. Its times count from the host's start.
+type flow struct {
+	known   bool
+	usual   time.Duration // The least by which a batch's arrival is ahead of the peer's clock.
+	hitches uint64        // Of the peer's batches.
+	told    uint64        // Of ours, by the peer.
+	last    time.Duration // When one was last counted.
+	clear   time.Duration // When all will have been forgiven.
+	arrived time.Duration
+}
+
+func (f *flow) note(now time.Duration, batch *pb.RaftBatch) {
+	delay := now - time.Duration(batch.Clock)*time.Millisecond
+	if !f.known {
+		*f = flow{known: true, usual: delay, told: batch.Hitches, arrived: now}
+	}
+	// It creeps up, since clocks drift and routes change.
+	f.usual, f.arrived = min(f.usual+(now-f.arrived)/100, delay), now
+	late := delay-f.usual > hitchDelay
+	if (late || batch.Hitches != f.told) && now-f.last >= hitchGap {
+		f.last, f.clear = now, min(max(f.clear, now)+hitchCost, now+maxOwed)
+		if late {
+			f.hitches++
+		}
+	}
+	f.told = batch.Hitches
+}
+
+func (f *flow) halts(now time.Duration) bool { return f.clear-now > haltAfter }
 
 // pad returns the padding for a link's next batch, which is usually none.
 func (h *Host) pad(l *link) []byte {

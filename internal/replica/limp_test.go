@@ -10,12 +10,12 @@ import (
 
 // wantRelieved checks that the preferred leader soon loses its group while each of
 // a minute's steps afflicts it, and that it has it again afterwards.
-func (c *cluster) wantRelieved(step func(m int), cure func()) {
+func (c *cluster) wantRelieved(within time.Duration, step func(m int), cure func()) {
 	c.up()
 	time.Sleep(20 * time.Second)
 	m := c.commit(0, "before")
 	for began := time.Now(); time.Since(began) < time.Minute; {
-		if step(m); time.Since(began) > 5*time.Second && c.leads(m) {
+		if step(m); time.Since(began) > within && c.leads(m) {
 			c.t.Fatalf("it still leads after %v", time.Since(began))
 		}
 	}
@@ -25,7 +25,7 @@ func (c *cluster) wantRelieved(step func(m int), cure func()) {
 
 func TestALeaderThatIsMostlyHeldUpHandsOver(t *testing.T) {
 	bubble(t, 3, 1, func(c *cluster) {
-		c.wantRelieved(func(m int) {
+		c.wantRelieved(5*time.Second, func(m int) {
 			const stall = 3*tickEvery + tickEvery/2 // Too short for an election.
 			time.Sleep(time.Millisecond)
 			_, _ = inLoop(c.t.Context(), c.node(m).Host, func() bool { time.Sleep(stall); return true })
@@ -37,7 +37,7 @@ func TestALeaderThatLosesLargePacketsIsReplaced(t *testing.T) {
 	bubble(t, 3, 1, func(c *cluster) {
 		var mu sync.Mutex
 		blocked := map[string]time.Time{} // Until the connection is given up, and made anew.
-		c.wantRelieved(func(m int) {
+		c.wantRelieved(5*time.Second, func(m int) {
 			c.net.SetHook(func(call simnet.Call) simnet.Fate {
 				mu.Lock()
 				defer mu.Unlock()
@@ -47,6 +47,24 @@ func TestALeaderThatLosesLargePacketsIsReplaced(t *testing.T) {
 				return simnet.Fate{DropRequest: call.From == c.names[m] && time.Now().Before(blocked[call.To])}
 			})
 			time.Sleep(tickEvery)
+		}, func() { c.net.SetHook(nil) })
+	})
+}
+
+func TestALeaderWhoseBatchesOftenComeLateHandsOver(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.wantRelieved(12*time.Second, func(m int) {
+			// As after a lost packet, nothing that it sends arrives until TCP has timed out.
+			resent := make(chan struct{})
+			c.net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+				if call.From == c.names[m] {
+					fate.HoldRequest = resent
+				}
+				return fate
+			})
+			time.Sleep(4 * tickEvery)
+			close(resent)
+			time.Sleep(4 * tickEvery)
 		}, func() { c.net.SetHook(nil) })
 	})
 }

@@ -54,6 +54,7 @@ type link struct {
 
 	// From the peer's latest batch.
 	run, polls, challenge, echo uint64
+	flow                        flow
 	limps                       bool
 	received                    uint64
 	heard                       uint64 // The tick of the last batch that counted.
@@ -170,7 +171,7 @@ func (h *Host) flushLink(l *link, tick bool) {
 		batch := &pb.RaftBatch{
 			Cluster: id.Cluster, Era: id.Era, Tenure: id.Tenure, Run: h.run, Number: l.sent,
 			Polls: h.polls, Challenge: h.challenge, Echo: l.challenge, Messages: l.outbox[:n:n],
-			Limps: h.limps(), Padding: h.pad(l),
+			Limps: h.limps(), Padding: h.pad(l), Clock: time.Since(h.born).Milliseconds(), Hitches: l.flow.hitches,
 		}
 		if l.outbox = l.outbox[n:]; len(l.outbox) == 0 {
 			l.outbox, l.urgency = nil, routine
@@ -267,7 +268,11 @@ func (h *Host) skipGaps() {
 }
 
 func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
+	if batch.Run != l.run {
+		l.flow = flow{}
+	}
 	if batch.Run != l.run || batch.Number > l.received {
+		l.flow.note(time.Since(h.born), batch)
 		h.shakeHands(l, batch)
 	}
 	// The era may have ended while the batch waited.

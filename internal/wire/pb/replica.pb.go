@@ -177,8 +177,10 @@ type RaftBatch struct {
 	Challenge     uint64                 `protobuf:"fixed64,7,opt,name=challenge,proto3" json:"challenge,omitempty"` // What the receiver must echo to be heard.
 	Echo          uint64                 `protobuf:"fixed64,8,opt,name=echo,proto3" json:"echo,omitempty"`
 	Messages      []*RaftMessage         `protobuf:"bytes,9,rep,name=messages,proto3" json:"messages,omitempty"`
-	Limps         bool                   `protobuf:"varint,10,opt,name=limps,proto3" json:"limps,omitempty"` // The sender is held up most of the time, and should not lead.
+	Limps         bool                   `protobuf:"varint,10,opt,name=limps,proto3" json:"limps,omitempty"` // The sender is often held up, or all its links are, so it should not lead.
 	Padding       []byte                 `protobuf:"bytes,11,opt,name=padding,proto3" json:"padding,omitempty"`
+	Clock         int64                  `protobuf:"varint,12,opt,name=clock,proto3" json:"clock,omitempty"`     // Milliseconds since the sender started.
+	Hitches       uint64                 `protobuf:"varint,13,opt,name=hitches,proto3" json:"hitches,omitempty"` // How often batches of the receiver have come late.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +290,20 @@ func (x *RaftBatch) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *RaftBatch) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+func (x *RaftBatch) GetHitches() uint64 {
+	if x != nil {
+		return x.Hitches
+	}
+	return 0
 }
 
 // RaftMessage is the part of an etcd raft message that a peer may set.
@@ -1089,7 +1105,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x03era\x18\x06 \x01(\v2\f.realmfs.EraR\x03era\"1\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
-	"\x04kept\x18\x02 \x01(\x04R\x04kept\"\xb1\x02\n" +
+	"\x04kept\x18\x02 \x01(\x04R\x04kept\"\xe1\x02\n" +
 	"\tRaftBatch\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +
 	"\x03era\x18\x02 \x01(\v2\f.realmfs.EraR\x03era\x12\x16\n" +
@@ -1102,7 +1118,9 @@ const file_replica_proto_rawDesc = "" +
 	"\bmessages\x18\t \x03(\v2\x14.realmfs.RaftMessageR\bmessages\x12\x14\n" +
 	"\x05limps\x18\n" +
 	" \x01(\bR\x05limps\x12\x18\n" +
-	"\apadding\x18\v \x01(\fR\apadding\"\xd4\x02\n" +
+	"\apadding\x18\v \x01(\fR\apadding\x12\x14\n" +
+	"\x05clock\x18\f \x01(\x03R\x05clock\x12\x18\n" +
+	"\ahitches\x18\r \x01(\x04R\ahitches\"\xd4\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
