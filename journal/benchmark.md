@@ -45,3 +45,25 @@ checker on a file system with planted flaws.
 
 Saturated with 64 KiB files, CephFS gave 1,553 a second at 5.1 ms of server CPU each. An earlier
 measurement with other tools gave 1,600 and 4.9 ms.
+
+## Earlier comparisons
+
+Each was on another virtual machine of the same kind. Medians; times are in ms.
+
+| realmfs, CephFS | `0b5fda3` | `871925c` | `87803fc` |
+|---|--:|--:|--:|
+| p99 save | 26, 185 | 27.6, 586 | 27.4, 127 |
+| CephFS's range | | 97 to 2,022 | 77 to 192 |
+| 64 KiB files a second | | 4,695, 1,221 | 4,297, 1,061 |
+| Server CPU for each | | 2.10, 5.79 | 2.12, 6.85 |
+| Large frames, MiB/s | | 782, 296 | 595, 271 |
+| p99 cold read of a frame | | 8.50, 11.6 | 17.6, 16.1 |
+| The baseline's p99 save | | 40.9 | 64.3 |
+| The floor | | 3.65 | 5.56 |
+
+We took the main target for met after the first two, and the third missed it. In the second the baseline
+stalled for 2 s as well, so CephFS's 586 may have been the machine's. The third machine was slower: the
+floor and the baseline, whose code is the same, took half as long again. So only ratios carry over, and a ratio
+of two p99s needs more than three short runs to settle a margin of a tenth.
+
+In the second, one run of `snapshot-latency` on CephFS gave no result, and we had not kept its error. It did not recur.
