@@ -637,3 +637,10 @@ The next campaign found a third kind: a leader that lost 15% of its packets kept
 tree took 25 s. Batches now carry their sender's clock, so a member sees which come a TCP timeout late. No group is handed back over a link
 where that keeps happening, and a member all of whose links do it hands over. TCP's own counters would miss packets that are dropped on
 their way out, and the simulation has none.
+
+## A killed mount that cannot end (open)
+
+**Symptom.** Once, a mount that had got SIGKILL never ended, and its callers hung unkillably. No answer was wrong.
+**Cause.** One of its threads was telling the kernel to drop a name, and slept on the directory's lock. The lock's holder waited for
+an answer from the dead mount, and the sleeping thread kept `/dev/fuse` open. A purge of pages can do the same.
+**Not fixed.** `umount -f` ends it. A cure needs a second process that aborts the connection when the mount dies.
