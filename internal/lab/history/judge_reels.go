@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -106,6 +107,9 @@ func (j *judge) judgeSchedule(r *reel) {
 	seen := map[string]Time{}     // When each scheduled snapshot had been listed.
 	unwanted := map[string]Time{} // When it had been listed behind those that are kept.
 	var newest string
+	// A name has a time from the leader's clock, which may have been set back.
+	sequences := map[string]uint32{}
+	byAge := func(a, b string) int { return cmp.Or(cmp.Compare(sequences[a], sequences[b]), cmp.Compare(a, b)) }
 	for _, e := range r.byKind[List] {
 		if !e.succeeded() || !j.before(added, e.Start) || !j.before(e.End, ended) {
 			continue
@@ -113,10 +117,13 @@ func (j *judge) judgeSchedule(r *reel) {
 		if e.Data != IsScheduled {
 			j.violated(Schedules, e.Start, "%v finds no schedule, though it was added by %v", e, added)
 		}
-		names := slices.DeleteFunc(slices.Sorted(maps.Keys(e.Entries)), func(name string) bool { return !r.isScheduled(name) })
+		for name, entry := range e.Entries {
+			sequences[name] = entry.Stamp
+		}
+		names := slices.DeleteFunc(slices.SortedFunc(maps.Keys(e.Entries), byAge), func(name string) bool { return !r.isScheduled(name) })
 		for i, name := range names {
 			if seen[name] == 0 {
-				seen[name], newest = e.End, max(newest, name)
+				seen[name], newest = e.End, slices.MaxFunc([]string{newest, name}, byAge)
 			}
 			if unwanted[name] == 0 && i < len(names)-ScheduleKeeps {
 				unwanted[name] = e.End
@@ -128,7 +135,7 @@ func (j *judge) judgeSchedule(r *reel) {
 		if since := max(added, seen[newest]); j.overdue("", since, e.Start, ScheduleEvery) {
 			j.violated(Schedules, e.Start, "%v shows that the schedule has taken nothing since %v", e, since)
 		}
-		j.judgeRetention(r, e, names, seen)
+		j.judgeRetention(r, e, names, seen, byAge)
 	}
 	j.report.Checked[CheckedScheduled] += len(seen)
 	for name := range unwanted {
@@ -146,14 +153,13 @@ func (j *judge) overdue(mount string, from, to Time, wait time.Duration) bool {
 }
 
 // judgeRetention checks that a scheduled snapshot has gone only behind enough newer ones.
-// Their names sort by time.
-func (j *judge) judgeRetention(r *reel, e *Event, listed []string, seen map[string]Time) {
+func (j *judge) judgeRetention(r *reel, e *Event, listed []string, seen map[string]Time, byAge func(a, b string) int) {
 	// One that somebody may have deleted by hand counts as if it were there.
 	present := func(name string) bool {
 		return slices.Contains(listed, name) || !j.before(e.End, r.about[name].tried(Delete))
 	}
 	newer := 0
-	for _, name := range slices.Backward(slices.Sorted(maps.Keys(seen))) {
+	for _, name := range slices.Backward(slices.SortedFunc(maps.Keys(seen), byAge)) {
 		if present(name) {
 			newer++
 		} else if newer < ScheduleKeeps && j.before(seen[name], e.Start) {

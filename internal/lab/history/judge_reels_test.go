@@ -127,6 +127,14 @@ var reelStories = []struct {
 		s.scheduled("s,r-1,r-2,r-3")
 		s.roster(either(bad, "s,r-3,r-4", "s,r-2,r-3,r-4"))
 	}},
+	{Schedules, "retention goes by names after the clock was set back", func(s *story, bad bool) {
+		s.scheduled("s,r-7,r-8,r-9")
+		s.roster("s,r-7,r-8,r-9,r-1").Entries["r-1"] = Entry{Stamp: 1}
+		if last := s.roster("s,r-7,r-8,r-9"); !bad {
+			delete(last.Entries, "r-7")
+			last.Entries["r-1"] = Entry{Stamp: 1}
+		}
+	}},
 	{Schedules, "nothing expires", func(s *story, bad bool) {
 		s.scheduled("s,r-1,r-2,r-3,r-4")
 		s.now += either[Time](bad, 6, 5) * second

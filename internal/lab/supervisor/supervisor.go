@@ -35,15 +35,19 @@ func (Requests) Clone(dir, name, snapshot, toDir, toName string) error {
 	return control.Subject{Dir: dir, Name: name}.Clone(from.Sequence, control.Subject{Dir: toDir, Name: toName}, nil)
 }
 
-func (Requests) Snapshots(dir string) (map[string]bool, error) {
+func (Requests) Snapshots(dir string) (map[string]history.Entry, error) {
 	all, err := control.Snapshots(dir)
-	held := map[string]bool{}
+	own := map[string]history.Entry{}
 	for _, s := range all {
+		entry := history.Entry{Stamp: uint32(s.Sequence)}
+		if s.Held {
+			entry.Data = history.IsHeld
+		}
 		if !strings.HasPrefix(s.Name, "_") {
-			held[s.Name] = s.Held
+			own[s.Name] = entry
 		}
 	}
-	return held, err
+	return own, err
 }
 
 func (Requests) Hold(dir, snapshot string) error {

@@ -20,8 +20,8 @@ import (
 
 // Keeper makes a supervisor's requests about a directory.
 type Keeper interface {
-	// Snapshots tells of each of the directory's own whether it is held.
-	Snapshots(dir string) (held map[string]bool, err error)
+	// Snapshots has the directory's own, as a history.List of a reel does.
+	Snapshots(dir string) (map[string]history.Entry, error)
 	Hold(dir, snapshot string) error
 	Release(dir, snapshot string) error
 	// Frames has history.IsEmpty and history.IsOpen, where they apply, for each frame's name.
@@ -219,11 +219,7 @@ func (c *client) listReel(r *reel) []string {
 			e.Data = history.IsScheduled
 		}
 		all, err := c.load.Keeper.Snapshots(c.reelDir(r))
-		for name, held := range all {
-			if e.Entries[name] = (history.Entry{}); held {
-				e.Entries[name] = history.Entry{Data: history.IsHeld}
-			}
-		}
+		maps.Copy(e.Entries, all)
 		return err
 	})
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(e.Entries)), func(name string) bool { return !strings.HasPrefix(name, r.name) })
@@ -267,8 +263,8 @@ func (c *client) releaseReels(keeper Keeper) error {
 		err = errors.Join(err, keeper.Unschedule(c.reelDir(r), r.name))
 		all, failure := keeper.Snapshots(c.reelDir(r))
 		err = errors.Join(err, failure)
-		for name, held := range all {
-			if held {
+		for name, entry := range all {
+			if entry.Data == history.IsHeld {
 				err = errors.Join(err, keeper.Release(c.reelDir(r), name))
 			}
 		}
