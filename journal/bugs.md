@@ -644,3 +644,8 @@ their way out, and the simulation has none.
 **Cause.** One of its threads was telling the kernel to drop a name, and slept on the directory's lock. The lock's holder waited for
 an answer from the dead mount, and the sleeping thread kept `/dev/fuse` open. A purge of pages can do the same.
 **Not fixed.** `umount -f` ends it. A cure needs a second process that aborts the connection when the mount dies.
+## The judge took names for ages
+
+**Symptom.** After the leader's clock was set back two hours, the judge reported that retention had deleted the newest snapshots.
+**Cause.** The judge's: it ordered scheduled snapshots by their names, which have that clock's time.
+**Fix.** It orders them by sequence, with the same limits, and has a story for it. A second reader accepted this.
