@@ -1,6 +1,7 @@
 # The whole farm
 
-Figures and machines are in [docs/scale.md](../docs/scale.md). This is how they came about.
+Figures and machines are in [docs/scale.md](../docs/scale.md). This is how they came about. The tables of the first two
+rounds are in that file at commit a982c7f.
 
 ## A load for thousands of processes
 
@@ -119,9 +120,8 @@ So most of the doubling is the machines'. The tail may have grown with other cha
 ## The third round
 
 **553 small machines.** We asked for 128 and then for more. The run [did not pass](../docs/scale.md#on-553-small-machines),
-for two reasons. Some machines lacked links to others, which was the network's doing. And a launch took 11.6 s, while the
-three one-core stores that held its assets were at 100%. Every client found its store slow after 20 ms and asked the other
-two as well, so each store did the work of all, and shook hands with 4,000 clients instead of 1,333.
+it seems for two reasons. Some machines lacked links to others. And a launch took 11.6 s, while the three one-core stores
+that held its assets were at 100%. We blamed the hedges: a client that finds its store slow asks the other two as well.
 
 **The launch.** Three changes, of which the first is the one that the second round proposed:
 
@@ -145,7 +145,7 @@ load is even. One line for each leader put saves behind the launch. Until the la
 read's time, which came too late for the first read, the one that dials.
 
 Eight small assets that were written together still lie in one group. Dealing them out to eight would cost each
-reader eight handshakes, which are dearer than the reads. Assets of megabytes are spread anyway.
+reader eight handshakes, which we reckoned dearer than the reads, and did not try. Assets of megabytes are spread anyway.
 
 **The slow closes** of the run that failed were all on client machines whose cores were taken by 312 processes starting.
 A write that has to dial three stores there runs out of patience, and moving meant dialling three more. A small write now also goes
@@ -156,6 +156,11 @@ nobody takes a snapshot, the p99 in the next second was 34 ms, against 38 and 54
 median did not move. Four in five of the slow saves were on one machine, from which its host took 45% of the time.
 
 **Dials** after all: a node with at most 16 connections now keeps idle ones for ten minutes. That stays linear.
+It was not enough for the ratio to 40 clients, and we did not measure it by itself.
+
+**The long run** had the workload and seed of the first two. Its reset came at the same second, and the other three faults 10 s
+later than in the first and 6 s earlier than in the second. How long those had cut the leader off was not recorded; it was now 20 s.
+The median save stayed at 16 ms through 52 snapshots of everything, so the second round's rise has not come back.
 
 ## Wrong guesses
 
@@ -165,4 +170,5 @@ median did not move. Four in five of the slow saves were on one machine, from wh
 - That 2,000 snapshots at once would need batching. Raft's own was enough.
 - That the stores' reconciling, groups times shards, would show. It is not in the metas' profile.
 - That a launch ran the leader out of CPU, and then that it was the three stores. It was the leader's network.
+- That hedges made the launch slow on one-core stores. Without them it went only from 11.0 to 9.7 s: the reads alone are too much.
 - That the first scaling series had found a hang. Two of its runs overlapped, on the same ports.
