@@ -3,7 +3,7 @@
 ## The problem
 
 Several ratios were missed, or measured at a few percent of their scale on 120 samples. We could not
-tell a cost from luck. [docs/performance.md](../docs/performance.md#against-ourselves) has every run.
+tell a cost from luck. The figures here are from 32 cores. [giving-way.md](giving-way.md) tells what came next.
 
 ## The instrument
 
@@ -36,7 +36,7 @@ back, in the seconds that had the slow saves. Cut down by 2 MiB at a time, a fil
 background does (2 to 11 ms, against 11 to 50), so stores do that while clients write. **The scenarios do not
 show the gain clearly**: the p99 after a store's return was 1.36 to 2.65 times, and is 1.19 to 2.47.
 
-## What is still missed
+## What was still missed
 
 **Repair.** A store that is dead, paused or slow costs almost nothing. Its return does. We tried resting 15 times
 as long as each copy took, in place of 3, before the change above. One run each:

@@ -35,6 +35,6 @@ objects, came back with 262.2 MiB. The network still carries each version whole.
 
 ## Pace
 
-While clients write, repair workers rest three times as long as they work, and the scrub reads 4 MiB
-a second in place of 32. These figures are guesses. [store-costs.md](store-costs.md) has what a
+While clients write, [repair workers rest](giving-way.md#repair), and the scrub reads 4 MiB
+a second in place of 32. The scrub's figures are guesses. [store-costs.md](store-costs.md) has what a
 repair does to the p99 of a save, and a stricter pace that did not help.
