@@ -55,3 +55,18 @@ It helps short repairs, but leaves data on two copies for up to four times as lo
 trimming would then fall behind writers that do nothing but overwrite.
 
 **`rm -rf`** waits for a commit for each name (1.4 to 1.8 ms at the median), which R12 asks for. We left that.
+
+## The figures then
+
+On 32 cores, mostly at `545ba7d`, with phases of 5 to 15 s and one to three runs. The later runs, on 8 cores, did not reproduce the first three.
+
+| | p99 over the first phase's |
+|---|---|
+| `churn` (at `b373e17`, no control) | 0.96 to 1.05 |
+| `many-snapshots`, a save at 20,000 | 1.48, 0.97 (controls 1.48, 1.04) |
+| `neighbour` (at `b373e17`) | 1.14 to 2.19 |
+| `clone-storm` at 3% | 0.94 (control 1.14) |
+| `trim` | 1.45 (control 0.99) |
+| a store killed, paused or slowed, at 700 saves a second | 0.62 to 1.22; longest save 610 ms |
+| its return, or its repair after a wipe | 1.19 to 2.65 |
+| a leader killed or paused (at `b373e17`) | longest save 1,077 to 1,450 ms |

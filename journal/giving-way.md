@@ -33,7 +33,8 @@ With 200,000 clones (`trim --count 450`), all on one shard:
 - **The slower pace filled the disk**, which showed [an old bug](bugs.md#a-great-deletion-held-back-all-other-space). Those three
   runs gave 1.16, 1.39 and 2.21, and two had thousands of failed saves.
 
-The price: beside the main job, a million clones take over 8 minutes, where they took 2 or 3.
+The price: beside the main job, a million clones take 8 to 11 minutes, where they took 2 or 3. And at full scale the final runs
+gave 1.09, 1.37 and 1.54, so the target of 1.3 is still not met reliably.
 
 ## Compaction copied small files for ever
 
@@ -74,3 +75,12 @@ Without them (`--review 0`) it gave 1.00 to 1.11 in four runs. We left the scena
 
 It wanted 12 to 18 GB, and nothing leaks: four million versions of 512 bytes, three times over, are 6.1 GB. Each has a header, each sync
 pads to a page, and a busy store leaves a segment alone until half of it is garbage. The first whole run peaked near 13.5 GB, and had no wrong answer.
+With 500,000 files at 2,000 a second, shortly before the final commit, the storm's p99 was 35 ms and its control's 33. We took that rate for
+the final runs, and with four times the files, on slower machines, it was too much.
+
+## A frame beside a stream
+
+Four rehearsals at earlier commits gave 1.8 to 2.9, and the final runs up to 212. Taking turns on three machines, the final commit was no worse than
+an earlier one (1.9 to 2.2, against 1.9 to 2.9). We first blamed the host, but 12 GB of direct writes at 900 MiB/s, with no realmfs, delayed a small sync by
+10 ms at most. In the two bad runs that we watched, the disk's rate fell from 950 or 1,700 MB/s to about 500 near the end, and each write took three
+times as long. We think that the client's commits, each behind some of the stream, then fell behind the 70 saves a second. We have no fix.
