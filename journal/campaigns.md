@@ -1,6 +1,6 @@
 # Campaigns of faults
 
-[docs/reliability.md](../docs/reliability.md) has the rules and the latest check. These came before it.
+[docs/reliability.md](../docs/reliability.md) has the rules and the latest check. This is how we got there.
 
 ## On one machine
 
@@ -25,7 +25,7 @@ of 10,000 snapshots. Each row below is a later commit, and the last four have th
 
 In none of them did a snapshot hold wrong bytes or names, or a confirmed write get lost.
 
-These are the bugs that all campaigns have found. [The list of bugs](bugs.md) tells of the fixes.
+These are the bugs that those campaigns found. [The list of bugs](bugs.md) tells of the fixes.
 
 | | Bug | State |
 |--:|---|---|
@@ -110,3 +110,38 @@ At commit 871925c, seeds 1 to 10,000 all passed, on one machine. From there to a
 is not simulated. They made 3.7 million calls and 17,204 rollbacks, met 70,800 faults of 19 kinds, and checked 181,780
 snapshots. At 1969af5 the same seeds passed, as did 500 of `TestModel`, 300 of `TestRestores` and 200 of `TestGrowth`.
 Two earlier runs of 10,000 had one failure and three; each led to a fix, and [the list of bugs](bugs.md) tells of them.
+
+## Before the release
+
+These followed the changes for speed. Those on one machine mostly had `--harsh`. Where a run failed, the bug is [in the list](bugs.md).
+
+| Commit | Where | Faults | Snapshots | Violations |
+|---|---|--:|--:|---|
+| 96d7909 | A crowded machine | 401 | 4,284 | 1: the [final reading](history-checker.md) ran out of time |
+| 7c3a376 | The same | 397 | 2,261 | 0 |
+| 3f14e18 | The same | 201 | 5,525 | 10 or more: a leader that lost large packets, and one that was mostly stopped |
+| 47deaad | The same, at a load of 75 on 10 cores | 458 | 3,314 | 2: the final reading of about 300 snapshots ran out of time, at a steady 1.2 to 1.5 ms a name |
+| de213e8 | Four quiet machines, with those two seeds and two more | 791 | 13,246 | 0 |
+| 470ecc6 | The same | 897 | 10,956 | 0 |
+| 470ecc6, forced | The same, and the crowded one | 924 | 9,247 | 0 |
+| 87803fc | One quiet machine, cut short | 406 | 4,527 | 0 |
+| c1793c2 | The same | 1,515 | 26,840 | 3: under a leader that lost 15% of its packets, walks took 23 to 25 s |
+| 9d65fb2 | The same, with the same seeds | 1,495 | 26,977 | 0 |
+
+The load hardly reaches three new paths, so the forced build took them all the time: every read was gathered by a follower, a
+write was raced after 3 ms, and compaction used a segment of its own from two blobs on. It also passed 1,400 simulated seeds.
+
+On 11 machines, with the same 16 faults each time, and the first time that delays were judged there:
+
+| Commit | Snapshots | Walks over 5 s | Also |
+|---|--:|---|---|
+| 3f14e18 | 2,861 | 4, up to 5.2 s | A clock that had been ahead stopped the schedules. The final reading was cut short. |
+| 470ecc6 | 3,067 | 5, up to 5.4 s | A clock that was set back stopped them. |
+| c1793c2 | 2,668 | 2, up to 5.5 s | The judge took names for ages. A killed mount hung. |
+| 9d65fb2 | 2,832 | 10, up to 6.2 s | |
+
+We looked for a stall behind those walks, and found queues. A round trip took 1.5 ms, and the metas' two cores were 60 to 90% busy,
+about half of it for the machines' tunnels. A mount's threads put about 55 commits a second through its one log, so the median rename
+took 90 ms. A read waits for a round trip to the leader and one more to its followers. Larger machines would hide that, so we kept these.
+
+A save had once taken 3 s while a store was added and removed. In 19 more such changes under load, the longest took 0.32 s.
