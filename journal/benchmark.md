@@ -50,20 +50,26 @@ measurement with other tools gave 1,600 and 4.9 ms.
 
 Each was on another virtual machine of the same kind. Medians; times are in ms.
 
-| realmfs, CephFS | `0b5fda3` | `871925c` | `87803fc` |
-|---|--:|--:|--:|
-| p99 save | 26, 185 | 27.6, 586 | 27.4, 127 |
-| CephFS's range | | 97 to 2,022 | 77 to 192 |
-| 64 KiB files a second | | 4,695, 1,221 | 4,297, 1,061 |
-| Server CPU for each | | 2.10, 5.79 | 2.12, 6.85 |
-| Large frames, MiB/s | | 782, 296 | 595, 271 |
-| p99 cold read of a frame | | 8.50, 11.6 | 17.6, 16.1 |
-| The baseline's p99 save | | 40.9 | 64.3 |
-| The floor | | 3.65 | 5.56 |
+| realmfs, CephFS | `0b5fda3` | `871925c` | `87803fc` | `9d65fb2` |
+|---|--:|--:|--:|--:|
+| p99 save | 26, 185 | 27.6, 586 | 27.4, 127 | 19.1, 191 |
+| CephFS's range | | 97 to 2,022 | 77 to 192 | 65 to 199 |
+| 64 KiB files a second | | 4,695, 1,221 | 4,297, 1,061 | 5,905, 1,163 |
+| Server CPU for each | | 2.10, 5.79 | 2.12, 6.85 | 1.64, 5.97 |
+| Large frames, MiB/s | | 782, 296 | 595, 271 | 710, 370 |
+| p99 cold read of a frame | | 8.50, 11.6 | 17.6, 16.1 | 17.0, 23.0 |
+| The baseline's p99 save | | 40.9 | 64.3 | 40.6 |
+| The floor | | 3.65 | 5.56 | 6.34 |
 
 We took the main target for met after the first two, and the third missed it. In the second the baseline
 stalled for 2 s as well, so CephFS's 586 may have been the machine's. The third machine was slower: the
 floor and the baseline, whose code is the same, took half as long again. So only ratios carry over, and a ratio
 of two p99s needs more than three short runs to settle a margin of a tenth.
 
-In the second, one run of `snapshot-latency` on CephFS gave no result, and we had not kept its error. It did not recur.
+We ran the fourth because two fixes had moved the commit that the fault check covers. Neither changes the save path, so
+we settled beforehand to show it beside the third, and to call a target met only if both meet it. Four verdicts differed:
+the main one, small files and the cold read for the better, and the hot asset for the worse. The machine's speed also
+drifts within a set: the floor, timed last, was the slowest yet, while the baseline's main job, timed first, was the fastest.
+
+In the second, one run of `snapshot-latency` on CephFS gave no result, and we had not kept its error. In the fourth
+it happened again: an operation had not returned in three minutes.
