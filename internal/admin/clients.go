@@ -50,10 +50,14 @@ func clients(ctx context.Context, router *wire.Router) ([]Client, error) {
 }
 
 // Fence ends a session now: its leases end, and what it has not committed is lost.
+// Once it has succeeded, no shard accepts another commit of that session.
 func Fence(ctx context.Context, network wire.Network, metas []string, session uint64) (Client, error) {
 	router, client, err := find(ctx, network, metas, session)
 	if err == nil {
-		_, err = ask(ctx, router, wire.EndSession, realm.Timeline, &pb.EndSessionRequest{Session: session, Reason: "an operator fenced it"})
+		request := &pb.EndSessionRequest{Session: session, Reason: "an operator fenced it", AwaitShards: true}
+		if _, err = ask(ctx, router, wire.EndSession, realm.Timeline, request); wire.Passing(err) {
+			err = fmt.Errorf("some shard may not have heard of the fence yet: %w", err)
+		}
 	}
 	return client, err
 }

@@ -37,7 +37,10 @@ func newClients() *cobra.Command {
 			Long: `End a client's session now, instead of after 30 seconds of silence.
 
 Its leases and locks end, and whatever it has not committed is lost: the programs
-that wrote it get EIO. The client then carries on by itself in a new session.`,
+that wrote it get EIO. The client then carries on by itself in a new session.
+
+The command returns once every shard refuses the session's commits. While a shard has
+no leader it fails after 10 seconds, though the other shards have carried out the fence.`,
 			Args: cobra.ExactArgs(1),
 			RunE: flags.act(admin.Fence, "Fenced"),
 		},

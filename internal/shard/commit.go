@@ -43,6 +43,16 @@ func (m *Machine) answered(id realm.Session, number uint64) (*answer, error) {
 	return nil, nil
 }
 
+// answeredAcross is answered for a commit that needs other shards. It fails if another
+// shard has spent the number, since the timeline would ignore every further attempt.
+func (m *Machine) answeredAcross(id realm.Session, number uint64) (*answer, error) {
+	done, err := m.answered(id, number)
+	if done == nil && err == nil && wire.CompareAttempts(m.sessions[id].Decided, wire.LastAttempt(number)) >= 0 {
+		err = wire.Malformed("commit %d, or a later one, has been decided for another shard", number)
+	}
+	return done, err
+}
+
 // commit carries out the steps that need no other shard, up to the first that does.
 func (u *update) commit(request *pb.CommitRequest) any {
 	id := realm.Session(request.Header.Session)
@@ -189,7 +199,7 @@ func (u *update) decided(decision *pb.Decision) {
 		u.unprepare(id)
 	}
 	final := decision.Commit || decision.Errno != 0
-	if final && realm.Shard(decision.Home) == u.id && decision.Attempt.Number > session.Number {
+	if final && realm.Shard(decision.Attempt.Home) == u.id && decision.Attempt.Number > session.Number {
 		session.Number, session.Outcomes = decision.Attempt.Number, []*pb.Outcome{outcome}
 		session.Milestone = &pb.Milestone{Position: u.totals.Position, Shards: decision.Shards}
 	}

@@ -81,7 +81,7 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 	defer leave()
 	view := &remoteView{router: l.router}
 	l.group.View(func(pebble.Reader) {
-		done, err = l.machine.answered(session, request.Number)
+		done, err = l.machine.answeredAcross(session, request.Number)
 		view.position = l.machine.totals.Position
 	})
 	if done != nil || err != nil {
@@ -92,8 +92,7 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 	defer stop()
 	view.ctx = attempt
 	decision := &pb.Decision{
-		Attempt: &pb.Attempt{Session: uint64(session), Number: request.Number, Term: l.term, Try: l.tries.Add(1)},
-		Home:    uint32(l.machine.id),
+		Attempt: &pb.Attempt{Session: uint64(session), Number: request.Number, Home: uint32(l.machine.id), Term: l.term, Try: l.tries.Add(1)},
 	}
 	var plan *namespace.Plan
 	if err = l.allowAcross(ctx, request.Steps[0], view); err == nil {
@@ -115,7 +114,7 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 	if err != nil {
 		return nil, wire.Unavailable("deciding a commit across shards: %v", err)
 	}
-	l.group.View(func(pebble.Reader) { done, err = l.machine.answered(session, request.Number) })
+	l.group.View(func(pebble.Reader) { done, err = l.machine.answeredAcross(session, request.Number) })
 	if done == nil && err == nil {
 		err = errLocked
 	}

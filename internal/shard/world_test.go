@@ -152,8 +152,8 @@ func (w *world) begin(step *pb.Step) *attempt {
 		w.Fatalf("planning %v: %v", step, err)
 	}
 	return &attempt{w, plan, &pb.Decision{
-		Attempt: &pb.Attempt{Session: w.session, Number: w.next()}, Home: uint32(wire.Home(step)),
-		Moves: plan.Moves, Reaches: plan.Reaches, Made: plan.Made,
+		Attempt: &pb.Attempt{Session: w.session, Number: w.next(), Home: uint32(wire.Home(step))},
+		Moves:   plan.Moves, Reaches: plan.Reaches, Made: plan.Made,
 	}}
 }
 

@@ -35,7 +35,7 @@ func (u update) decide(decision *pb.Decision) *pb.Milestone {
 	if decision.Commit {
 		u.reshape(decision)
 	} else {
-		decision = &pb.Decision{Attempt: decision.Attempt, Errno: decision.Errno, Home: decision.Home}
+		decision = &pb.Decision{Attempt: decision.Attempt, Errno: decision.Errno}
 	}
 	session.Decided = wire.DecidedThrough(decision)
 	u.putSession(session)

@@ -83,7 +83,21 @@ func (l *leader) leave(ctx context.Context, request *pb.EndSessionRequest) (*pb.
 		return nil, err
 	}
 	reason := strings.ToValidUTF8(request.Reason[:min(len(request.Reason), maxLabel)], "")
-	return l.endSession(ctx, &pb.EndSessionRequest{Session: request.Session, Reason: reason})
+	reply, err := l.endSession(ctx, &pb.EndSessionRequest{Session: request.Session, Reason: reason})
+	if err == nil && request.AwaitShards {
+		_, err = l.reach(ctx, &pb.Milestone{Position: reply.Position, Shards: l.openShards()})
+	}
+	return reply, err
+}
+
+// openShards returns the shards that may hold inodes.
+func (l *leader) openShards() (shards []uint32) {
+	l.group.View(func(pebble.Reader) {
+		for shard := range l.machine.roster.Open {
+			shards = append(shards, shard+1)
+		}
+	})
+	return shards
 }
 
 func (l *leader) endSession(ctx context.Context, request *pb.EndSessionRequest) (*pb.EndSessionReply, error) {

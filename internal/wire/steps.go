@@ -67,6 +67,7 @@ func Crosses(step *pb.Step) bool {
 func CompareAttempts(a, b *pb.Attempt) int {
 	return cmp.Or(
 		cmp.Compare(a.GetNumber(), b.GetNumber()),
+		cmp.Compare(a.GetHome(), b.GetHome()),
 		cmp.Compare(a.GetTerm(), b.GetTerm()),
 		cmp.Compare(a.GetTry(), b.GetTry()))
 }
@@ -77,5 +78,10 @@ func DecidedThrough(decision *pb.Decision) *pb.Attempt {
 	if !decision.Commit && decision.Errno == 0 {
 		return decision.Attempt
 	}
-	return &pb.Attempt{Number: decision.Attempt.GetNumber(), Term: math.MaxUint64, Try: math.MaxUint64}
+	return LastAttempt(decision.Attempt.GetNumber())
+}
+
+// LastAttempt returns an attempt that comes after every real one at a commit.
+func LastAttempt(number uint64) *pb.Attempt {
+	return &pb.Attempt{Number: number, Home: math.MaxUint32, Term: math.MaxUint64, Try: math.MaxUint64}
 }

@@ -289,12 +289,15 @@ func (x *Restoring) GetMoves() []*Decision_Move {
 }
 
 // Attempt names one try at one commit across shards. A session's attempts are
-// ordered by the other three fields, and deciding one aborts all before it.
+// ordered by number, home, term and try, and deciding one aborts all before it.
+// The client chooses the session and the number, and may send one number to many
+// shards. Only the other three fields make the name unique.
 type Attempt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"` // Of the commit.
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`     // Of the home shard's leader, which drives it.
+	Home          uint32                 `protobuf:"varint,120,opt,name=home,proto3" json:"home,omitempty"`   // The shard that drives it, and answers the client.
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`     // Of that shard's leader.
 	Try           uint64                 `protobuf:"varint,4,opt,name=try,proto3" json:"try,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -344,6 +347,13 @@ func (x *Attempt) GetNumber() uint64 {
 	return 0
 }
 
+func (x *Attempt) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
 func (x *Attempt) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -365,7 +375,6 @@ type Decision struct {
 	Attempt *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Commit  bool                   `protobuf:"varint,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	Errno   uint32                 `protobuf:"varint,3,opt,name=errno,proto3" json:"errno,omitempty"`
-	Home    uint32                 `protobuf:"varint,4,opt,name=home,proto3" json:"home,omitempty"` // The shard that answers the client.
 	// Those that must apply it before the client is answered. The timeline adds
 	// the shards below a directory that moves.
 	Shards []uint32         `protobuf:"varint,5,rep,packed,name=shards,proto3" json:"shards,omitempty"`
@@ -427,13 +436,6 @@ func (x *Decision) GetCommit() bool {
 func (x *Decision) GetErrno() uint32 {
 	if x != nil {
 		return x.Errno
-	}
-	return 0
-}
-
-func (x *Decision) GetHome() uint32 {
-	if x != nil {
-		return x.Home
 	}
 	return 0
 }
@@ -3109,17 +3111,17 @@ const file_meta_proto_rawDesc = "" +
 	"\x04what\"e\n" +
 	"\tRestoring\x12*\n" +
 	"\arestore\x18\x01 \x01(\v2\x10.realmfs.RestoreR\arestore\x12,\n" +
-	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\"a\n" +
+	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\"u\n" +
 	"\aAttempt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04home\x18x \x01(\rR\x04home\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x10\n" +
-	"\x03try\x18\x04 \x01(\x04R\x03try\"\xcf\x03\n" +
+	"\x03try\x18\x04 \x01(\x04R\x03try\"\xbb\x03\n" +
 	"\bDecision\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.realmfs.AttemptR\aattempt\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12\x14\n" +
-	"\x05errno\x18\x03 \x01(\rR\x05errno\x12\x12\n" +
-	"\x04home\x18\x04 \x01(\rR\x04home\x12\x16\n" +
+	"\x05errno\x18\x03 \x01(\rR\x05errno\x12\x16\n" +
 	"\x06shards\x18\x05 \x03(\rR\x06shards\x12,\n" +
 	"\x05moves\x18\x06 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\x12\"\n" +
 	"\x04made\x18\a \x01(\v2\x0e.realmfs.InodeR\x04made\x121\n" +

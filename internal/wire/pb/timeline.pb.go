@@ -187,8 +187,9 @@ func (x *OpenSessionReply) GetReadOnly() bool {
 type EndSessionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"` // Empty when a client leaves; otherwise why it is fenced.
-	Pass          []byte                 `protobuf:"bytes,3,opt,name=pass,proto3" json:"pass,omitempty"`     // An administrator needs none.
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`                                 // Empty when a client leaves; otherwise why it is fenced.
+	Pass          []byte                 `protobuf:"bytes,3,opt,name=pass,proto3" json:"pass,omitempty"`                                     // An administrator needs none.
+	AwaitShards   bool                   `protobuf:"varint,120,opt,name=await_shards,json=awaitShards,proto3" json:"await_shards,omitempty"` // Answer only once every shard refuses the session's commits.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -242,6 +243,13 @@ func (x *EndSessionRequest) GetPass() []byte {
 		return x.Pass
 	}
 	return nil
+}
+
+func (x *EndSessionRequest) GetAwaitShards() bool {
+	if x != nil {
+		return x.AwaitShards
+	}
+	return false
 }
 
 type EndSessionReply struct {
@@ -1593,11 +1601,12 @@ const file_timeline_proto_rawDesc = "" +
 	"\x10OpenSessionReply\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\fR\x04pass\x12\x1b\n" +
-	"\tread_only\x18\x03 \x01(\bR\breadOnly\"Y\n" +
+	"\tread_only\x18\x03 \x01(\bR\breadOnly\"|\n" +
 	"\x11EndSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04pass\x18\x03 \x01(\fR\x04pass\"-\n" +
+	"\x04pass\x18\x03 \x01(\fR\x04pass\x12!\n" +
+	"\fawait_shards\x18x \x01(\bR\vawaitShards\"-\n" +
 	"\x0fEndSessionReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\"\xb6\x01\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
