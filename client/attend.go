@@ -119,7 +119,8 @@ func (c *Client) heed(s *session, reply *pb.AttendReply) {
 	for _, push := range reply.Contexts {
 		c.counters.ContextPushes++
 		c.counters.LastPushUnixNano = time.Now().UnixNano()
-		// From here on, what is staged carries the new context: the fence.
+		// Whatever has not been sent yet takes the new context, and is flushed. What has
+		// been sent keeps the old one, and the shard corrects the stores if it must.
 		n := c.inode(Node{Ino: push.Ino})
 		if n.learnContext(push.Context) && len(n.changes) > 0 && !n.changes[len(n.changes)-1].sealed {
 			c.cut(s)

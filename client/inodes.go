@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"maps"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -44,8 +45,8 @@ type inode struct {
 	quotas           []uint64 // Those that limit its bytes, as of its lease or its last commit.
 	asking           bool     // For those.
 	lease            lease
-	context          *pb.Context // The newest heard of.
-	changes          []*change   // Uncommitted, oldest first. Only while the lease is ours.
+	context          atomic.Pointer[pb.Context] // The newest heard of. Staging reads it without Client.mu.
+	changes          []*change                  // Uncommitted, oldest first. Only while the lease is ours.
 	locks            map[lockHolder]span
 	changed          signal // The lease or the changes have moved on.
 }
@@ -181,8 +182,9 @@ func (n *inode) loadPage(record *pb.Inode, start uint64, objects []*pb.Object) {
 }
 
 func (n *inode) learnContext(context *pb.Context) (newer bool) {
-	if newer = context.GetSequence() > n.context.GetSequence(); newer {
-		n.context = context
+	newer = context.GetSequence() > n.context.Load().GetSequence()
+	if newer {
+		n.context.Store(context)
 	}
 	return newer
 }

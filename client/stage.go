@@ -113,7 +113,7 @@ func (c *Client) stageRest(s *session, ch *change) {
 func (c *Client) startJob(s *session, ch *change, index uint64) {
 	patch := ch.Patches[index]
 	j := &job{floor: s.versions.Last() + 1, done: make(chan struct{})}
-	w := stores.Write{Shard: ch.span.Shard, Index: index, Extents: slices.Clone(patch.All), Context: ch.inode.context}
+	w := stores.Write{Shard: ch.span.Shard, Index: index, Extents: slices.Clone(patch.All), Context: ch.inode.context.Load}
 	if ch.NeedsBase(index) {
 		w.Keep = oplog.Share(ch.Kept, index)
 	}

@@ -47,12 +47,17 @@ type Report struct {
 	TrimBacklog uint64 `json:"trim_backlog"`
 	StoredBytes uint64 `json:"stored_bytes"` // Of file data, all copies counted.
 
+	// What became of overwritten versions, as in pb.ShardStatus. The late and the
+	// needless clones are the shards' corrections.
+	ContextClones  uint64 `json:"context_clones"`
+	LateClones     uint64 `json:"late_clones"`
+	NeedlessClones uint64 `json:"needless_clones"`
+	ExpiredClones  uint64 `json:"expired_clones"`
+
 	DiskBytes     uint64 `json:"disk_bytes"` // With garbage that awaits compaction.
 	MissingCopies uint64 `json:"missing_copies"`
 	Repaired      uint64 `json:"repaired_copies"` // Since the stores started.
 	Damaged       uint64 `json:"damaged_copies"`  // Likewise.
-	ContextClones uint64 `json:"context_clones"`
-	LateClones    uint64 `json:"late_clones"`
 	Inodes        uint64 `json:"inodes"`
 	OldRecords    uint64 `json:"old_records"`
 	Clients       uint64 `json:"clients"`
@@ -387,6 +392,8 @@ func (s *survey) askShards(ctx context.Context) (uninformed []uint32) {
 		s.OldRecords += a.reply.OldRecords
 		s.ContextClones += a.reply.ContextClones
 		s.LateClones += a.reply.LateClones
+		s.NeedlessClones += a.reply.NeedlessClones
+		s.ExpiredClones += a.reply.ExpiredClones
 		uninformed = append(uninformed, a.reply.Uninformed...)
 	}
 	return uninformed

@@ -73,8 +73,10 @@ func (m meta) measureShard(ctx context.Context, s sheet, shard uint32) {
 	s.gauge("shard_old_records", "Records that are kept for snapshots.", status.OldRecords)
 	s.gauge("shard_trim_backlog", "Records and versions that wait to be trimmed or freed.", status.TrimBacklog)
 	s.gauge("shard_leases", "Files that some client is writing.", status.Leases)
-	s.counter("shard_context_clones", "Clones that a write's context asked for.", status.ContextClones)
-	s.counter("shard_late_clones", "Clones that were made because a context was late.", status.LateClones)
+	s.counter("shard_context_clones", "Clones that stores made because of a write's context.", status.ContextClones)
+	s.counter("shard_expired_clones", "Clones that were released at once, because their snapshot had been deleted.", status.ExpiredClones)
+	s.counter("shard_needless_clones", "Corrections that released a version which the stores would have cloned.", status.NeedlessClones)
+	s.counter("shard_late_clones", "Corrections that kept a version which the stores would have dropped.", status.LateClones)
 }
 
 func (m meta) measureCluster(ctx context.Context, s sheet) {

@@ -136,6 +136,8 @@ type update struct {
 	state   *kv.State
 	limits  *pb.Holder // Of a commit's caller, or nil.
 	notices map[queueID]*pb.Notices
+
+	overwrites []overwrite
 }
 
 // Apply implements replica.Machine. It returns a reply or an error.

@@ -47,7 +47,7 @@ func (m *Machine) queueKeys(id queueID) kv.Key {
 }
 
 func count(notices *pb.Notices) int {
-	return len(notices.Keep) + len(notices.Freeze) + len(notices.Release) + len(notices.Unsettled)
+	return len(notices.Keep) + len(notices.Clone) + len(notices.Release) + len(notices.Unsettled) + len(notices.Overwrites)
 }
 
 func (m *Machine) loadQueues(state pebble.Reader) {
@@ -58,8 +58,8 @@ func (m *Machine) loadQueues(state pebble.Reader) {
 	}
 }
 
-// notify adds a version to one list of the notices for each member of its group.
-func (u *update) notify(version *pb.Version, releases bool, list func(*pb.Notices) *[]*pb.Version) {
+// notify adds to the notices for each member of a version's group.
+func (u *update) notify(version *pb.Version, releases bool, add func(*pb.Notices)) {
 	if u.notices == nil {
 		u.notices = map[queueID]*pb.Notices{}
 	}
@@ -68,17 +68,26 @@ func (u *update) notify(version *pb.Version, releases bool, list func(*pb.Notice
 		if u.notices[id] == nil {
 			u.notices[id] = &pb.Notices{}
 		}
-		versions := list(u.notices[id])
-		*versions = append(*versions, version)
+		add(u.notices[id])
+	}
+}
+
+// giveUp tells the stores that no record names a version.
+func (u *update) giveUp(version *pb.Version) {
+	if u.committable(version) {
+		u.notify(version, true, func(n *pb.Notices) { n.Unsettled = append(n.Unsettled, version) })
+	} else {
+		u.notify(version, true, func(n *pb.Notices) { n.Release = append(n.Release, version) })
 	}
 }
 
 func (u *update) queueNotices() {
+	for _, overwrite := range u.overwrites {
+		u.checkOverwrite(overwrite)
+	}
 	for _, version := range u.Released {
-		if u.committable(version) {
-			u.notify(version, true, func(n *pb.Notices) *[]*pb.Version { return &n.Unsettled })
-		} else {
-			u.notify(version, true, func(n *pb.Notices) *[]*pb.Version { return &n.Release })
+		if !u.Names(version) {
+			u.giveUp(version)
 		}
 	}
 	for id, notices := range u.notices {
@@ -189,8 +198,8 @@ func (l *leader) readQueue(id queueID, after, due uint64) (page *pb.Notices, sto
 		}
 		for key, value := range kv.Range(state, m.queueKeys(id).Uint(after+1), m.queueKeys(id).Uint(due+1)) {
 			next := kv.Decode[pb.Notices](value)
-			page.Keep, page.Freeze, page.Release = append(page.Keep, next.Keep...), append(page.Freeze, next.Freeze...), append(page.Release, next.Release...)
-			page.Unsettled = append(page.Unsettled, next.Unsettled...)
+			page.Keep, page.Clone, page.Release = append(page.Keep, next.Keep...), append(page.Clone, next.Clone...), append(page.Release, next.Release...)
+			page.Unsettled, page.Overwrites = append(page.Unsettled, next.Unsettled...), append(page.Overwrites, next.Overwrites...)
 			if count(page) >= wire.MaxVersionsPerPage/4 {
 				through = key.LastUint()
 				return
@@ -205,16 +214,11 @@ func (l *leader) send(store *pb.Store, notices *pb.Notices) error {
 	if store.Down {
 		return wire.Unavailable("store %d is down", store.Id)
 	}
-	take := func(versions *[]*pb.Version) (taken []*pb.Version) {
-		n := min(len(*versions), wire.MaxVersionsPerPage/4)
-		taken, *versions = (*versions)[:n], (*versions)[n:]
-		return taken
-	}
 	for count(notices) > 0 {
 		ctx, cancel := context.WithTimeout(l.ctx, notifyLimit)
 		_, err := wire.Notify.Call(ctx, l.router.Node, store.Address, &pb.Notices{
-			Keep: take(&notices.Keep), Freeze: take(&notices.Freeze), Release: take(&notices.Release),
-			Unsettled: take(&notices.Unsettled), MapPosition: notices.MapPosition, Store: store.Id,
+			Keep: take(&notices.Keep), Clone: take(&notices.Clone), Release: take(&notices.Release),
+			Unsettled: take(&notices.Unsettled), Overwrites: take(&notices.Overwrites), MapPosition: notices.MapPosition, Store: store.Id,
 		})
 		cancel()
 		if err != nil {
@@ -222,6 +226,13 @@ func (l *leader) send(store *pb.Store, notices *pb.Notices) error {
 		}
 	}
 	return nil
+}
+
+// take removes one message's share from the front of a list of notices.
+func take[T any](list *[]T) (taken []T) {
+	n := min(len(*list), wire.MaxVersionsPerPage/4)
+	taken, *list = (*list)[:n], (*list)[n:]
+	return taken
 }
 
 func (c *courier) await(more int) {

@@ -208,17 +208,3 @@ func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) 
 	u.putInode(file)
 	return file
 }
-
-// putObject also settles the clone: if a snapshot holds the base and the write's
-// context did not say so, the stores hear of it now.
-func (u *update) putObject(file *pb.Inode, object *pb.Object) {
-	u.notify(object.Version, false, func(n *pb.Notices) *[]*pb.Version { return &n.Keep })
-	switch base, kept := u.SetObject(file, object); {
-	case !kept:
-	case object.Sequence > base.Sequence:
-		u.totals.ContextClones++
-	default:
-		u.totals.LateClones++
-		u.notify(base.Version, false, func(n *pb.Notices) *[]*pb.Version { return &n.Freeze })
-	}
-}

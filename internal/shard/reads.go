@@ -270,6 +270,7 @@ func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *
 		status = &pb.ShardStatus{
 			Position: m.totals.Position, Inodes: m.totals.Inodes, OldRecords: old, TrimBacklog: untrimmed + m.totals.Orphans,
 			ContextClones: m.totals.ContextClones, LateClones: m.totals.LateClones,
+			NeedlessClones: m.totals.NeedlessClones, ExpiredClones: m.totals.ExpiredClones,
 			Leases: uint64(len(m.leases)), Undecided: uint64(len(m.prepared)),
 		}
 		for _, marked := range m.marks {

@@ -197,7 +197,9 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (cop
 		if inode = u.Inode(from, at); inode == nil {
 			return 0
 		}
-		inode.Ino, inode.Ctime, inode.Parents, inode.Name, inode.Context = edit.To, job.Time, nil, nil, nil
+		inode.Ino, inode.Ctime, inode.Parents, inode.Name = edit.To, job.Time, nil, nil
+		// The snapshot holds the copy's data, so the first write to each object must clone it.
+		inode.Context = &pb.Context{Realm: job.Snapshot.Dir, Sequence: job.Snapshot.Sequence}
 		inode.Writer, inode.Voided, inode.Revision, inode.Allocated, inode.OpenIn = 0, 0, 0, 0, nil
 		u.totals.Inodes++
 	}

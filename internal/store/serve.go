@@ -150,7 +150,7 @@ func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte
 }
 
 func (s *store) stage(w *engine.Write) error {
-	cloned, err := s.engine.Write(w)
+	err := s.engine.Write(w)
 	if s.engine.Full() != s.toldFull.Load() {
 		s.ledger.report.ring()
 	}
@@ -159,9 +159,6 @@ func (s *store) stage(w *engine.Write) error {
 			s.ledger.want([]engine.ID{w.ID}, 0)
 		}
 		return err
-	}
-	if cloned {
-		s.clones.Add(1)
 	}
 	s.arrived(w.ID)
 	return nil
@@ -204,7 +201,7 @@ func (s *store) notify(ctx context.Context, notices *pb.Notices) (*pb.Empty, err
 	if notices.Store != s.id {
 		return nil, wire.Unavailable("this is store %d, not store %d", s.id, notices.Store)
 	}
-	keep, freeze, release, unsettled := idsOf(notices.Keep), idsOf(notices.Freeze), idsOf(notices.Release), idsOf(notices.Unsettled)
+	keep, release, unsettled := idsOf(slices.Concat(notices.Keep, notices.Clone)), idsOf(notices.Release), idsOf(notices.Unsettled)
 	for _, id := range slices.Concat(keep, unsettled) {
 		if err := s.checkVersion(ctx, id); err != nil {
 			return nil, err
@@ -225,9 +222,12 @@ func (s *store) notify(ctx context.Context, notices *pb.Notices) (*pb.Empty, err
 	s.ledger.named(keep)
 	s.ledger.stage(unsettled...)
 	s.ledger.want(lacking, fetchAfter)
-	frozen, err := s.engine.Freeze(freeze)
-	s.clones.Add(uint64(frozen))
-	return &pb.Empty{}, errors.Join(err, s.drop(release))
+	s.clones.Add(uint64(len(notices.Clone)))
+	replaced, err := s.decideOverwrites(ctx, notices.Overwrites)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.Empty{}, s.drop(append(release, replaced...))
 }
 
 func (s *store) drop(ids []engine.ID) error {

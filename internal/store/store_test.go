@@ -31,23 +31,6 @@ func TestAcknowledgedWritesSurviveAPowerCutOfAllStores(t *testing.T) {
 	})
 }
 
-func TestClonesAreCountedOnce(t *testing.T) {
-	inRig(t, func(r *rig) {
-		bases := r.commit(2, 1)
-		early := r.prepare(bases[0], 5)
-		early.Context = &pb.Context{Realm: 1, Sequence: 9}
-		r.write(early, 1, 1)
-		r.write(r.prepare(bases[1], 5), 1)
-		if status := r.status(1); status.Clones != 1 {
-			r.t.Fatal(status)
-		}
-		r.notify(&pb.Notices{Freeze: bases}, 1, 1)
-		if status := r.status(1); status.Clones != 2 || status.StoredBytes != 2*(70<<10+5) {
-			r.t.Fatal(status)
-		}
-	})
-}
-
 func TestMissingThirdCopyIsRepaired(t *testing.T) {
 	inRig(t, func(r *rig) {
 		versions := r.commit(3, 1, 2)
@@ -453,7 +436,7 @@ func FuzzRequests(f *testing.F) {
 			Extents: []*pb.WriteRequest_Extent{{Offset: 3, Length: 2}}, Checksums: wire.Checksums([]byte("hi")),
 		},
 		&pb.ReadRequest{Version: version, Offset: 1, Length: 70000},
-		&pb.Notices{Store: 1, Keep: []*pb.Version{version}, Freeze: []*pb.Version{version}},
+		&pb.Notices{Store: 1, Keep: []*pb.Version{version}, Clone: []*pb.Version{version}, Overwrites: []*pb.Overwrite{{Version: version, Base: version}}},
 		&pb.Empty{},
 		&pb.InventoryRequest{Group: 1, Verify: true},
 	} {

@@ -61,7 +61,9 @@ type Write struct {
 	Base    *pb.Version // Nil for a new object.
 	Keep    int
 	Extents oplog.Extents
-	Context *pb.Context
+	// Context is asked each time that the write is sent, so that one which has waited,
+	// or is sent again, knows of the snapshots that were taken meanwhile.
+	Context func() *pb.Context
 
 	// If Earlier is set, the same contents are also that version, overlaid with
 	// Since. That is tried first.
@@ -185,7 +187,7 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience
 		Group: group.Id, Shard: uint32(w.Shard), Session: uint64(numbers.Session), Number: numbers.last.Add(1), Permit: numbers.Pass,
 	}
 	staged := &Staged{
-		Object: &pb.Object{Index: w.Index, Version: request.Version, Length: request.Length, Sequence: w.Context.GetSequence()},
+		Object: &pb.Object{Index: w.Index, Version: request.Version, Length: request.Length, Sequence: request.Context.GetSequence()},
 		ended:  make(map[uint32]chan struct{}, placement.Replicas),
 	}
 	out := &sending{pool: p, staged: staged, earlier: plan.Earlier, request: request, bulk: bulk, bytes: plan.Extents.Bytes()}
@@ -246,7 +248,7 @@ func (p *Pool) flatten(ctx context.Context, v *view, w *Write, patience time.Dur
 
 func (w *Write) encode() (*pb.WriteRequest, [][]byte) {
 	request := &pb.WriteRequest{
-		Base: w.Base, Keep: uint32(w.Keep), Length: uint32(max(w.Keep, w.Extents.End())), Context: w.Context,
+		Base: w.Base, Keep: uint32(w.Keep), Length: uint32(max(w.Keep, w.Extents.End())), Context: w.Context(),
 	}
 	bulk := make([][]byte, len(w.Extents))
 	for i, extent := range w.Extents {

@@ -111,7 +111,10 @@ func (w *Writer) refile(oldKey kv.Key, deleted realm.Position) {
 	kv.Delete(w.batch, oldKey)
 	switch k {
 	case objectKind:
-		w.unname(decode[pb.Object](v).Version)
+		version := decode[pb.Object](v).Version
+		if !w.unname(version) {
+			w.Released = append(w.Released, version)
+		}
 	case entryKind:
 		kv.Delete(w.batch, w.addedKey(id, v.born()))
 	default:

@@ -17,7 +17,8 @@ type Writer struct {
 
 	// Now is the timeline position with which changes are stamped.
 	Now realm.Position
-	// Released collects the data versions that no record names any more.
+	// Released collects the data versions that have lost their last name. A later step
+	// of the same command may name one again.
 	Released []*pb.Version
 	// Watch, if set, sees each inode before it is stored, with its last state or nil.
 	Watch func(was, now *pb.Inode)
@@ -151,8 +152,17 @@ func (w *Writer) Move(move *pb.Decision_Move) {
 }
 
 // SetObject makes an object the one at its index in a file, or leaves a hole there
-// if its length is 0. It returns what was there, and whether a snapshot keeps that.
-func (w *Writer) SetObject(file *pb.Inode, object *pb.Object) (replaced *pb.Object, kept bool) {
+// if its length is 0. The version that was there is released if no record names it.
+func (w *Writer) SetObject(file *pb.Inode, object *pb.Object) {
+	replaced, named := w.Replace(file, object)
+	if replaced != nil && !named {
+		w.Released = append(w.Released, replaced.Version)
+	}
+}
+
+// Replace is SetObject for a caller that deals with the replaced object itself. It
+// returns that object, or nil, and whether some record still names its version.
+func (w *Writer) Replace(file *pb.Inode, object *pb.Object) (replaced *pb.Object, named bool) {
 	id := idOf(realm.Ino(file.Ino)).Uint(object.Index)
 	var v value
 	if file.Allocated > 0 {
@@ -179,21 +189,21 @@ func (w *Writer) SetObject(file *pb.Inode, object *pb.Object) (replaced *pb.Obje
 	} else if w.snapshots[holder] == nil {
 		holder = w.objectHolder(realm.Ino(file.Ino), w.until(v))
 	}
-	if w.keep(objectKind, id, v, holder); holder == 0 {
-		w.unname(replaced.Version)
-	}
-	return replaced, holder != 0
+	w.keep(objectKind, id, v, holder)
+	return replaced, holder != 0 || w.unname(replaced.Version)
 }
 
-func (w *Writer) unname(version *pb.Version) {
+// unname takes one name from a version, and reports whether it has any left.
+func (w *Writer) unname(version *pb.Version) (named bool) {
 	key := w.versionKey(version)
-	switch count := kv.GetUint(w.state, key); count {
+	count := kv.GetUint(w.state, key)
+	switch count {
 	case 0:
 		panic("a record names a version that is not counted: " + version.String())
 	case 1:
 		kv.Delete(w.batch, key)
-		w.Released = append(w.Released, version)
 	default:
 		kv.PutUint(w.batch, key, count-1)
 	}
+	return count > 1
 }

@@ -43,7 +43,7 @@ func benchmarkWrite(b *testing.B, size uint32, writers int) {
 					return
 				}
 				start := time.Now()
-				if _, err := r.Write(&w); err != nil {
+				if err := r.Write(&w); err != nil {
 					b.Error(err)
 				}
 				took[w.ID.Number-1] = time.Since(start)

@@ -156,7 +156,6 @@ func (c *change) put(r *record, at place, header int) bool {
 		c.use(c.blobs[id], set, +1)
 	}
 	if old := c.version(r.id); old != nil {
-		r.layout.marks |= old.marks & markFrozen
 		c.release(old)
 	} else {
 		c.e.head.versions++
@@ -190,14 +189,12 @@ func (e *Engine) Drop(ids []ID) error {
 	})
 }
 
-// Freeze marks versions as clones, and returns how many were not clones before.
-func (e *Engine) Freeze(ids []ID) (int, error) { return e.mark(ids, markFrozen) }
-
-func (e *Engine) mark(ids []ID, mark uint8) (int, error) {
+// noteDamage marks versions as damaged, and returns how many were not marked before.
+func (e *Engine) noteDamage(ids ...ID) (int, error) {
 	count := 0
 	err := e.updateEach(ids, func(c *change, id ID, l *layout) {
-		if l.marks&mark == 0 {
-			l.marks |= mark
+		if l.marks&markDamaged == 0 {
+			l.marks |= markDamaged
 			c.set(versionKey(id), l.appendTo(nil))
 			count++
 		}

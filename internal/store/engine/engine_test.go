@@ -96,7 +96,7 @@ func (r *rig) prepare(base ID, keep, length uint32, ranges ...Range) (*Write, []
 
 func (r *rig) try(base ID, keep, length uint32, ranges ...Range) (ID, error) {
 	w, want := r.prepare(base, keep, length, ranges...)
-	_, err := r.Write(w)
+	err := r.Write(w)
 	if err == nil {
 		r.model[w.ID] = want
 	}
@@ -248,9 +248,10 @@ func TestOverwriteAndCloneCopyNothing(t *testing.T) {
 	for i, sequence := range []uint64{0, 5, 5} {
 		w, want := r.prepare(base, realm.ObjectSize, realm.ObjectSize, Range{1000, 100})
 		w.Context.Sequence = sequence
-		cloned, err := r.Write(w)
-		if must(t, err); cloned != (i == 1) {
-			t.Errorf("write %d: cloned is %v; only the first with a newer sequence clones", i, cloned)
+		must(t, r.Write(w))
+		got, err := r.Sequence(w.ID)
+		if must(t, err); got != sequence {
+			t.Errorf("write %d has the sequence %d, not %d", i, got, sequence)
 		}
 		r.model[w.ID] = want
 	}
@@ -333,7 +334,7 @@ func TestWritersShareSyncs(t *testing.T) {
 			w, want := r.prepare(ID{}, 0, 5000, Range{0, 5000})
 			r.model[w.ID] = want
 			writers.Go(func() {
-				if _, err := r.Write(w); err != nil {
+				if err := r.Write(w); err != nil {
 					t.Error(err)
 				}
 			})
@@ -439,7 +440,7 @@ func TestABatchOfLargeAndSmallRecordsCanBeReplayed(t *testing.T) {
 		w.Data = append(alignedBuffer(int(length) + 1)[i/6:][:0], w.Data...) // The last two are not aligned.
 		r.model[w.ID] = want
 		writers.Go(func() {
-			if _, err := r.Write(w); err != nil {
+			if err := r.Write(w); err != nil {
 				t.Error(err)
 			}
 		})

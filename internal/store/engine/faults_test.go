@@ -123,7 +123,7 @@ func TestFailedSyncIsNeverRetried(t *testing.T) {
 		failing.Store(true)
 		w, _ := r.prepare(ID{}, 0, 10, Range{0, 10})
 		for range 2 {
-			if _, err := r.Write(w); err == nil || errors.Is(err, ErrNoSpace) {
+			if err := r.Write(w); err == nil || errors.Is(err, ErrNoSpace) {
 				t.Fatalf("a write after a failed sync gave %v", err)
 			}
 		}
@@ -173,7 +173,7 @@ func TestDamageIsReportedAndCanBeReplaced(t *testing.T) {
 	if _, err := r.try(w.ID, 100, 100); !errors.Is(err, ErrAbsent) {
 		t.Fatalf("a write on a damaged base gave %v", err)
 	}
-	_, err := r.Write(w)
+	err := r.Write(w)
 	must(t, err)
 	r.wantSound(w.ID, true)
 	r.wantStored(3 * blockSize)
@@ -196,7 +196,7 @@ func TestRepeatedWriteLooksAtTheBytes(t *testing.T) {
 	}
 	r.flip(paths[0], 1000)
 	r.open()
-	_, err := r.Write(w)
+	err := r.Write(w)
 	must(t, err)
 	r.check()
 }
@@ -424,7 +424,7 @@ func (r *rig) sprinkle() {
 		w, want := r.prepare(ID{}, 0, 300, Range{0, 300})
 		r.model[w.ID] = want
 		writers.Go(func() {
-			if _, err := r.Write(w); err != nil {
+			if err := r.Write(w); err != nil {
 				r.t.Error(err)
 			}
 		})

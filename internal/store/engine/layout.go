@@ -93,10 +93,9 @@ type layout struct {
 	extents []extent // Ascending, not overlapping, none empty.
 }
 
-const (
-	markFrozen  = 1 << iota // It is a clone.
-	markDamaged             // Some block failed its checksum. The others still serve.
-)
+// markDamaged says that some block failed its checksum. The others still serve.
+// The lowest bit of the marks is no longer used, and may be set on older disks.
+const markDamaged = 1 << 1
 
 // within returns the parts of the extents that lie in [start, end).
 func within(extents []extent, start, end uint32) []extent {

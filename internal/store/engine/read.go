@@ -174,7 +174,7 @@ func (e *Engine) readFailed(id ID, cause error) error {
 	if !errors.Is(cause, errChecksum) && !errors.Is(cause, io.EOF) && !errors.Is(cause, fs.ErrNotExist) && !errors.Is(cause, syscall.EIO) {
 		return cause
 	}
-	if _, err := e.mark([]ID{id}, markDamaged); err != nil {
+	if _, err := e.noteDamage(id); err != nil {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, cause)
@@ -251,6 +251,18 @@ func (e *Engine) Sound(id ID) (bool, error) {
 func (e *Engine) Damaged(id ID) bool {
 	l, err := get(e, e.db, versionKey(id), decodeLayout)
 	return err == nil && l != nil && l.marks&markDamaged != 0
+}
+
+// Sequence returns the sequence of the context under which a version was written,
+// or ErrAbsent.
+func (e *Engine) Sequence(id ID) (uint64, error) {
+	l, err := get(e, e.db, versionKey(id), decodeLayout)
+	if err != nil {
+		return 0, err
+	} else if l == nil {
+		return 0, ErrAbsent
+	}
+	return l.context.Sequence, nil
 }
 
 // Held is a version that is here.

@@ -164,7 +164,7 @@ func (e *Engine) markCutOff() error {
 				}
 			}
 		}
-		if count, err := e.mark(lost, markDamaged); err != nil {
+		if count, err := e.noteDamage(lost...); err != nil {
 			return err
 		} else if count > 0 {
 			e.config.Log.Warn("versions lay in segments that are short or gone", "count", count)

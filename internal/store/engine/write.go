@@ -18,7 +18,7 @@ type Write struct {
 	Ranges  []Range  // Ascending, not overlapping, within Length.
 	Data    []byte   // The ranges' bytes, one after another.
 	Sums    []uint32 // wire.Checksums of Data.
-	Repair  bool     // It is a copy from another store: its base is only for sharing bytes.
+	Repair  bool     // It is a copy from another store.
 }
 
 // needsBase reports whether any byte of the base shows through.
@@ -32,32 +32,27 @@ func (w *Write) needsBase() bool {
 	return covered < w.Keep
 }
 
-// Write returns once the whole version is durable. It reports whether it froze
-// the base as a clone. ErrAbsent and ErrDamaged are about the base.
-func (e *Engine) Write(w *Write) (cloned bool, err error) {
+// Write returns once the whole version is durable. It leaves the base as it is.
+// ErrAbsent and ErrDamaged are about the base.
+func (e *Engine) Write(w *Write) (err error) {
 	if !w.Repair {
 		e.lastWrite.Store(time.Now().UnixNano())
 	}
 	// A repeat vouches for the bytes anew, so it has to look at them.
 	if _, err := e.Verify(w.ID, &Pass{}); !errors.Is(err, ErrAbsent) && !errors.Is(err, ErrDamaged) {
-		return false, err
+		return err
 	}
 	for {
 		var base *layout
 		if w.Base != (ID{}) {
 			if base, err = get(e, e.db, versionKey(w.Base), decodeLayout); err != nil {
-				return false, err
+				return err
 			}
 		}
 		// Each new try follows a drop or a replacement of the base, which ends.
-		if err = e.writeOn(base, w); errors.Is(err, errBaseGone) {
-			continue
+		if err = e.writeOn(base, w); !errors.Is(err, errBaseGone) {
+			return err
 		}
-		if err != nil || w.Repair || base == nil || base.marks&markFrozen != 0 || w.Context.Sequence <= base.context.Sequence {
-			return false, err
-		}
-		count, err := e.Freeze([]ID{w.Base})
-		return count > 0, err
 	}
 }
 

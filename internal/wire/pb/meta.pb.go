@@ -1851,18 +1851,20 @@ func (*ShardCommand_Delivered_) isShardCommand_What() {}
 func (*ShardCommand_Edits) isShardCommand_What() {}
 
 type ShardTotals struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"` // Of the last file made.
-	Inodes        uint64                 `protobuf:"varint,3,opt,name=inodes,proto3" json:"inodes,omitempty"`
-	Orphans       uint64                 `protobuf:"varint,4,opt,name=orphans,proto3" json:"orphans,omitempty"`
-	ContextClones uint64                 `protobuf:"varint,5,opt,name=context_clones,json=contextClones,proto3" json:"context_clones,omitempty"`
-	LateClones    uint64                 `protobuf:"varint,6,opt,name=late_clones,json=lateClones,proto3" json:"late_clones,omitempty"`
-	Index         uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`    // In the Raft log, of the last command applied.
-	Voided        uint64                 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"` // When a rollback last took a lease.
-	Seeded        *Seed_Mark             `protobuf:"bytes,20,opt,name=seeded,proto3" json:"seeded,omitempty"`  // While a new shard takes in its starting state.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Position       uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Serial         uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"` // Of the last file made.
+	Inodes         uint64                 `protobuf:"varint,3,opt,name=inodes,proto3" json:"inodes,omitempty"`
+	Orphans        uint64                 `protobuf:"varint,4,opt,name=orphans,proto3" json:"orphans,omitempty"`
+	ContextClones  uint64                 `protobuf:"varint,5,opt,name=context_clones,json=contextClones,proto3" json:"context_clones,omitempty"` // These four are explained in ShardStatus.
+	LateClones     uint64                 `protobuf:"varint,6,opt,name=late_clones,json=lateClones,proto3" json:"late_clones,omitempty"`
+	NeedlessClones uint64                 `protobuf:"varint,160,opt,name=needless_clones,json=needlessClones,proto3" json:"needless_clones,omitempty"`
+	ExpiredClones  uint64                 `protobuf:"varint,161,opt,name=expired_clones,json=expiredClones,proto3" json:"expired_clones,omitempty"`
+	Index          uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`    // In the Raft log, of the last command applied.
+	Voided         uint64                 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"` // When a rollback last took a lease.
+	Seeded         *Seed_Mark             `protobuf:"bytes,20,opt,name=seeded,proto3" json:"seeded,omitempty"`  // While a new shard takes in its starting state.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardTotals) Reset() {
@@ -1933,6 +1935,20 @@ func (x *ShardTotals) GetContextClones() uint64 {
 func (x *ShardTotals) GetLateClones() uint64 {
 	if x != nil {
 		return x.LateClones
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetNeedlessClones() uint64 {
+	if x != nil {
+		return x.NeedlessClones
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetExpiredClones() uint64 {
+	if x != nil {
+		return x.ExpiredClones
 	}
 	return 0
 }
@@ -3265,7 +3281,7 @@ const file_meta_proto_rawDesc = "" +
 	"\breleases\x18\x02 \x01(\bR\breleases\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x04R\athroughB\x06\n" +
-	"\x04what\"\x95\x02\n" +
+	"\x04what\"\xe7\x02\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -3273,7 +3289,9 @@ const file_meta_proto_rawDesc = "" +
 	"\aorphans\x18\x04 \x01(\x04R\aorphans\x12%\n" +
 	"\x0econtext_clones\x18\x05 \x01(\x04R\rcontextClones\x12\x1f\n" +
 	"\vlate_clones\x18\x06 \x01(\x04R\n" +
-	"lateClones\x12\x14\n" +
+	"lateClones\x12(\n" +
+	"\x0fneedless_clones\x18\xa0\x01 \x01(\x04R\x0eneedlessClones\x12&\n" +
+	"\x0eexpired_clones\x18\xa1\x01 \x01(\x04R\rexpiredClones\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voided\x18( \x01(\x04R\x06voided\x12*\n" +
 	"\x06seeded\x18\x14 \x01(\v2\x12.realmfs.Seed.MarkR\x06seeded\"\xf5\x01\n" +

@@ -2830,13 +2830,16 @@ type ShardStatus struct {
 	TrimBacklog uint64 `protobuf:"varint,4,opt,name=trim_backlog,json=trimBacklog,proto3" json:"trim_backlog,omitempty"`
 	// Stores that did not, within a second, get the notices of all that had been
 	// committed when this request came. Others know what they must hold.
-	Uninformed    []uint32 `protobuf:"varint,5,rep,packed,name=uninformed,proto3" json:"uninformed,omitempty"`
-	ContextClones uint64   `protobuf:"varint,6,opt,name=context_clones,json=contextClones,proto3" json:"context_clones,omitempty"` // The write's context told the store to clone.
-	LateClones    uint64   `protobuf:"varint,7,opt,name=late_clones,json=lateClones,proto3" json:"late_clones,omitempty"`          // The context was late, and the shard kept the base.
-	Leases        uint64   `protobuf:"varint,8,opt,name=leases,proto3" json:"leases,omitempty"`                                    // And marks.
-	Undecided     uint64   `protobuf:"varint,9,opt,name=undecided,proto3" json:"undecided,omitempty"`                              // Operations across shards that hold locks here.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Uninformed []uint32 `protobuf:"varint,5,rep,packed,name=uninformed,proto3" json:"uninformed,omitempty"`
+	// Overwrites within one group, by what became of the base.
+	ContextClones  uint64 `protobuf:"varint,6,opt,name=context_clones,json=contextClones,proto3" json:"context_clones,omitempty"`      // The stores cloned it, and were right.
+	LateClones     uint64 `protobuf:"varint,7,opt,name=late_clones,json=lateClones,proto3" json:"late_clones,omitempty"`               // A correction: the stores would have dropped it, but it is needed.
+	NeedlessClones uint64 `protobuf:"varint,160,opt,name=needless_clones,json=needlessClones,proto3" json:"needless_clones,omitempty"` // A correction: they would have cloned it, but it is not.
+	ExpiredClones  uint64 `protobuf:"varint,161,opt,name=expired_clones,json=expiredClones,proto3" json:"expired_clones,omitempty"`    // Released at once: the context's snapshot had been deleted.
+	Leases         uint64 `protobuf:"varint,8,opt,name=leases,proto3" json:"leases,omitempty"`                                         // And marks.
+	Undecided      uint64 `protobuf:"varint,9,opt,name=undecided,proto3" json:"undecided,omitempty"`                                   // Operations across shards that hold locks here.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -2914,6 +2917,20 @@ func (x *ShardStatus) GetContextClones() uint64 {
 func (x *ShardStatus) GetLateClones() uint64 {
 	if x != nil {
 		return x.LateClones
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetNeedlessClones() uint64 {
+	if x != nil {
+		return x.NeedlessClones
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetExpiredClones() uint64 {
+	if x != nil {
+		return x.ExpiredClones
 	}
 	return 0
 }
@@ -3439,7 +3456,7 @@ const file_shard_proto_rawDesc = "" +
 	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\"=\n" +
 	"\x12ShardStatusRequest\x12'\n" +
-	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\xa3\x02\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\xf5\x02\n" +
 	"\vShardStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06inodes\x18\x02 \x01(\x04R\x06inodes\x12\x1f\n" +
@@ -3451,7 +3468,9 @@ const file_shard_proto_rawDesc = "" +
 	"uninformed\x12%\n" +
 	"\x0econtext_clones\x18\x06 \x01(\x04R\rcontextClones\x12\x1f\n" +
 	"\vlate_clones\x18\a \x01(\x04R\n" +
-	"lateClones\x12\x16\n" +
+	"lateClones\x12(\n" +
+	"\x0fneedless_clones\x18\xa0\x01 \x01(\x04R\x0eneedlessClones\x12&\n" +
+	"\x0eexpired_clones\x18\xa1\x01 \x01(\x04R\rexpiredClones\x12\x16\n" +
 	"\x06leases\x18\b \x01(\x04R\x06leases\x12\x1c\n" +
 	"\tundecided\x18\t \x01(\x04R\tundecided\"7\n" +
 	"\fAuditRequest\x12'\n" +

@@ -347,15 +347,18 @@ func (x *ReadReply) GetFamily() *Version {
 // Notices are a shard's word on versions. They may be repeated or late. Once it
 // has answered, a store sees to it that it gets what it should keep and lacks.
 type Notices struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Keep    []*Version             `protobuf:"bytes,1,rep,name=keep,proto3" json:"keep,omitempty"`     // Committed.
-	Freeze  []*Version             `protobuf:"bytes,2,rep,name=freeze,proto3" json:"freeze,omitempty"` // Held by a snapshot that the overwrite had not heard of.
-	Release []*Version             `protobuf:"bytes,3,rep,name=release,proto3" json:"release,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keep  []*Version             `protobuf:"bytes,1,rep,name=keep,proto3" json:"keep,omitempty"` // Committed.
+	// A correction: keep these as clones. They were overwritten and are still needed,
+	// and comparing the sequences would have dropped them.
+	Clone   []*Version `protobuf:"bytes,2,rep,name=clone,proto3" json:"clone,omitempty"`
+	Release []*Version `protobuf:"bytes,3,rep,name=release,proto3" json:"release,omitempty"`
 	// A store whose map is older catches up before it acts on these.
 	MapPosition uint64 `protobuf:"varint,4,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	Store       uint32 `protobuf:"varint,5,opt,name=store,proto3" json:"store,omitempty"` // For whom they are meant.
 	// No record names these, but their session could commit them again. They are staged once more.
-	Unsettled     []*Version `protobuf:"bytes,6,rep,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Unsettled     []*Version   `protobuf:"bytes,6,rep,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Overwrites    []*Overwrite `protobuf:"bytes,160,rep,name=overwrites,proto3" json:"overwrites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,9 +400,9 @@ func (x *Notices) GetKeep() []*Version {
 	return nil
 }
 
-func (x *Notices) GetFreeze() []*Version {
+func (x *Notices) GetClone() []*Version {
 	if x != nil {
-		return x.Freeze
+		return x.Clone
 	}
 	return nil
 }
@@ -432,6 +435,86 @@ func (x *Notices) GetUnsettled() []*Version {
 	return nil
 }
 
+func (x *Notices) GetOverwrites() []*Overwrite {
+	if x != nil {
+		return x.Overwrites
+	}
+	return nil
+}
+
+// Overwrite says that a commit has put a version in the place of its base, within
+// one group. The store decides what becomes of the base: it stays as a clone if the
+// version's sequence is newer, and is dropped otherwise.
+type Overwrite struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Base    *Version               `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"` // From the shard's object map, never from the client.
+	// The sequences from which the shard has predicted that decision. A store whose
+	// copies have other sequences decides nothing, and asks the shard about the base.
+	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	BaseSequence  uint64 `protobuf:"varint,4,opt,name=base_sequence,json=baseSequence,proto3" json:"base_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Overwrite) Reset() {
+	*x = Overwrite{}
+	mi := &file_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Overwrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Overwrite) ProtoMessage() {}
+
+func (x *Overwrite) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Overwrite.ProtoReflect.Descriptor instead.
+func (*Overwrite) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Overwrite) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *Overwrite) GetBase() *Version {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *Overwrite) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Overwrite) GetBaseSequence() uint64 {
+	if x != nil {
+		return x.BaseSequence
+	}
+	return 0
+}
+
 type StoreStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -445,7 +528,7 @@ type StoreStatus struct {
 	Missing       uint64 `protobuf:"varint,7,opt,name=missing,proto3" json:"missing,omitempty"`                       // Versions that it should hold and does not.
 	Repaired      uint64 `protobuf:"varint,8,opt,name=repaired,proto3" json:"repaired,omitempty"`                     // Since it started.
 	Damaged       uint64 `protobuf:"varint,9,opt,name=damaged,proto3" json:"damaged,omitempty"`                       // Checksum failures since it started.
-	Clones        uint64 `protobuf:"varint,10,opt,name=clones,proto3" json:"clones,omitempty"`                        // Since it started.
+	Clones        uint64 `protobuf:"varint,10,opt,name=clones,proto3" json:"clones,omitempty"`                        // Since it started. A repeated notice counts again.
 	DiskBytes     uint64 `protobuf:"varint,11,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"` // Taken on the disk, garbage included.
 	FreeBytes     uint64 `protobuf:"varint,12,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	CapacityBytes uint64 `protobuf:"varint,13,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
@@ -457,7 +540,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +552,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +565,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoreStatus) GetId() uint32 {
@@ -603,7 +686,7 @@ type InventoryRequest struct {
 
 func (x *InventoryRequest) Reset() {
 	*x = InventoryRequest{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +698,7 @@ func (x *InventoryRequest) String() string {
 func (*InventoryRequest) ProtoMessage() {}
 
 func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +711,7 @@ func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
 func (*InventoryRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InventoryRequest) GetGroup() uint32 {
@@ -663,7 +746,7 @@ type InventoryReply struct {
 
 func (x *InventoryReply) Reset() {
 	*x = InventoryReply{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +758,7 @@ func (x *InventoryReply) String() string {
 func (*InventoryReply) ProtoMessage() {}
 
 func (x *InventoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +771,7 @@ func (x *InventoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReply.ProtoReflect.Descriptor instead.
 func (*InventoryReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InventoryReply) GetVersions() []*Version {
@@ -722,7 +805,7 @@ type WriteRequest_Extent struct {
 
 func (x *WriteRequest_Extent) Reset() {
 	*x = WriteRequest_Extent{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +817,7 @@ func (x *WriteRequest_Extent) String() string {
 func (*WriteRequest_Extent) ProtoMessage() {}
 
 func (x *WriteRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,14 +882,22 @@ const file_store_proto_rawDesc = "" +
 	"\tchecksums\x18\x01 \x03(\aR\tchecksums\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12*\n" +
 	"\acontext\x18\x03 \x01(\v2\x10.realmfs.ContextR\acontext\x12(\n" +
-	"\x06family\x18\x04 \x01(\v2\x10.realmfs.VersionR\x06family\"\xee\x01\n" +
+	"\x06family\x18\x04 \x01(\v2\x10.realmfs.VersionR\x06family\"\xa1\x02\n" +
 	"\aNotices\x12$\n" +
-	"\x04keep\x18\x01 \x03(\v2\x10.realmfs.VersionR\x04keep\x12(\n" +
-	"\x06freeze\x18\x02 \x03(\v2\x10.realmfs.VersionR\x06freeze\x12*\n" +
+	"\x04keep\x18\x01 \x03(\v2\x10.realmfs.VersionR\x04keep\x12&\n" +
+	"\x05clone\x18\x02 \x03(\v2\x10.realmfs.VersionR\x05clone\x12*\n" +
 	"\arelease\x18\x03 \x03(\v2\x10.realmfs.VersionR\arelease\x12!\n" +
 	"\fmap_position\x18\x04 \x01(\x04R\vmapPosition\x12\x14\n" +
 	"\x05store\x18\x05 \x01(\rR\x05store\x12.\n" +
-	"\tunsettled\x18\x06 \x03(\v2\x10.realmfs.VersionR\tunsettled\"\xb9\x03\n" +
+	"\tunsettled\x18\x06 \x03(\v2\x10.realmfs.VersionR\tunsettled\x123\n" +
+	"\n" +
+	"overwrites\x18\xa0\x01 \x03(\v2\x12.realmfs.OverwriteR\n" +
+	"overwrites\"\x9e\x01\n" +
+	"\tOverwrite\x12*\n" +
+	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
+	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
+	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xb9\x03\n" +
 	"\vStoreStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1b\n" +
@@ -847,41 +938,45 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_store_proto_goTypes = []any{
 	(*WriteRequest)(nil),        // 0: realmfs.WriteRequest
 	(*WriteReply)(nil),          // 1: realmfs.WriteReply
 	(*ReadRequest)(nil),         // 2: realmfs.ReadRequest
 	(*ReadReply)(nil),           // 3: realmfs.ReadReply
 	(*Notices)(nil),             // 4: realmfs.Notices
-	(*StoreStatus)(nil),         // 5: realmfs.StoreStatus
-	(*InventoryRequest)(nil),    // 6: realmfs.InventoryRequest
-	(*InventoryReply)(nil),      // 7: realmfs.InventoryReply
-	(*WriteRequest_Extent)(nil), // 8: realmfs.WriteRequest.Extent
-	(*Version)(nil),             // 9: realmfs.Version
-	(*Context)(nil),             // 10: realmfs.Context
+	(*Overwrite)(nil),           // 5: realmfs.Overwrite
+	(*StoreStatus)(nil),         // 6: realmfs.StoreStatus
+	(*InventoryRequest)(nil),    // 7: realmfs.InventoryRequest
+	(*InventoryReply)(nil),      // 8: realmfs.InventoryReply
+	(*WriteRequest_Extent)(nil), // 9: realmfs.WriteRequest.Extent
+	(*Version)(nil),             // 10: realmfs.Version
+	(*Context)(nil),             // 11: realmfs.Context
 }
 var file_store_proto_depIdxs = []int32{
-	9,  // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
-	9,  // 1: realmfs.WriteRequest.base:type_name -> realmfs.Version
-	8,  // 2: realmfs.WriteRequest.extents:type_name -> realmfs.WriteRequest.Extent
-	10, // 3: realmfs.WriteRequest.context:type_name -> realmfs.Context
-	9,  // 4: realmfs.ReadRequest.version:type_name -> realmfs.Version
-	10, // 5: realmfs.ReadReply.context:type_name -> realmfs.Context
-	9,  // 6: realmfs.ReadReply.family:type_name -> realmfs.Version
-	9,  // 7: realmfs.Notices.keep:type_name -> realmfs.Version
-	9,  // 8: realmfs.Notices.freeze:type_name -> realmfs.Version
-	9,  // 9: realmfs.Notices.release:type_name -> realmfs.Version
-	9,  // 10: realmfs.Notices.unsettled:type_name -> realmfs.Version
-	9,  // 11: realmfs.InventoryRequest.after:type_name -> realmfs.Version
-	9,  // 12: realmfs.InventoryReply.versions:type_name -> realmfs.Version
-	9,  // 13: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
-	9,  // 14: realmfs.InventoryReply.resume:type_name -> realmfs.Version
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
+	10, // 1: realmfs.WriteRequest.base:type_name -> realmfs.Version
+	9,  // 2: realmfs.WriteRequest.extents:type_name -> realmfs.WriteRequest.Extent
+	11, // 3: realmfs.WriteRequest.context:type_name -> realmfs.Context
+	10, // 4: realmfs.ReadRequest.version:type_name -> realmfs.Version
+	11, // 5: realmfs.ReadReply.context:type_name -> realmfs.Context
+	10, // 6: realmfs.ReadReply.family:type_name -> realmfs.Version
+	10, // 7: realmfs.Notices.keep:type_name -> realmfs.Version
+	10, // 8: realmfs.Notices.clone:type_name -> realmfs.Version
+	10, // 9: realmfs.Notices.release:type_name -> realmfs.Version
+	10, // 10: realmfs.Notices.unsettled:type_name -> realmfs.Version
+	5,  // 11: realmfs.Notices.overwrites:type_name -> realmfs.Overwrite
+	10, // 12: realmfs.Overwrite.version:type_name -> realmfs.Version
+	10, // 13: realmfs.Overwrite.base:type_name -> realmfs.Version
+	10, // 14: realmfs.InventoryRequest.after:type_name -> realmfs.Version
+	10, // 15: realmfs.InventoryReply.versions:type_name -> realmfs.Version
+	10, // 16: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
+	10, // 17: realmfs.InventoryReply.resume:type_name -> realmfs.Version
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -896,7 +991,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

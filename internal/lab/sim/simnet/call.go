@@ -34,6 +34,8 @@ type Fate struct {
 	// A held message goes on once the channel is closed. A held request is then
 	// served even if its caller has given up.
 	HoldRequest, HoldReply <-chan struct{}
+	// Message, unless it is nil, is delivered in place of the request's own.
+	Message []byte
 }
 
 // Hook sees each call as it is made, in the caller's goroutine. It may keep the
@@ -115,6 +117,9 @@ func (node *Node) begin(address string, request wire.Request) (call Call, fate F
 	n.mu.Unlock()
 	if hook != nil {
 		fate = hook(call)
+	}
+	if fate.Message != nil {
+		call.Request.Message = fate.Message
 	}
 	return call, fate, duplicate
 }
