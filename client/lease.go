@@ -81,6 +81,12 @@ func (c *Client) leaseAhead(at Place, options OpenOptions) (done func()) {
 }
 
 func (c *Client) acquire(s *session, n *inode, failure *error) {
+	select {
+	case s.claiming <- struct{}{}:
+		defer func() { <-s.claiming }()
+	case <-s.ctx.Done():
+		return
+	}
 	c.mu.Lock()
 	sent, claim := c.stamp(), s.nextClaim
 	s.nextClaim, s.claims = claim+1, append(s.claims, claim)

@@ -44,7 +44,8 @@ type session struct {
 	abandoned map[realm.Shard]uint64
 
 	nextClaim uint64
-	claims    []uint64 // Of the requests for leases that are in flight.
+	claims    []uint64      // Of the requests for leases that are in flight.
+	claiming  chan struct{} // Has a token for each of those, which keeps them within wire.MaxClaims.
 
 	// finished has a key for each shard that is being told of closes, with those that wait.
 	finished map[realm.Shard][]*pb.Mark
@@ -78,7 +79,7 @@ func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 	}
 	s := &session{
 		id: realm.Session(reply.Session), pass: reply.Pass, readOnly: reply.ReadOnly, abandoned: map[realm.Shard]uint64{},
-		room: map[uint64]int64{}, creates: creates{},
+		room: map[uint64]int64{}, creates: creates{}, claiming: make(chan struct{}, wire.MaxClaims),
 		attending: map[realm.Shard]bool{}, tickets: map[uint64]bool{}, finished: map[realm.Shard][]*pb.Mark{},
 	}
 	s.versions.Session, s.versions.Pass = s.id, s.pass
@@ -137,6 +138,9 @@ func (c *Client) beat() (reopen bool) {
 	c.saves = nil
 	if !s.ended || request.Stuck {
 		request.Session, request.Pass = uint64(s.id), s.pass
+	}
+	if request.Stuck {
+		request.Client = c.config.Name
 	}
 	c.mu.Unlock()
 

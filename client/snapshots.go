@@ -122,6 +122,9 @@ func (c *Client) withTicket(
 	if err != nil {
 		return nil, err
 	}
+	if s.lastTicket >= wire.MaxTickets && s.tickets[s.lastTicket+1-wire.MaxTickets] {
+		return nil, syscall.EBUSY // The timeline keeps every answer since that of the oldest.
+	}
 	s.lastTicket++
 	ticket := &pb.Ticket{Session: uint64(s.id), Pass: s.pass, Number: s.lastTicket, Oldest: s.lastTicket}
 	ticket.User, _ = ctx.Value(userKey{}).(*uint32)

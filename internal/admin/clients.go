@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -18,6 +19,9 @@ type Client struct {
 	Name          string    `json:"name"`
 	Opened        time.Time `json:"opened"`
 	SilentSeconds uint32    `json:"silent_seconds"`
+	// Credential and Serial say whom to revoke. They are empty without TLS.
+	Credential string `json:"credential,omitempty"`
+	Serial     string `json:"serial,omitempty"`
 	// Stuck means that the session has ended, and its client refuses changes
 	// until the writes that it lost have been reported (R14).
 	Stuck bool `json:"stuck"`
@@ -40,10 +44,14 @@ func clients(ctx context.Context, router *wire.Router) ([]Client, error) {
 	list := []Client{}
 	for _, state := range reply.Sessions {
 		session := state.GetSession()
-		list = append(list, Client{
+		client := Client{
 			Session: session.GetId(), Name: session.GetClient(), Opened: time.Unix(0, session.GetOpened()),
 			SilentSeconds: state.GetSilentSeconds(), Stuck: state.GetStuck(),
-		})
+		}
+		if holder := session.GetHolder(); holder.GetSerial() != 0 {
+			client.Credential, client.Serial = holder.Name, credential.FormatSerial(holder.Serial)
+		}
+		list = append(list, client)
 	}
 	slices.SortFunc(list, func(a, b Client) int { return cmp.Compare(a.Session, b.Session) })
 	return list, nil

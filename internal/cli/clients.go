@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -68,7 +69,7 @@ func (f *clientsFlags) list(cmd *cobra.Command) error {
 			return printJSON(cmd, clients)
 		}
 		say, flush := newTable(cmd.OutOrStdout())
-		say("SESSION\tSTATE\tSINCE\tCLIENT")
+		say("SESSION\tSTATE\tSINCE\tCREDENTIAL\tCLIENT")
 		for _, client := range clients {
 			state := "active"
 			if client.Stuck {
@@ -76,7 +77,7 @@ func (f *clientsFlags) list(cmd *cobra.Command) error {
 			} else if silent := time.Duration(client.SilentSeconds) * time.Second; silent > 2*wire.HeartbeatEvery {
 				state = "silent for " + silent.String()
 			}
-			say("%d\t%s\t%s\t%s", client.Session, state, client.Opened.Format(time.DateTime), harmless(client.Name))
+			say("%d\t%s\t%s\t%s\t%s", client.Session, state, client.Opened.Format(time.DateTime), cmp.Or(client.Credential, "-"), harmless(client.Name))
 		}
 		return flush()
 	})

@@ -116,6 +116,21 @@ func (g *guests) pin(header *pb.Header, ino realm.Ino, at realm.Position) error 
 	return nil
 }
 
+// splitPinned tells the inodes that a session has pinned already from the others.
+func (g *guests) splitPinned(id realm.Session, inos []uint64) (pinned, others []uint64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	pins := g.guest(id).pins
+	for _, ino := range inos {
+		if _, has := pins[realm.Ino(ino)]; has {
+			pinned = append(pinned, ino)
+		} else {
+			others = append(others, ino)
+		}
+	}
+	return pinned, others
+}
+
 func (g *guests) addPin(s *guest, ino realm.Ino, pin uint64) {
 	earlier, had := s.pins[ino]
 	if s.pins[ino] = max(earlier, pin); !had {

@@ -227,17 +227,20 @@ func (l *leader) allowLease(ctx context.Context, request *pb.AcquireRequest) (er
 	return err
 }
 
-// allowPins drops the hidden inodes from a report of open files.
+// allowPins drops from a report of open files the inodes that are hidden, and those that
+// do not exist, with which a client could fill the leader's memory.
 func (l *leader) allowPins(ctx context.Context, request *pb.AttendRequest) {
-	if len(wire.Caller(ctx).Subtrees) == 0 {
-		return
-	}
 	var allowed []uint64
-	for some := range slices.Chunk(request.Open, trimBudget) { // Commits get their turn in between.
+	doubtful := request.Open
+	if len(wire.Caller(ctx).Subtrees) == 0 {
+		allowed, doubtful = l.guests.splitPinned(realm.Session(request.Header.Session), request.Open)
+	}
+	for some := range slices.Chunk(doubtful, trimBudget) { // Commits get their turn in between.
 		l.group.View(func(state pebble.Reader) {
 			s := scopeOf(ctx, l.machine.records.Read(state))
 			for _, ino := range some {
-				if s.hasOrWrites(request.Header.Session, s.Inode(realm.Ino(ino), realm.Live), realm.Live) {
+				inode := s.Inode(realm.Ino(ino), realm.Live)
+				if inode != nil && s.hasOrWrites(request.Header.Session, inode, realm.Live) {
 					allowed = append(allowed, ino)
 				}
 			}

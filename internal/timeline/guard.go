@@ -46,7 +46,12 @@ func (l *leader) guardTicket(ctx context.Context, request any) error {
 	if !ok {
 		return nil
 	}
-	return l.guardSession(ctx, ticketed.GetTicket().GetSession(), ticketed.GetTicket().GetPass())
+	ticket := ticketed.GetTicket()
+	// The answers to all tickets from the oldest on are kept.
+	if number := ticket.GetNumber(); number-min(ticket.GetOldest(), number) >= wire.MaxTickets {
+		return wire.Malformed("ticket %d is %d or more ahead of its session's oldest", number, wire.MaxTickets)
+	}
+	return l.guardSession(ctx, ticket.GetSession(), ticket.GetPass())
 }
 
 // asked returns what a client may say of a new snapshot. A hold, or a schedule's

@@ -19,10 +19,20 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
+const (
+	// maxSessions bounds the sessions of one client credential. Every shard keeps a record of each.
+	maxSessions = 16384
+	// maxClientName keeps a list of that many sessions within one reply.
+	maxClientName = 256
+)
+
 func (u update) open(request *pb.OpenSessionRequest) any {
 	id, repeat := u.nonces[request.Nonce]
 	if repeat && u.sessions[id].Session.Holder.GetSerial() != u.caller.GetSerial() {
 		return wire.ErrNotYours
+	}
+	if !repeat && u.hasMostSessions() {
+		return wire.Denied(syscall.EUSERS, "the credential %q has %d sessions already", u.caller.Name, maxSessions)
 	}
 	if !repeat {
 		id = realm.Session(u.next())
@@ -34,6 +44,25 @@ func (u update) open(request *pb.OpenSessionRequest) any {
 		})
 	}
 	return &pb.OpenSessionReply{Session: uint64(id)}
+}
+
+// hasMostSessions reports whether the caller's credential has reached maxSessions.
+func (u update) hasMostSessions() bool {
+	if len(u.sessions) < maxSessions || u.caller.GetSerial() == 0 {
+		return false
+	}
+	count := 0
+	for _, session := range u.sessions {
+		if session.Session.Holder.GetSerial() == u.caller.Serial {
+			count++
+		}
+	}
+	return count >= maxSessions
+}
+
+// shorten returns the first bytes of a text, without half a character at the end.
+func shorten(text string, bytes int) string {
+	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), bytes)], ""))
 }
 
 func (u update) putSession(session *pb.TimelineSession) {
@@ -62,14 +91,16 @@ func (u update) end(request *pb.EndSessionRequest) *pb.EndSessionReply {
 
 // stuckClient has lost writes, and refuses changes until it has reported that.
 type stuckClient struct {
-	silent time.Duration
-	reset  bool
+	session *pb.Session // It has ended, so this is from the heartbeat.
+	silent  time.Duration
+	reset   bool
 }
 
 func (l *leader) openSession(ctx context.Context, request *pb.OpenSessionRequest) (*pb.OpenSessionReply, error) {
 	if request.Nonce == 0 || len(request.Client) > maxLabel {
 		return nil, wire.Malformed("a session needs a nonce, and a name of at most %d bytes", maxLabel)
 	}
+	request.Client = shorten(request.Client, maxClientName)
 	reply, err := propose[pb.OpenSessionReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Open{Open: request}})
 	if caller := wire.Caller(ctx); err == nil && !wire.Trusted(caller) {
 		reply.Pass, reply.ReadOnly = l.key.Pass(caller.Serial, reply.Session), caller.ReadOnly
@@ -82,7 +113,7 @@ func (l *leader) leave(ctx context.Context, request *pb.EndSessionRequest) (*pb.
 	if err := l.guardSession(ctx, request.Session, request.Pass); err != nil && wire.Administrators.Admit(wire.Caller(ctx)) != nil {
 		return nil, err
 	}
-	reason := strings.ToValidUTF8(request.Reason[:min(len(request.Reason), maxLabel)], "")
+	reason := shorten(request.Reason, maxLabel)
 	reply, err := l.endSession(ctx, &pb.EndSessionRequest{Session: request.Session, Reason: reason})
 	if err == nil && request.AwaitShards {
 		_, err = l.reach(ctx, &pb.Milestone{Position: reply.Position, Shards: l.openShards()})
@@ -128,9 +159,12 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 		case id == 0:
 		case request.Session > l.machine.totals.Position:
 			err = wire.Unavailable("this node has not heard of session %d", id)
+		case request.Stuck && l.machine.sessions[id] != nil:
+			// A live session stays listed as it was opened, and this does not keep it alive.
 		case request.Stuck:
 			reply.Reset_ = l.stuck[id] != nil && l.stuck[id].reset
-			l.stuck[id] = &stuckClient{reset: reply.Reset_}
+			ended := &pb.Session{Id: request.Session, Client: shorten(request.Client, maxClientName), Holder: wire.EncodeHolder(wire.Caller(ctx))}
+			l.stuck[id] = &stuckClient{session: ended, reset: reply.Reset_}
 		case l.machine.sessions[id] == nil:
 			err = wire.Ended(id)
 		default:
@@ -178,12 +212,10 @@ func (l *leader) listSessions(ctx context.Context, _ *pb.Empty) (*pb.SessionsRep
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		for id, session := range l.machine.sessions {
-			if l.stuck[id] == nil {
-				reply.Sessions = append(reply.Sessions, &pb.SessionsReply_State{Session: session.Session, SilentSeconds: uint32(l.silent[id] / time.Second)})
-			}
+			reply.Sessions = append(reply.Sessions, &pb.SessionsReply_State{Session: session.Session, SilentSeconds: uint32(l.silent[id] / time.Second)})
 		}
-		for id := range l.stuck {
-			reply.Sessions = append(reply.Sessions, &pb.SessionsReply_State{Session: &pb.Session{Id: uint64(id)}, Stuck: true})
+		for _, client := range l.stuck {
+			reply.Sessions = append(reply.Sessions, &pb.SessionsReply_State{Session: client.session, Stuck: true})
 		}
 	})
 	slices.SortFunc(reply.Sessions, func(a, b *pb.SessionsReply_State) int { return cmp.Compare(a.Session.Id, b.Session.Id) })

@@ -14,6 +14,10 @@ const (
 	// MaxSteps and MaxCommitBytes keep one commit from holding up a shard's log.
 	MaxSteps       = 256
 	MaxCommitBytes = 2 << 20
+	// MaxClaims is how many requests for leases a session may have in flight.
+	MaxClaims = 1024
+	// MaxTickets is how far a session's newest ticket may be ahead of its oldest.
+	MaxTickets = 1 << 16
 	// MaxObjectsPerPage is the widest stretch of an object map in one reply.
 	MaxObjectsPerPage = 4096
 	// MaxVersionsPerPage bounds the lists that stores and shards exchange.
@@ -29,6 +33,15 @@ const (
 	FenceAfter = 30 * time.Second
 	// LongPoll is the longest that a server holds a call while it waits for news.
 	LongPoll = 2 * time.Second
+)
+
+// What some calls cost a client's budget, beyond what their size suggests.
+const (
+	// logWork is for an entry in a shard's log, and timelineWork for one that every shard applies.
+	logWork      = 100 * time.Microsecond
+	timelineWork = 2 * time.Millisecond
+	// searchWork is for a call that may read many records to give a short answer.
+	searchWork = time.Millisecond
 )
 
 // Served by every meta node. This file has all the calls but those of package
@@ -47,17 +60,17 @@ var (
 
 // Served by the timeline's leader.
 var (
-	OpenSession    = Method[pb.OpenSessionRequest, pb.OpenSessionReply]{ID: 20, Who: Everyone}
-	EndSession     = Method[pb.EndSessionRequest, pb.EndSessionReply]{ID: 21, Who: Everyone}
+	OpenSession    = Method[pb.OpenSessionRequest, pb.OpenSessionReply]{ID: 20, Who: Everyone, Work: timelineWork}
+	EndSession     = Method[pb.EndSessionRequest, pb.EndSessionReply]{ID: 21, Who: Everyone, Work: timelineWork}
 	Heartbeat      = Method[pb.HeartbeatRequest, pb.HeartbeatReply]{ID: 22, Who: Everyone}
 	Sessions       = Method[pb.Empty, pb.SessionsReply]{ID: 23, Who: Observers}
 	Reset          = Method[pb.ResetRequest, pb.Empty]{ID: 24, Who: Administrators}
-	CreateSnapshot = Method[pb.CreateSnapshotRequest, pb.SnapshotReply]{ID: 25, Who: Writers}
-	DeleteSnapshot = Method[pb.DeleteSnapshotRequest, pb.SnapshotReply]{ID: 26, Who: Supervisors}
+	CreateSnapshot = Method[pb.CreateSnapshotRequest, pb.SnapshotReply]{ID: 25, Who: Writers, Work: timelineWork}
+	DeleteSnapshot = Method[pb.DeleteSnapshotRequest, pb.SnapshotReply]{ID: 26, Who: Supervisors, Work: timelineWork}
 	Join           = Method[pb.JoinRequest, pb.JoinReply]{ID: 27, Who: Servers}
 	Report         = Method[pb.ReportRequest, pb.ReportReply]{ID: 28, Who: Servers}
-	TimelineStatus = Method[pb.Empty, pb.TimelineStatus]{ID: 29, Who: Everyone}
-	Keep           = Method[pb.KeepRequest, pb.KeepReply]{ID: 30, Who: Supervisors}
+	TimelineStatus = Method[pb.Empty, pb.TimelineStatus]{ID: 29, Who: Everyone, Work: searchWork}
+	Keep           = Method[pb.KeepRequest, pb.KeepReply]{ID: 30, Who: Supervisors, Work: timelineWork}
 	Schedules      = Method[pb.Empty, pb.SchedulesReply]{ID: 31, Who: Everyone}
 	Catalog        = Method[pb.CatalogRequest, pb.CatalogReply]{ID: 32, Who: Observers}
 	SaveTimes      = Method[pb.Empty, pb.SaveTimes]{ID: 33, Who: Observers}
@@ -67,7 +80,7 @@ var (
 	// now or in a snapshot.
 	Spread = Method[pb.Place, pb.Milestone]{ID: 55, Who: Everyone}
 	// Restore asks the timeline for a rollback or a clone.
-	Restore = Method[pb.RestoreRequest, pb.SnapshotReply]{ID: 56, Who: Supervisors}
+	Restore = Method[pb.RestoreRequest, pb.SnapshotReply]{ID: 56, Who: Supervisors, Work: timelineWork}
 
 	// Shards make these.
 	Follow = Method[pb.FollowRequest, pb.Events]{ID: 60, Who: Servers}
@@ -90,19 +103,19 @@ var (
 	Stat           = Method[pb.StatRequest, pb.StatReply]{ID: 41, Who: Everyone}
 	List           = Method[pb.ListRequest, pb.ListReply]{ID: 42, Who: Everyone}
 	Snapshots      = Method[pb.SnapshotsRequest, pb.SnapshotsReply]{ID: 43, Who: Everyone}
-	Acquire        = Method[pb.AcquireRequest, pb.AcquireReply]{ID: 44, Who: Writers}
+	Acquire        = Method[pb.AcquireRequest, pb.AcquireReply]{ID: 44, Who: Writers, Work: logWork}
 	Attend         = Method[pb.AttendRequest, pb.AttendReply]{ID: 45, Who: Everyone, Patient: true}
-	Commit         = Method[pb.CommitRequest, pb.CommitReply]{ID: 46, Who: Everyone}
+	Commit         = Method[pb.CommitRequest, pb.CommitReply]{ID: 46, Who: Everyone, Work: logWork}
 	Judge          = Method[pb.JudgeRequest, pb.JudgeReply]{ID: 47, Who: Inspectors}
 	Named          = Method[pb.NamedRequest, pb.NamedReply]{ID: 48, Who: Inspectors}
-	ShardStatus    = Method[pb.ShardStatusRequest, pb.ShardStatus]{ID: 49, Who: Everyone}
+	ShardStatus    = Method[pb.ShardStatusRequest, pb.ShardStatus]{ID: 49, Who: Everyone, Work: searchWork}
 	Audit          = Method[pb.AuditRequest, pb.AuditReply]{ID: 50, Who: Inspectors}
 	Finished       = Method[pb.FinishedRequest, pb.Empty]{ID: 51, Who: Writers}
-	Quotas         = Method[pb.QuotasRequest, pb.QuotasReply]{ID: 52, Who: Everyone}
+	Quotas         = Method[pb.QuotasRequest, pb.QuotasReply]{ID: 52, Who: Everyone, Work: searchWork}
 	Usage          = Method[pb.UsageRequest, pb.UsageReply]{ID: 53, Who: Servers, Patient: true}
-	ChangedInodes  = Method[pb.ChangesRequest, pb.ChangedInodes]{ID: 57, Who: Everyone}
-	ChangedEntries = Method[pb.ChangesRequest, pb.ChangedEntries]{ID: 58, Who: Everyone}
-	Exclusive      = Method[pb.ExclusiveRequest, pb.ExclusiveReply]{ID: 59, Who: Everyone}
+	ChangedInodes  = Method[pb.ChangesRequest, pb.ChangedInodes]{ID: 57, Who: Everyone, Work: searchWork}
+	ChangedEntries = Method[pb.ChangesRequest, pb.ChangedEntries]{ID: 58, Who: Everyone, Work: searchWork}
+	Exclusive      = Method[pb.ExclusiveRequest, pb.ExclusiveReply]{ID: 59, Who: Everyone, Work: searchWork}
 
 	// The timeline and other shards make these.
 	Prepare = Method[pb.PrepareRequest, pb.PrepareReply]{ID: 70, Who: Servers}

@@ -19,19 +19,24 @@ const (
 	relayAfter = usualTrouble + 500*time.Millisecond
 	// directEvery is how often a caller that goes through another tries without.
 	directEvery = time.Second
+	// The node that passes a call on does not look inside, so it charges for a dear one.
+	relayedByteWork = time.Microsecond
 )
+
+// Forwards reports whether a method carries the calls of clients from server to server.
+func Forwards(method uint16) bool { return method == relayMethod || method == Gathered.ID }
 
 // ServeRelay makes the router's node pass calls on to the other meta nodes.
 func (r *Router) ServeRelay() {
 	r.Node.handlers[relayMethod] = func(ctx context.Context, call Request) Reply {
-		inner, err := decode[pb.Relayed](call.Message)
+		inner, err := decodeWeighed[pb.Relayed](call, timelineWork+time.Duration(len(call.Message))*relayedByteWork)
 		if err != nil {
 			return Failed(err)
 		}
 		once := uint16(inner.Method) != relayMethod
 		if once && inner.Caller != nil && Caller(ctx).Role == credential.Server {
 			return r.Node.Serve(WithCaller(ctx, DecodeHolder(inner.Caller)),
-				Request{Method: uint16(inner.Method), Cluster: call.Cluster, Message: inner.Message})
+				Request{Method: uint16(inner.Method), Cluster: call.Cluster, Message: inner.Message, Meter: call.Meter})
 		}
 		if !once || !slices.Contains(r.Cluster().Metas, inner.Address) {
 			return Failed(Unavailable("this node passes calls on only to the meta nodes that it knows, and only once"))

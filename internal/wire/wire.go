@@ -8,6 +8,7 @@ package wire
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -32,6 +33,7 @@ type Request struct {
 	Cluster uint64 // The caller's, or 0 if it does not know yet.
 	Message []byte
 	Bulk    [][]byte // Sent as one run of bytes.
+	Meter   Meter    // Set by the serving Network, if it keeps budgets.
 }
 
 // Reply is an encoded answer.
@@ -110,6 +112,8 @@ type Method[Q, R any] struct {
 	Patient bool
 	// Pooled says that the handler's bytes come from TakeBuffer, and that it gives them up.
 	Pooled bool
+	// Work is what a call costs its caller's budget, beyond what its size suggests.
+	Work time.Duration
 }
 
 // Call makes one attempt at a call. Every error is an *Error.
@@ -151,7 +155,7 @@ func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byt
 		if err := m.Who.Admit(Caller(ctx)); err != nil {
 			return Failed(err)
 		}
-		request, err := decode[Q](call.Message)
+		request, err := m.decodeRequest(call)
 		if err != nil {
 			return Failed(err)
 		}
@@ -169,6 +173,14 @@ func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byt
 		}
 		return Reply{Message: message, Bulk: out, Pooled: m.Pooled}
 	}
+}
+
+// decodeRequest trusts only the callers who could stop the cluster anyway.
+func (m Method[Q, R]) decodeRequest(call Request) (*Q, error) {
+	if m.Who == Servers || m.Who == Administrators {
+		return decode[Q](call.Message)
+	}
+	return decodeWeighed[Q](call, m.Work)
 }
 
 // Memo is a kind of message that gets no reply, so its sender never learns of a

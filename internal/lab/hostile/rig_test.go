@@ -44,6 +44,11 @@ type studio struct {
 
 func inStudio(t *testing.T, test func(*studio)) {
 	t.Parallel()
+	aloneInStudio(t, test)
+}
+
+// aloneInStudio is for a test that measures the whole process.
+func aloneInStudio(t *testing.T, test func(*studio)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()

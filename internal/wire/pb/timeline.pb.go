@@ -306,6 +306,7 @@ type HeartbeatRequest struct {
 	// Set, with the ended session, by a client that refuses changes until its
 	// lost writes are reported. The answer is then not FENCED.
 	Stuck         bool   `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Client        string `protobuf:"bytes,130,opt,name=client,proto3" json:"client,omitempty"` // With `stuck`: as in OpenSessionRequest, which the timeline has forgotten.
 	Pass          []byte `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
 	Saves         []byte `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"` // Since the last heartbeat, one byte each (see package latency).
 	RosterVersion uint64 `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
@@ -362,6 +363,13 @@ func (x *HeartbeatRequest) GetStuck() bool {
 		return x.Stuck
 	}
 	return false
+}
+
+func (x *HeartbeatRequest) GetClient() string {
+	if x != nil {
+		return x.Client
+	}
+	return ""
 }
 
 func (x *HeartbeatRequest) GetPass() []byte {
@@ -1608,11 +1616,12 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04pass\x18\x03 \x01(\fR\x04pass\x12!\n" +
 	"\fawait_shards\x18x \x01(\bR\vawaitShards\"-\n" +
 	"\x0fEndSessionReply\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xb6\x01\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xcf\x01\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x14\n" +
-	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12\x12\n" +
+	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12\x17\n" +
+	"\x06client\x18\x82\x01 \x01(\tR\x06client\x12\x12\n" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\x12\x14\n" +
 	"\x05saves\x182 \x01(\fR\x05saves\x12%\n" +
 	"\x0eroster_version\x18\n" +

@@ -15,13 +15,6 @@ import (
 )
 
 const (
-	// laneBudget bounds the memory of the calls that a server is handling on one
-	// lane. Beyond it calls are turned away, not queued: handlers call each
-	// other's nodes, so two full queues could wait for each other for good.
-	laneBudget = 512 << 20
-	// callCost is about a goroutine's stack. bulkCallCost stands for a read's reply.
-	callCost     = 8 << 10
-	bulkCallCost = 256 << 10
 	// frameLimit is how long a request may take to arrive once it has begun to.
 	frameLimit = 30 * time.Second
 	// spareWorkers keep their grown stacks from call to call.
@@ -33,7 +26,7 @@ type server struct {
 	handler wire.Handler
 	trust   *trust // Nil without TLS.
 	running sync.WaitGroup
-	used    [wire.Bulk + 1]atomic.Int64 // Of laneBudget, by lane.
+	budget  budget
 
 	mu    sync.Mutex
 	spare []chan func() // One for each worker that waits.
@@ -77,7 +70,8 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 // caller is the serving end of one connection.
 type caller struct {
 	*conn
-	ctx context.Context // Ends with the connection.
+	ctx     context.Context // Ends with the connection.
+	account *account
 
 	mu    sync.Mutex
 	calls map[uint64]context.CancelFunc
@@ -93,7 +87,12 @@ func (s *server) serve(socket net.Conn) {
 		linger(socket)
 		return
 	}
-	c := &caller{conn: conn, ctx: wire.WithCaller(ctx, holder), calls: map[uint64]context.CancelFunc{}}
+	account := s.budget.open(holder, socket.RemoteAddr())
+	if account == nil {
+		return
+	}
+	defer account.close()
+	c := &caller{conn: conn, ctx: wire.WithCaller(ctx, holder), account: account, calls: map[uint64]context.CancelFunc{}}
 	defer c.close()
 	defer end(nil)
 
@@ -127,39 +126,54 @@ func linger(socket net.Conn) {
 // receive reads the rest of a frame, and sets a worker to answer it. A memo is
 // handled on the spot.
 func (s *server) receive(c *caller, h header) error {
+	if err := c.account.pace(c.ctx, h); err != nil {
+		return err
+	}
 	if h.kind == kindCancel && h.message+h.bulk == 0 {
 		c.finish(h.call)
 		return nil
 	}
-	if h.kind == kindMemo && h.bulk == 0 {
-		memo := wire.Request{Method: h.method, Cluster: h.cluster, Message: make([]byte, h.message)}
-		err := c.readPromptly(memo.Message, nil)
-		if err == nil {
-			s.handler(c.ctx, memo)
-		}
-		return err
+	memo := h.kind == kindMemo && h.bulk == 0
+	if memo && c.account.calls == serverCalls { // Raft must get through a full pool.
+		return s.receiveMemo(c, h, nil)
 	}
-	if h.kind != kindRequest {
+	if !memo && h.kind != kindRequest {
 		return fmt.Errorf("%w: a frame of kind %d is no request", errProtocol, h.kind)
 	}
-	used, cost := &s.used[h.lane], int64(callCost+h.message+h.bulk)
-	if h.lane == wire.Bulk {
-		cost = max(cost, bulkCallCost)
-	}
-	if used.Add(cost) > laneBudget {
-		used.Add(-cost)
+	bill := c.account.admit(h)
+	switch {
+	case bill == nil:
 		_, err := c.reader.Discard(h.message + h.bulk)
-		c.reply(h.call, wire.Failed(wire.Unavailable("%s is overloaded", c.socket.LocalAddr())))
+		if !memo {
+			c.reply(h.call, wire.Failed(errOverloaded))
+		}
 		return err
+	case memo:
+		defer bill.release()
+		return s.receiveMemo(c, h, bill)
 	}
-	request := wire.Request{Method: h.method, Lane: h.lane, Cluster: h.cluster, Message: make([]byte, h.message)}
+	return s.receiveCall(c, h, bill)
+}
+
+func (s *server) receiveMemo(c *caller, h header, meter wire.Meter) error {
+	memo := wire.Request{Method: h.method, Cluster: h.cluster, Message: make([]byte, h.message), Meter: meter}
+	err := c.readPromptly(memo.Message, nil)
+	if err == nil {
+		s.handler(c.ctx, memo)
+	}
+	return err
+}
+
+// receiveCall releases the bill once the call is over.
+func (s *server) receiveCall(c *caller, h header, bill *bill) error {
+	request := wire.Request{Method: h.method, Lane: h.lane, Cluster: h.cluster, Message: make([]byte, h.message), Meter: bill}
 	var bulk []byte
 	if h.bulk > 0 {
 		bulk = wire.TakeBuffer(h.bulk)
 		request.Bulk = [][]byte{bulk[:h.bulk:h.bulk]}
 	}
 	if err := c.readPromptly(request.Message, bulk); err != nil {
-		used.Add(-cost)
+		bill.release()
 		return err
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
@@ -168,15 +182,16 @@ func (s *server) receive(c *caller, h header) error {
 	c.mu.Unlock()
 	s.start(func() {
 		reply := s.handler(ctx, request)
+		sent := bill.chargeReply(reply) // A caller that has given up pays too.
 		if ctx.Err() == nil {
-			c.reply(h.call, reply)
+			c.reply(h.call, sent)
 		}
 		c.finish(h.call)
 		wire.ReturnBuffer(bulk)
 		if reply.Pooled {
 			wire.ReturnBuffer(reply.Bulk)
 		}
-		used.Add(-cost)
+		bill.release()
 	})
 	return nil
 }

@@ -11,6 +11,8 @@
 // from the same authority, and calls only servers. One without speaks only to its
 // like, and lets every caller do everything.
 //
+// A listener gives each client a budget of memory and of time: see budget.go.
+//
 // Nothing here survives a crash: the roster tells a new process what is revoked.
 package transport
 
@@ -68,6 +70,8 @@ type peer struct {
 	address string
 	lane    wire.Lane
 	memos   bool
+	// A client's heartbeats have a connection of their own, since a server may pace its other calls.
+	heartbeats bool
 }
 
 // link is the calling end of one connection, from its dial to its failure.
@@ -144,7 +148,8 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		return s.handler(wire.WithCaller(ctx, n.holder()), request), nil
 	}
 	answer := make(chan wire.Reply, 1)
-	l, call := n.begin(peer{address: address, lane: request.Lane}, answer)
+	heartbeats := request.Method == wire.Heartbeat.ID && callsPool(n.holder()) == clientCalls
+	l, call := n.begin(peer{address: address, lane: request.Lane, heartbeats: heartbeats}, answer)
 	if l == nil {
 		return wire.Reply{}, errClosed
 	}

@@ -229,9 +229,9 @@ func TestACallerThatStallsInMidFrameGivesItsBudgetBack(t *testing.T) {
 		readGreeting(ours, 0)
 		ours.Write(header{message: 1000}.encode([]byte(greeting)))
 		synctest.Wait()
-		held := s.used[wire.Control].Load()
+		held := s.budget.inUse(serverCalls)
 		time.Sleep(frameLimit + time.Second)
-		if left := s.used[wire.Control].Load(); held == 0 || left != 0 {
+		if left := s.budget.inUse(serverCalls); held == 0 || left != 0 {
 			t.Errorf("it held %d, and still holds %d", held, left)
 		}
 	})
@@ -304,7 +304,7 @@ func TestAFullLaneTurnsCallsAwayAndSparesTheOther(t *testing.T) {
 		}
 		return wire.Reply{}
 	})
-	const room = laneBudget / bulkCallCost
+	const room = reserve / bulkCallMemory
 	results := make(chan error)
 	for range room + 1 {
 		go func() {
@@ -334,6 +334,7 @@ type script struct {
 
 func (s script) Read(p []byte) (int, error)    { return s.in.Read(p) }
 func (script) Write(p []byte) (int, error)     { return len(p), nil }
+func (script) RemoteAddr() net.Addr            { return nil }
 func (script) Close() error                    { return nil }
 func (script) SetReadDeadline(time.Time) error { return nil }
 
@@ -350,7 +351,7 @@ func FuzzConnection(f *testing.F) {
 		s.serve(socket())
 		stop()
 		s.running.Wait()
-		if s.used[wire.Control].Load() != 0 || s.used[wire.Bulk].Load() != 0 {
+		if s.budget.used != [pools]int{} {
 			t.Error("the budget leaked")
 		}
 		l := &link{conn: newConn(socket()), waiting: map[uint64]chan wire.Reply{1: make(chan wire.Reply, 1)}}

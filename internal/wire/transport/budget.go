@@ -1,0 +1,339 @@
+package transport
+
+import (
+	"context"
+	"maps"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/latency"
+)
+
+// A server shares out its memory and its time, so that no client can take them all. It
+// keeps an account for each pair of a credential and an IP address, because a studio may
+// give one credential to thousands of machines. journal/budgets.md has the reasons.
+
+// A pool is memory that is set aside for one kind of use. When a pool is full, calls are
+// turned away and not queued: handlers call each other's nodes, so two full queues could
+// wait for each other for good.
+type pool int
+
+const (
+	serverCalls pool = iota
+	serverBulk
+	administratorCalls
+	administratorBulk
+	// serverReports are the heartbeats of stores and meta nodes.
+	serverReports
+	// forwardedCalls come from a server, but it is a client who decides how many there are.
+	forwardedCalls
+
+	// The clients share the remaining pools. A credential may hold as much of one as it
+	// leaves free, so half at most, and the others always find room.
+	clientCalls
+	clientBulk
+	clientHeartbeats
+	clientConnections
+	pools
+)
+
+// poolSizes gives the bytes of each pool, and how many of them one account may hold.
+var poolSizes = [pools]struct{ total, account int }{
+	serverCalls:        {reserve, reserve},
+	serverBulk:         {reserve, reserve},
+	administratorCalls: {reserve, reserve},
+	administratorBulk:  {reserve, reserve},
+	serverReports:      {reserve, reserve},
+	forwardedCalls:     {reserve, reserve},
+	clientCalls:        {1 << 30, 64 << 20},
+	clientBulk:         {1 << 30, 128 << 20},
+	clientHeartbeats:   {512 << 20, 16 << 20},
+	clientConnections:  {1 << 17 * connectionMemory, 1 << 11 * connectionMemory},
+}
+
+const (
+	reserve = 512 << 20
+	// callMemory is about a goroutine's stack. bulkCallMemory stands for a read's reply.
+	callMemory       = 8 << 10
+	bulkCallMemory   = 256 << 10
+	connectionMemory = 64 << 10
+	// maxHeartbeat is the size of the largest call that counts as a client's heartbeat.
+	maxHeartbeat = 2 * latency.MaxPerReport
+)
+
+// Time is shared out by a token bucket for each account. A client that has emptied its
+// bucket is paced: the server waits before it reads the client's next frame. That happens
+// only while a modest client, one whose bucket is at least half full, is saving here.
+const (
+	// An account earns one second of work in every workShare seconds.
+	workShare = 4
+	// refillTime is how long an empty bucket takes to fill.
+	refillTime = time.Second
+	// savingFor is how long a modest client counts as saving after a write or a commit.
+	savingFor = 10 * time.Second
+
+	// These estimate the work for a frame, a new connection, and one byte in or out.
+	frameWork       = 50 * time.Microsecond
+	connectionWork  = time.Millisecond
+	messageByteWork = 20 * time.Nanosecond
+	bulkByteWork    = 2 * time.Nanosecond
+	// failureWork is added for a call that fails. It may have waited for seconds for what
+	// cannot come, and been woken by every commit meanwhile.
+	failureWork = time.Millisecond
+)
+
+// budget is what the callers of one server hold and owe. The zero value is ready.
+type budget struct {
+	mu       sync.Mutex
+	used     [pools]int
+	shares   map[uint64]*share // By the serial number of the credential.
+	accounts map[accountKey]*account
+	swept    time.Time
+
+	// The last two modest accounts that saved, the latest first. So one is always
+	// another than the account that asks.
+	savers [2]saver
+}
+
+type saver struct {
+	account *account
+	at      time.Time
+}
+
+type accountKey struct {
+	serial  uint64
+	address netip.Addr
+}
+
+// share is what all the accounts of one credential hold. budget.mu guards it.
+type share struct {
+	held     [pools]int
+	accounts int
+}
+
+// account is for the connections that one address has made with one credential.
+type account struct {
+	budget *budget
+	share  *share
+	calls  pool // The pool of its ordinary calls. The next one is for its bulk.
+
+	// budget.mu guards the rest.
+	connections int
+	held        [pools]int
+	// Each bucket is kept as the time at which it will be full. Heartbeats have their own,
+	// so that a busy client is slowed down and not fenced.
+	full, heartbeatsFull time.Time
+}
+
+func callsPool(holder credential.Holder) pool {
+	switch {
+	case wire.Trusted(holder):
+		return serverCalls
+	case wire.Administrators.Admit(holder) == nil:
+		return administratorCalls
+	}
+	return clientCalls
+}
+
+// open returns the account for a new connection, or nil if it has too many.
+func (b *budget) open(holder credential.Holder, remote net.Addr) *account {
+	key := accountKey{serial: holder.Serial}
+	if tcp, ok := remote.(*net.TCPAddr); ok {
+		key.address = tcp.AddrPort().Addr()
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.sweep()
+	if b.shares[key.serial] == nil {
+		b.shares[key.serial] = &share{}
+	}
+	a := b.accounts[key]
+	if a == nil {
+		a = &account{budget: b, share: b.shares[key.serial], calls: callsPool(holder)}
+		b.accounts[key] = a
+		a.share.accounts++
+	}
+	if a.calls == clientCalls && !a.take(clientConnections, connectionMemory) {
+		return nil
+	}
+	a.connections++
+	a.spend(a.calls, connectionWork, time.Now())
+	return a
+}
+
+func (a *account) close() {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	a.connections--
+	if a.calls == clientCalls {
+		a.add(clientConnections, -connectionMemory)
+	}
+}
+
+// sweep forgets the accounts that hold and owe nothing. An account outlives its
+// connections, or a new connection would cancel its debt. It needs mu held.
+func (b *budget) sweep() {
+	if b.accounts == nil {
+		b.shares, b.accounts = map[uint64]*share{}, map[accountKey]*account{}
+	}
+	now := time.Now()
+	if now.Sub(b.swept) < time.Minute {
+		return
+	}
+	b.swept = now
+	maps.DeleteFunc(b.accounts, func(key accountKey, a *account) bool {
+		if a.connections > 0 || a.held != [pools]int{} || a.full.After(now) || a.heartbeatsFull.After(now) {
+			return false
+		}
+		if a.share.accounts--; a.share.accounts == 0 {
+			delete(b.shares, key.serial)
+		}
+		return true
+	})
+}
+
+// poolFor returns the pool that pays for a frame.
+func (a *account) poolFor(h header) pool {
+	switch {
+	case h.lane == wire.Bulk:
+		return a.calls + 1
+	case a.calls == clientCalls && h.method == wire.Heartbeat.ID && h.message+h.bulk <= maxHeartbeat:
+		return clientHeartbeats
+	case a.calls == serverCalls && (h.method == wire.Report.ID || h.method == wire.ReportMeta.ID):
+		return serverReports
+	case a.calls == serverCalls && wire.Forwards(h.method):
+		return forwardedCalls
+	}
+	return a.calls
+}
+
+// take reserves memory, and reports whether there was room. It needs budget.mu held.
+func (a *account) take(p pool, bytes int) bool {
+	free := poolSizes[p].total - a.budget.used[p] - bytes
+	if free < 0 || a.held[p]+bytes > poolSizes[p].account || p >= clientCalls && a.share.held[p]+bytes > free {
+		return false
+	}
+	a.add(p, bytes)
+	return true
+}
+
+func (a *account) add(p pool, bytes int) {
+	a.budget.used[p] += bytes
+	a.share.held[p] += bytes
+	a.held[p] += bytes
+}
+
+// spend takes work from a bucket, and returns how long the account has to wait for it.
+// It needs budget.mu held.
+func (a *account) spend(p pool, work time.Duration, now time.Time) (wait time.Duration) {
+	full := &a.full
+	if p == clientHeartbeats {
+		full = &a.heartbeatsFull
+	}
+	owed := max(full.Sub(now), 0) + work*workShare
+	if p < clientCalls || !a.othersSave(now) {
+		owed = min(owed, refillTime) // Work that was in nobody's way leaves no debt.
+	}
+	*full = now.Add(owed)
+	return owed - refillTime
+}
+
+// othersSave needs budget.mu held.
+func (a *account) othersSave(now time.Time) bool {
+	other := a.budget.savers[0]
+	if other.account == a {
+		other = a.budget.savers[1]
+	}
+	return now.Sub(other.at) < savingFor
+}
+
+func byteWork(message, bulk int) time.Duration {
+	return time.Duration(message)*messageByteWork + time.Duration(bulk)*bulkByteWork
+}
+
+// pace waits until the account may send a frame whose header has been read.
+func (a *account) pace(ctx context.Context, h header) error {
+	if a.calls == serverCalls {
+		return nil
+	}
+	b, now := a.budget, time.Now()
+	b.mu.Lock()
+	if (h.method == wire.Commit.ID || h.method == wire.Write.ID) && a.full.Sub(now) < refillTime/2 {
+		if b.savers[0].account != a {
+			b.savers[1] = b.savers[0]
+		}
+		b.savers[0] = saver{a, now}
+	}
+	wait := a.spend(a.poolFor(h), frameWork+byteWork(h.message, h.bulk), now)
+	b.mu.Unlock()
+	if wait <= 0 {
+		return nil
+	}
+	return wire.Sleep(ctx, wait)
+}
+
+// bill is the memory that one call holds.
+type bill struct {
+	account *account
+	pool    pool
+	held    int // budget.mu guards it.
+}
+
+// admit returns nil if there is no room for the call.
+func (a *account) admit(h header) *bill {
+	b := &bill{account: a, pool: a.poolFor(h), held: callMemory + h.message + h.bulk}
+	if h.lane == wire.Bulk {
+		b.held = max(b.held, bulkCallMemory)
+	}
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	if !a.take(b.pool, b.held) {
+		return nil
+	}
+	return b
+}
+
+var errOverloaded = wire.Unavailable("the server is overloaded, or this caller has used up its share of it")
+
+// Charge implements wire.Meter. Only clients pay for more than the bytes of a request.
+func (b *bill) Charge(cost wire.Cost) error {
+	if b.pool < clientCalls {
+		return nil
+	}
+	a := b.account
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	a.spend(b.pool, cost.Work, time.Now()) // The next frame waits for it.
+	if cost.Memory > 0 && !a.take(b.pool, cost.Memory) {
+		return errOverloaded
+	}
+	b.held += cost.Memory
+	return nil
+}
+
+// chargeReply returns the reply, or a failure if there is no room to keep it until the
+// caller takes it. Every call is safe to repeat.
+func (b *bill) chargeReply(reply wire.Reply) wire.Reply {
+	beyond := len(reply.Message) + len(reply.Bulk) - callMemory
+	if b.pool == clientBulk {
+		beyond -= bulkCallMemory
+	}
+	cost := wire.Cost{Memory: max(beyond, 0), Work: byteWork(len(reply.Message), len(reply.Bulk))}
+	if reply.Failed {
+		cost.Work += failureWork
+	}
+	if err := b.Charge(cost); err != nil {
+		return wire.Failed(err)
+	}
+	return reply
+}
+
+func (b *bill) release() {
+	b.account.budget.mu.Lock()
+	defer b.account.budget.mu.Unlock()
+	b.account.add(b.pool, -b.held)
+}

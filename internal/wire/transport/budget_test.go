@@ -1,0 +1,173 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+func (b *budget) inUse(p pool) int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used[p]
+}
+
+// machine returns the address of one of many machines.
+func machine(number int) net.Addr {
+	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(number >> 8), byte(number)}), 1))
+}
+
+func render(serial uint64) credential.Holder {
+	return credential.Holder{Serial: serial, Role: credential.Render}
+}
+
+// fill makes calls of ever smaller sizes, until not even an empty one fits.
+func fill(a *account, h header) {
+	for size := wire.MaxMessage; size > 0; size /= 2 {
+		for h.message = size - 1; a.admit(h) != nil; {
+		}
+	}
+}
+
+func TestHeadersAloneShutOutOnlyTheirSender(t *testing.T) {
+	issue, address := newIssuer(t), freeAddress(t)
+	serveOn(t, issue(as(credential.Server)), address, echo)
+	hostile := issue(credential.Grant{Holder: credential.Holder{Name: "hostile", Role: credential.Render, ReadOnly: true}})
+	// Together these promise more than the 512 MiB that all callers once shared.
+	for i := range 90 {
+		socket, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer socket.Close()
+		c, err := hostile.trust.dial(t.Context(), func(error) {}, socket)
+		if err != nil {
+			t.Fatal(err)
+		}
+		socket.Write(c.seal(header{message: wire.MaxMessage >> (max(i-64, 0) / 2)}.encode(nil)))
+	}
+	large := wire.Request{Message: make([]byte, wire.MaxMessage)}
+	for {
+		if reply, err := hostile.Call(t.Context(), address, large); err != nil {
+			t.Fatal(err)
+		} else if reply.Failed {
+			break
+		}
+	}
+	for _, role := range []credential.Role{credential.Render, credential.Administrator, credential.Server} {
+		if reply, err := issue(as(role)).Call(t.Context(), address, large); err != nil || reply.Failed {
+			t.Errorf("another credential with the role %s was turned away: %v", role, err)
+		}
+	}
+	if _, err := wire.Heartbeat.Call(t.Context(), wire.NewNode(hostile), address, &pb.HeartbeatRequest{}); err != nil {
+		t.Errorf("a heartbeat with the same credential got %v", err)
+	}
+}
+
+func TestOneMachineLeavesRoomForThousandsWithItsCredential(t *testing.T) {
+	var b budget
+	fill(b.open(render(1), machine(0)), header{})
+	for k := 1; k <= 4000; k++ {
+		a := b.open(render(1), machine(k))
+		for range 12 { // One poll for each shard that this node leads, and a save.
+			if a.admit(header{method: wire.Attend.ID, message: 100}) == nil {
+				t.Fatalf("machine %d was turned away", k)
+			}
+		}
+	}
+}
+
+func TestACredentialOnManyMachinesLeavesHalfOfEachPool(t *testing.T) {
+	var b budget
+	for k := range 32 { // With more, it could open no further connection.
+		a := b.open(render(1), machine(k))
+		fill(a, header{})
+		fill(a, header{lane: wire.Bulk})
+		for a.admit(header{method: wire.Heartbeat.ID}) != nil || b.open(render(1), machine(k)) != nil {
+		}
+	}
+	for p := clientCalls; p < pools; p++ {
+		if used, total := b.used[p], poolSizes[p].total; used > total/2 || used < total/3 {
+			t.Errorf("it holds %d of the %d bytes of pool %d", used, total, p)
+		}
+	}
+}
+
+func TestWhatServersPassOnCannotCrowdOutTheirOwnCalls(t *testing.T) {
+	var b budget
+	a := b.open(credential.Anyone(), machine(0))
+	fill(a, header{method: wire.Gathered.ID})
+	if a.admit(header{method: wire.Follow.ID}) == nil {
+		t.Error("forwarded calls kept a shard from following the timeline")
+	}
+	fill(a, header{method: wire.Prepare.ID})
+	if a.admit(header{method: wire.Report.ID}) == nil {
+		t.Error("commits kept a store from reporting")
+	}
+}
+
+func TestDecodingAndRepliesCountAgainstTheBudget(t *testing.T) {
+	var b budget
+	a := b.open(render(1), machine(0))
+	first, second, room := a.admit(header{}), a.admit(header{}), poolSizes[clientCalls].account
+	if err := first.Charge(wire.Cost{Memory: room - 1<<20}); err != nil {
+		t.Fatal(err)
+	}
+	if second.Charge(wire.Cost{Memory: 1 << 20}) == nil || !second.chargeReply(wire.Reply{Message: make([]byte, 1<<20)}).Failed {
+		t.Error("a call got more memory than its account has")
+	}
+	first.release()
+	second.release()
+	if a.close(); b.used != [pools]int{} {
+		t.Errorf("the pools still hold %v", b.used)
+	}
+}
+
+func TestAGreedyClientIsPacedOnlyWhileOthersSave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b budget
+		// took returns how long an account needs to send frames worth a second of work.
+		took := func(a *account, method uint16) time.Duration {
+			began := time.Now()
+			for range time.Second / frameWork {
+				_ = a.pace(context.Background(), header{method: method})
+			}
+			return time.Since(began)
+		}
+		commit, greedy, sibling := wire.Commit.ID, b.open(render(1), machine(0)), b.open(render(1), machine(1))
+		if d := took(greedy, commit); d != 0 {
+			t.Errorf("alone, it waited for %v", d)
+		}
+		_ = sibling.pace(t.Context(), header{method: commit})
+		if d := took(greedy, commit); d != workShare*time.Second {
+			t.Errorf("beside a save, it waited for %v", d)
+		}
+		began := time.Now()
+		_ = greedy.pace(t.Context(), header{method: wire.Heartbeat.ID})
+		_ = sibling.pace(t.Context(), header{method: commit})
+		administrator := b.open(credential.Holder{Serial: 2, Role: credential.Administrator}, machine(0))
+		if took(administrator, wire.Stat.ID); time.Since(began) != 0 {
+			t.Error("a heartbeat, another machine or an administrator had to wait")
+		}
+		greedy.close()
+		if d := took(b.open(render(1), machine(0)), commit); d < workShare*time.Second {
+			t.Errorf("on a new connection, it waited for only %v", d)
+		}
+		time.Sleep(savingFor)
+		if d := took(greedy, commit); d != 0 {
+			t.Errorf("alone again, it waited for %v", d)
+		}
+		greedy.close()
+		time.Sleep(2 * time.Minute)
+		if b.open(render(1), machine(1)); len(b.accounts) != 2 {
+			t.Errorf("%d accounts are kept for two clients", len(b.accounts))
+		}
+	})
+}
