@@ -20,7 +20,7 @@ func TestMetaThatReadsRotRecoversByItself(t *testing.T) {
 	cluster := labtest.Start(t, local.Options{Stores: 3, Shards: 1})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	defer cancel()
-	names := make([]string, 300)
+	names := make([]string, 1000)
 	for i := range names {
 		names[i] = "/" + rand.Text()
 	}

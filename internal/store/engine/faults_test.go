@@ -441,7 +441,7 @@ func TestSmallVersionsAreCopiedOnceWhileLargeOnesComeAndGo(t *testing.T) {
 		r.sprinkle()
 		first := r.ids()[0]
 		places := map[place]bool{}
-		for range 24 {
+		for range 60 {
 			r.drop(r.create(realm.ObjectSize))
 			r.idle(time.Second)
 			v, err := r.view(first, Range{0, 1})
@@ -465,13 +465,12 @@ func TestPowerCutWhileBlobsAreSetAside(t *testing.T) {
 		var cuts []*rig
 		var r *rig
 		var recording atomic.Bool
-		var syncs atomic.Int32
 		cut := func() {
 			clone := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 60, RNG: r.random})
 			cuts = append(cuts, &rig{config: Config{FS: clone}, model: maps.Clone(r.model)})
 		}
 		r = newRig(t, injecting(disk, func(kind, _ string) error {
-			if recording.Load() && (kind == "sync segment" && syncs.Add(1)%5 == 0 || kind == "remove segment") {
+			if recording.Load() && (kind == "sync segment" || kind == "remove segment") {
 				cut()
 			}
 			return nil
