@@ -73,7 +73,7 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 	registerTorture(cmd, &config)
 	cmd.Flags().IntVar(&clusters, "clusters", 1, "how many to run side by side, with consecutive seeds")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	cmd.AddCommand(newTortureCluster(), newTortureLoad(), newTortureAudit(), newTortureClear(), newTortureJudge())
+	cmd.AddCommand(newTortureCluster(), newTortureLoad(), newTorturePart(), newTortureAudit(), newTortureClear(), newTortureJudge())
 	return cmd
 }
 
@@ -175,7 +175,7 @@ same time. A mount may be killed and mounted again meanwhile, and so may the loa
 			if duration > 0 {
 				defer time.AfterFunc(duration, cancel).Stop()
 			}
-			return record.run(ctx, config, args, load.Run)
+			return record.run(ctx, config, args, runLoad)
 		},
 	}
 	record.register(cmd)

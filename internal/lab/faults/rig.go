@@ -91,6 +91,9 @@ func (r *rig) prepare(node local.Node, cmd *exec.Cmd) {
 	}
 	if node.Kind == local.Mount {
 		cmd.Args = append(cmd.Args, "--cache", "16MiB") // So that reading again reaches the stores.
+		if node.Index == containedMount {
+			cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
+		}
 		if r.config.Operator && r.config.TLS {
 			cmd.Args = append(cmd.Args, "--credential", r.credentialFile(node.String()))
 		}

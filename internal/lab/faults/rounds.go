@@ -40,7 +40,7 @@ func rounds() []round {
 
 // Rounds names the kinds of round.
 func Rounds() (names []string) {
-	for _, r := range slices.Concat(rounds(), operatorRounds(), harshRounds()) {
+	for _, r := range slices.Concat(rounds(), operatorRounds(), harshRounds(), namedRounds()) {
 		names = append(names, r.name)
 	}
 	return names
@@ -53,6 +53,9 @@ func deck(config Config) (cards []round, err error) {
 	}
 	if config.Harsh || len(names) > 0 {
 		all = append(all, harshRounds()...)
+	}
+	if len(names) > 0 {
+		all = append(all, namedRounds()...)
 	}
 	for _, name := range names {
 		if !slices.Contains(Rounds(), name) {

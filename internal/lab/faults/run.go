@@ -61,6 +61,8 @@ const (
 
 const (
 	mounts = 3 // Without the render node's.
+	// containedMount runs in a pid namespace of its own, as in a container, so it cannot see who calls it.
+	containedMount = 1
 	// healLimit is how long a cluster gets to be healthy once faults have ended.
 	healLimit = 2 * time.Minute
 	// freeLimit is how long it gets to free everything that has been deleted.

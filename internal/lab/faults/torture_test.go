@@ -13,11 +13,13 @@ import (
 
 func TestMain(m *testing.M) { labtest.Main(m) }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
+// torture fails the test if a promise is broken.
+func torture(t *testing.T, flags ...string) history.Report {
+	t.Helper()
 	if err := faults.Check(); err != nil {
 		labtest.Skip(t, "%v", err)
 	}
-	cmd := exec.Command(labtest.Binary(t), "torture", "--dir", labtest.Dir(t), "--duration", "40s", "--json")
+	cmd := exec.Command(labtest.Binary(t), append([]string{"torture", "--dir", labtest.Dir(t), "--json"}, flags...)...)
 	cmd.Stderr = t.Output()
 	output, err := cmd.Output()
 	var report history.Report
@@ -32,12 +34,26 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return report
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	report := torture(t, "--duration", "40s")
 	if len(report.Faults) < 3 || report.Checked[history.CheckedSnapshots] < 20 || report.Checked[history.CheckedRollbacks] < 3 {
 		t.Error("too little happened for this to prove anything")
 	}
-	for _, what := range []string{history.CheckedRefusals, history.CheckedScheduled, history.CheckedOpenFrames, history.CheckedLinks} {
+	for _, what := range []string{
+		history.CheckedRefusals, history.CheckedScheduled, history.CheckedOpenFrames, history.CheckedLinks,
+		history.CheckedMappings, history.CheckedChildren, history.CheckedLookups, history.CheckedAfterQuiet, history.CheckedVia(history.ViaUser),
+	} {
 		if report.Checked[what] == 0 {
 			t.Errorf("there were no %s", what)
 		}
+	}
+}
+
+func TestWritersThatWakeAfterAFence(t *testing.T) {
+	if report := torture(t, "--rounds", "wake", "--duration", "13s"); report.Faults[history.OperatorFence] == 0 {
+		t.Error("no mount was fenced")
 	}
 }

@@ -53,6 +53,7 @@ const (
 	checkedElsewhere   = "snapshots read on several mounts"
 	checkedDespite     = "snapshots made while only other clients were faulted"
 	checkedCalls       = "calls by writers"
+	CheckedChildren    = "children that closed an inherited descriptor"
 	checkedPeeks       = "readings of live files"
 	checkedListings    = "listings"
 	checkedAudits      = "readings of the final tree"
@@ -105,6 +106,9 @@ func Judge(events []*Event, options Options) (*Report, error) {
 	j.judgeKnocks()
 	j.judgeTallies()
 	j.judgeIncrements()
+	if err := j.judgeAreas(); err != nil {
+		return nil, fmt.Errorf("the record cannot be judged: %w", err)
+	}
 	slices.SortStableFunc(j.report.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
 	return &j.report, nil
 }
@@ -112,6 +116,9 @@ func Judge(events []*Event, options Options) (*Report, error) {
 func (j *judge) index() error {
 	calls, staged, reeled := map[string][]*Event{}, map[string][]*Event{}, map[string][]*Event{}
 	for _, e := range j.events {
+		if e.Area != "" {
+			continue
+		}
 		if e.Reel != "" {
 			reeled[e.Reel] = append(reeled[e.Reel], e)
 			continue
@@ -127,6 +134,9 @@ func (j *judge) index() error {
 		default:
 			calls[e.Who] = append(calls[e.Who], e)
 			j.report.Checked[checkedCalls]++
+			if e.Kind == Spawn {
+				j.report.Checked[CheckedChildren]++
+			}
 		}
 	}
 	j.stages, j.reels = map[string]*stage{}, map[string]*reel{}
@@ -159,6 +169,8 @@ func (j *judge) index() error {
 
 func (j *judge) judgeEvent(e *Event) {
 	switch {
+	case e.Area != "":
+		return // See judgeAreas.
 	case e.Stage != "":
 		j.judgeStageEvent(e)
 		return

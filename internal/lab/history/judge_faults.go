@@ -175,7 +175,7 @@ func (j *judge) judgeError(e *Event) {
 		since, orphan := j.byName[e.Who].orphan(e)
 		excused = fenced && (e.Kind == Peek || e.Kind == Glance) || orphan && (j.UnknownFaults || slices.Concat(f.fenced[e.Mount], f.voided[e.Mount]).touches(since, e.End))
 	case errnoNoSpace:
-		excused = full && !slices.Contains([]Kind{Unlink, Rmdir, Delete, Retire, Close, Fsync, Review, Peek, Glance, List, Readdir, Tally, Shrink}, e.Kind)
+		excused = full && !slices.Contains([]Kind{Unlink, Rmdir, Delete, Retire, Close, Fsync, Review, Peek, Glance, Stat, Lanes, List, Readdir, Tally, Shrink}, e.Kind)
 	case ShortWrite:
 		excused = killed || fenced || full
 	}

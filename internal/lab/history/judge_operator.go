@@ -87,7 +87,7 @@ func (j *judge) judgeDeeds(audit *Event) {
 		}
 	}
 	for _, e := range j.events {
-		d := deed{actionOf(e), cmp.Or(e.Stage, e.Reel), e.Name}
+		d := deed{actionOf(e), cmp.Or(e.Stage, e.Reel, Owner(e.Area)), e.Name}
 		if d.action == "" || e.refused() {
 			continue
 		}

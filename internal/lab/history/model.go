@@ -159,7 +159,7 @@ func (m *model) listing(dir string, step int) map[string]Entry {
 func (m *model) apply(step int, e *Event) error {
 	file := m.handles[e.Handle]
 	switch {
-	case e.Kind == Fsync || e.Kind == Close:
+	case e.Kind == Fsync || e.Kind == Close || e.Kind == Spawn:
 	case e.Kind == OpenLog:
 		m.logs[e.Handle] = logOf(e.Path, e.Who)
 	case e.Kind == Append && m.logs[e.Handle] != "":

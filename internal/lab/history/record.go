@@ -10,7 +10,8 @@
 // writer changes nothing more, so its history stays a single line.
 // Rollbacks and clones have directories and a model of their own, in stage.go.
 // So have holds, schedules, the frame check and links that race, in reel.go.
-// The audit, revocation and quotas are in judge_operator.go.
+// The audit, revocation and quotas are in judge_operator.go. Reading by path, shared
+// mappings and writers that wake after a fence have directories called areas, in areas.go.
 //
 // A record is a file of JSON lines, one [Event] each, after a line that gives
 // the version. A change is written twice, before the call and after it, so a
@@ -66,6 +67,9 @@ const (
 	Unlink   Kind = "unlink"
 	Mkdir    Kind = "mkdir"
 	Rmdir    Kind = "rmdir"
+	// Spawn runs a child that inherits the writer's descriptors and closes its copies.
+	// The writer never hears what those closes return, so they confirm and report nothing.
+	Spawn Kind = "spawn"
 )
 
 // Everything else.
@@ -98,6 +102,8 @@ type Event struct {
 
 	Stage  string `json:"stage,omitempty"` // Set in all that concerns a stage; see StagesDir.
 	Reel   string `json:"reel,omitempty"`  // The same for a reel.
+	Area   string `json:"area,omitempty"`  // The same for an area.
+	Via    string `json:"via,omitempty"`   // How the call was made; see ViaRing.
 	Path   string `json:"path,omitempty"`  // From the top of the load's tree, which is ".".
 	To     string `json:"to,omitempty"`
 	Name   string `json:"name,omitempty"`
@@ -117,6 +123,10 @@ type Event struct {
 	Counted Amount `json:"counted,omitzero"`
 	Limit   Amount `json:"limit,omitzero"`
 	Since   Time   `json:"since,omitempty"`
+
+	// For mappings; see Lanes.
+	Least []int `json:"least,omitempty"`
+	Most  []int `json:"most,omitempty"`
 }
 
 // ShortWrite is the error of a write that took fewer bytes than it was given.
@@ -144,6 +154,12 @@ func (e *Event) String() string {
 	if e.Who != "" && e.Reel == "" {
 		text += fmt.Sprintf(" (%s #%d)", e.Who, e.N)
 	}
+	if e.Area != "" {
+		text += " in " + e.Area
+	}
+	if e.Via != "" {
+		text += " by way of " + e.Via
+	}
 	return fmt.Sprintf("%s on %s, %s to %s", text, e.Mount, e.Start, e.End)
 }
 
@@ -157,7 +173,7 @@ type Recorder struct {
 
 // Create starts a new record. With durable set, it survives a power cut.
 func Create(path string, durable bool) (*Recorder, error) {
-	flags := os.O_WRONLY | os.O_CREATE | os.O_EXCL
+	flags := os.O_WRONLY | os.O_CREATE | os.O_EXCL | os.O_APPEND
 	if durable {
 		flags |= os.O_SYNC
 	}
@@ -168,6 +184,12 @@ func Create(path string, durable bool) (*Recorder, error) {
 	_, err = file.WriteString(header)
 	return &Recorder{opened: time.Now(), file: file, err: err}, nil
 }
+
+// Share returns the record's file, for a child process to pass to Join.
+func (r *Recorder) Share() *os.File { return r.file }
+
+// Join adds to the record that a parent process shares. The kernel keeps their lines apart.
+func Join(file *os.File) *Recorder { return &Recorder{opened: time.Now(), file: file} }
 
 // Now reads a clock that starts from the wall's and never steps.
 func (r *Recorder) Now() Time { return Time(r.opened.UnixNano()).add(time.Since(r.opened)) }

@@ -46,6 +46,14 @@ func (c *client) drain(name string, read func(int, []byte) (int, error), each fu
 	if err != nil {
 		return fmt.Errorf("open %s: %w", name, err)
 	}
+	if err := drainOpen(fd, read, each); err != nil {
+		return fmt.Errorf("read %s: %w", name, err)
+	}
+	return nil
+}
+
+// drainOpen is drain for a descriptor, which it closes.
+func drainOpen(fd int, read func(int, []byte) (int, error), each func([]byte)) (err error) {
 	buffer := make([]byte, 32<<10)
 	for n := 1; n > 0 && err == nil; {
 		if err = again(func() error { n, err = read(fd, buffer); return err }); err == nil {
@@ -55,10 +63,7 @@ func (c *client) drain(name string, read func(int, []byte) (int, error), each fu
 			buffer = make([]byte, 8*n)
 		}
 	}
-	if err = errors.Join(err, unix.Close(fd)); err != nil {
-		return fmt.Errorf("read %s: %w", name, err)
-	}
-	return nil
+	return errors.Join(err, unix.Close(fd))
 }
 
 func (c *client) readFile(name string) (data []byte, err error) {
@@ -73,12 +78,7 @@ func (c *client) readDir(name string) (names []string, err error) {
 }
 
 func (c *client) stat(name string) (stat unix.Stat_t, err error) {
-	if strings.HasPrefix(name, history.StagesDir) && !strings.Contains(name, snapDir) {
-		// A stat by path may lag a second behind a rollback. One after an open may not.
-		err = c.withFile(name, unix.O_RDONLY, func(fd int) error { return again(func() error { return unix.Fstat(fd, &stat) }) })
-	} else {
-		err = again(func() error { return unix.Fstatat(c.root, name, &stat, unix.AT_SYMLINK_NOFOLLOW) })
-	}
+	err = again(func() error { return unix.Fstatat(c.root, name, &stat, unix.AT_SYMLINK_NOFOLLOW) })
 	if err != nil {
 		return stat, fmt.Errorf("stat %s: %w", name, err)
 	}

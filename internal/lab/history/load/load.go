@@ -8,8 +8,13 @@
 // takes its part in a reel (reel.go). Several processes, on several machines, may
 // load one tree at once. The tree must be empty when the first of them starts.
 //
+// Further workloads have directories of their own: libraries that are read by path and
+// seldom change (library.go), shared mappings (mappings.go), and writers that wake
+// after a fence (late_writers.go).
+//
 // The process must not start others while it runs a load: a child would close
 // the files that it inherits, and so confirm writes behind the record's back.
+// The writers that are meant to do that have processes of their own (apart.go).
 package load
 
 import (
@@ -53,6 +58,8 @@ type Config struct {
 	RenderNode string
 	// Readers is how many snapshots Audit reads at once, if more than one.
 	Readers int
+	// StartPart starts a process that calls RunPart with this configuration and record, until ctx ends.
+	StartPart func(ctx context.Context, part Part) (wait func() error, err error)
 }
 
 // pace is the mean rest between two things that a busy writer does.
@@ -70,6 +77,8 @@ type load struct {
 	snapshots   agenda[snapshot] // To be deleted.
 	remains     agenda[string]   // Writers that failed, to be cleared away.
 	stages      agenda[string]   // To be inspected and removed.
+	areas       agenda[area]     // To be removed.
+	stragglers  sync.WaitGroup   // The readers of libraries whose publishers have moved on.
 }
 
 func newLoad(config Config) *load {
@@ -112,18 +121,27 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("set quotas in %s: %w", config.Mounts[0].Dir, err)
 		}
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	waitForParts, err := l.startParts(ctx)
+	if err != nil {
+		cancel()
+		return errors.Join(err, waitForParts())
+	}
+	l.runJobs(ctx)
+	return waitForParts()
+}
+
+// runJobs returns when ctx has ended and so have the calls in flight.
+func (l *load) runJobs(ctx context.Context) {
 	var workers sync.WaitGroup
 	var stream uint64
 	start := func(mounts []*mount, jobs []job) {
 		for _, m := range mounts {
 			for _, job := range jobs {
 				stream++
-				random := mathrand.New(mathrand.NewPCG(config.Seed, stream))
-				workers.Go(func() {
-					for c := m.attach(ctx); c != nil; c = m.attach(ctx) {
-						job(ctx, c, random)
-					}
-				})
+				random := mathrand.New(mathrand.NewPCG(l.Seed, stream))
+				workers.Go(func() { m.repeat(ctx, job, random) })
 			}
 		}
 	}
@@ -139,24 +157,33 @@ func Run(ctx context.Context, config Config) error {
 	start(l.mounts, append(jobs, logs...))
 	// New jobs go last, so that a seed gives the others the same numbers as ever.
 	start(l.mounts, []job{render, supervise, tidy, watchSchedule, replaceSource, linkSource})
-	if config.Quotas {
+	if l.Quotas {
 		start(l.mounts, []job{ration})
 	}
-	if config.Crowds {
+	if l.Crowds {
 		start(slices.Concat(l.mounts, l.renderNodes), slices.Repeat([]job{crowdWriter}, 8))
 	}
-	if config.Locks {
+	if l.Locks {
 		start(slices.Concat(l.mounts, l.renderNodes), []job{increment, increment})
 	}
 	if len(l.renderNodes) > 0 {
 		start(l.mounts, []job{deleteSnapshot}) // They cannot delete their own.
 	}
 	start(l.renderNodes, append(logs, busyWriter, busyWriter, idleWriter, takeSnapshot, reviewAny, peek, render, replaceSource, linkSource, vandal))
+	start(l.mounts, []job{userWriter, lateWriter, publishSeldom, publishAnywhere, clearAreas})
+	start(l.mounts[:1], []job{ringWriter})
 	workers.Wait()
+	l.stragglers.Wait()
 	for _, m := range slices.Concat(l.mounts, l.renderNodes) {
 		m.detach()
 	}
-	return nil
+}
+
+// repeat does a job until ctx ends, each time through the process that then serves the mount.
+func (m *mount) repeat(ctx context.Context, job job, random *mathrand.Rand) {
+	for c := m.attach(ctx); c != nil; c = m.attach(ctx) {
+		job(ctx, c, random)
+	}
 }
 
 // prepare makes the shared directories, which also tell a mount from the bare
@@ -164,6 +191,11 @@ func Run(ctx context.Context, config Config) error {
 func prepare(top string, r *reel) error {
 	for _, dir := range append(history.Dirs()[1:], history.StagesDir, r.path()) {
 		if err := again(func() error { return unix.Mkdir(path.Join(top, dir), 0o755) }); err != nil && !errors.Is(err, unix.EEXIST) {
+			return err
+		}
+	}
+	for _, dir := range append(history.Dirs(), history.StagesDir) { // Ordinary users write in them too.
+		if err := again(func() error { return unix.Chmod(path.Join(top, dir), 0o777) }); err != nil && !errors.Is(err, unix.EPERM) {
 			return err
 		}
 	}

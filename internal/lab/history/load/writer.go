@@ -29,6 +29,7 @@ type writer struct {
 	*client
 	random  *rand.Rand
 	id      history.WriterID
+	via     string // How it makes its calls; see history.ViaRing.
 	calls   int
 	failed  bool
 	buffer  []byte
@@ -109,16 +110,15 @@ func promptWriter(ctx context.Context, c *client, random *rand.Rand) {
 }
 
 // roamingWriter does each thing on another mount, whose kernel remembers the names
-// as they were. It leaves nothing unconfirmed, and does without chmod, which
-// docs/semantics.md allows to follow an old name.
+// as they were. It leaves nothing unconfirmed.
 func roamingWriter(ctx context.Context, c *client, random *rand.Rand) {
 	w := newWriter(c, random)
-	w.live(ctx, pace, func() {
-		if next := pick(random, c.load.mounts).attach(ctx); next != nil {
-			w.client = next
-		}
-		pick(random, []func(){w.save, w.saveAside, w.moveFile, w.link, w.exchange, w.removeFile, w.tendDirs, w.tendDirs})()
-	})
+	w.live(ctx, pace, func() { w.roam(ctx) })
+}
+
+func (w *writer) roam(ctx context.Context) {
+	w.client = w.anyMount(ctx, w.random)
+	pick(w.random, []func(){w.save, w.saveAside, w.moveFile, w.link, w.exchange, w.removeFile, w.tendDirs, w.tendDirs})()
 }
 
 // crowdWriter is one of several that save new files of one write each, as fast as they
@@ -172,12 +172,16 @@ func (w *writer) call(e *history.Event, call func() error) {
 	}
 	w.calls++
 	e.Who, e.N = w.id.String(), w.calls
+	if w.via == history.ViaUser && e.Via == "" { // A call by path has seen to that itself.
+		plain := call
+		e.Via, call = w.via, func() error { return asUser(plain) }
+	}
 	w.failed = !w.change(e, call) || w.failed
 }
 
 func (w *writer) open(kind history.Kind, name string, f *file) *handle {
 	h := &handle{number: w.calls + 1, file: f}
-	e := &history.Event{Kind: kind, Path: name, Handle: h.number}
+	e := &history.Event{Kind: kind, Path: name, Handle: h.number, Via: w.via}
 	flags := pick(w.random, []int{unix.O_WRONLY, unix.O_RDWR}) | unix.O_CREAT
 	switch kind {
 	case history.OpenLog:
@@ -185,7 +189,7 @@ func (w *writer) open(kind history.Kind, name string, f *file) *handle {
 	case history.Rewrite:
 		flags, f.cells = flags|unix.O_TRUNC, 0
 	}
-	w.call(e, func() (err error) { h.fd, err = open(w.root, name, flags); return err })
+	w.call(e, func() (err error) { h.fd, err = w.openVia(w.via, name, flags); return err })
 	if !w.failed {
 		w.handles = append(w.handles, h)
 	}
@@ -233,26 +237,34 @@ func (w *writer) fsync(h *handle) {
 	})
 }
 
-func (w *writer) name(e *history.Event) { w.call(e, func() error { return w.changeName(e) }) }
+func (w *writer) name(e *history.Event) {
+	e.Via = w.via
+	w.call(e, func() error { return w.changeName(e) })
+}
 
-// changeName makes a call that takes one path or two.
+// changeName makes a call that takes one path or two, in the way that the event names.
 func (c *client) changeName(e *history.Event) error {
-	return again(func() error {
-		switch e.Kind {
-		case history.Rename:
-			return unix.Renameat(c.root, e.Path, c.root, e.To)
-		case history.Exchange:
-			return unix.Renameat2(c.root, e.Path, c.root, e.To, unix.RENAME_EXCHANGE)
-		case history.Link:
-			return unix.Linkat(c.root, e.Path, c.root, e.To, 0)
-		case history.Chmod:
-			return unix.Fchmodat(c.root, e.Path, e.Mode, 0)
-		case history.Mkdir:
-			return c.mkdir(e.Path)
-		case history.Rmdir:
-			return c.unlink(e.Path, unix.AT_REMOVEDIR)
-		default:
-			return c.unlink(e.Path, 0)
+	return c.at(e.Via, e.Path, func(dir int, name string) error {
+		if e.Via == history.ViaRing {
+			return ringChangeName(e.Kind, dir, name, c.root, e.To)
 		}
+		return again(func() error {
+			switch e.Kind {
+			case history.Rename:
+				return unix.Renameat(dir, name, c.root, e.To)
+			case history.Exchange:
+				return unix.Renameat2(dir, name, c.root, e.To, unix.RENAME_EXCHANGE)
+			case history.Link:
+				return unix.Linkat(dir, name, c.root, e.To, 0)
+			case history.Chmod:
+				return unix.Fchmodat(dir, name, e.Mode, 0)
+			case history.Mkdir:
+				return unix.Mkdirat(dir, name, history.DirMode)
+			case history.Rmdir:
+				return unix.Unlinkat(dir, name, unix.AT_REMOVEDIR)
+			default:
+				return unix.Unlinkat(dir, name, 0)
+			}
+		})
 	})
 }

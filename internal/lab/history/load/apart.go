@@ -1,0 +1,66 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+)
+
+// Part is a workload that runs on one mount in a process of its own.
+type Part struct {
+	Workload string
+	Mount    string
+}
+
+// apart has the jobs of each such workload. A page fault that waits for a silent mount stops
+// a whole Go process, and a child closes every descriptor of its parent, not only one writer's.
+func apart() map[string][]job {
+	return map[string][]job{
+		"mappings": {mapFile},
+		"children": {parentWriter, retire, clearAreas},
+	}
+}
+
+// startParts starts a process for each workload and mount. The load must have no file open yet.
+// The function that it returns waits for them, which end when ctx does.
+func (l *load) startParts(ctx context.Context) (wait func() error, err error) {
+	var waits []func() error
+	wait = func() (err error) {
+		for _, each := range waits {
+			err = errors.Join(err, each())
+		}
+		return err
+	}
+	for workload := range apart() {
+		for _, m := range l.mounts {
+			each, err := l.StartPart(ctx, Part{workload, m.Name})
+			if err != nil {
+				return wait, fmt.Errorf("start the %s of %s: %w", workload, m.Name, err)
+			}
+			waits = append(waits, each)
+		}
+	}
+	return wait, nil
+}
+
+// RunPart is Run for a process that Config.StartPart has started.
+func RunPart(ctx context.Context, config Config, part Part) error {
+	l := newLoad(config)
+	i := slices.IndexFunc(l.mounts, func(m *mount) bool { return m.Name == part.Mount })
+	if i < 0 || apart()[part.Workload] == nil {
+		return fmt.Errorf("the load has no %s on %s", part.Workload, part.Mount)
+	}
+	var workers sync.WaitGroup
+	for k, job := range apart()[part.Workload] {
+		random := rand.New(rand.NewPCG(config.Seed, uint64(i+1)<<32|uint64(k)))
+		workers.Go(func() { l.mounts[i].repeat(ctx, job, random) })
+	}
+	workers.Wait()
+	for _, m := range l.mounts {
+		m.detach()
+	}
+	return nil
+}
