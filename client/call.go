@@ -80,7 +80,7 @@ func (c *Client) receive(ctx context.Context, event <-chan struct{}) error {
 func (c *Client) header(shard realm.Shard, s *session) *pb.Header {
 	header := &pb.Header{Shard: uint32(shard), Position: c.position.Load()}
 	if s != nil {
-		header.Session, header.Pass = uint64(s.id), s.pass
+		header.Session, header.Pass, header.Era = uint64(s.id), s.pass, c.era.Load()
 	}
 	return header
 }
@@ -143,6 +143,12 @@ func inquire[Q, R any](
 		reply, err := ask(ctx, c, method, q.shard, build(header))
 		if err == nil {
 			return reply, q, nil
+		}
+		if wire.IsNewEra(err) {
+			if err := c.awaitEra(ctx, q); err != nil {
+				return nil, q, err
+			}
+			continue
 		}
 		fenced := q.session != nil && wire.Is(err, pb.Failure_FENCED)
 		c.mu.Lock()

@@ -64,6 +64,7 @@ type Client struct {
 	staging chan struct{} // One token for each object that is being staged.
 
 	position atomic.Uint64 // The furthest that any server has told of (R3).
+	era      atomic.Uint64 // The cluster's, as far as the client knows (era.go). It changes under mu.
 	limited  atomic.Bool   // The cluster has had a quota.
 	tied     atomic.Int32  // len(ties), for Returned.
 

@@ -36,6 +36,7 @@ type File struct {
 	synchronous bool
 	created     bool
 	opened      uint64 // The position that the client had heard of.
+	era         uint64 // In which it was opened.
 
 	// Guarded by Client.mu.
 	closed          bool
@@ -55,7 +56,7 @@ func (f *File) Created() bool { return f.created }
 func (c *Client) newFile(n *inode, options OpenOptions) *File {
 	f := &File{
 		client: c, inode: n, writable: options.has(os.O_WRONLY | os.O_RDWR),
-		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC), opened: c.position.Load(),
+		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC), opened: c.position.Load(), era: n.era,
 	}
 	if n.handles++; f.writable {
 		n.writers++
@@ -187,7 +188,7 @@ func (f *File) check() error {
 		return syscall.EBADF
 	}
 	f.client.reported(f)
-	return f.lost
+	return f.loss()
 }
 
 // Sync commits everything that the client has written so far, in every file.

@@ -19,11 +19,12 @@ const maxCached = 16 << 10
 type stamp struct {
 	tick uint64
 	at   time.Time
+	era  uint64 // A shard answers only in the era of the request.
 }
 
 func (c *Client) stamp() stamp {
 	c.ticks++
-	return stamp{c.ticks, time.Now()}
+	return stamp{c.ticks, time.Now(), c.era.Load()}
 }
 
 // inode is what the client knows of a node, and what it is doing to it.
@@ -34,6 +35,7 @@ type inode struct {
 	// the generation on which the first of them builds.
 	record  *pb.Inode
 	objects objectmap.Map // Of record's generation.
+	era     uint64        // Of the record. Generations and revisions are ordered only within one.
 	asOf    time.Time
 	// doubted is a tick. An answer to an earlier request may lack something that
 	// this client has done or learnt, so it is not cached.
@@ -124,11 +126,13 @@ func (c *Client) doubt(n *inode) {
 // inode's uncommitted changes, since it cannot tell which of them that includes.
 func (c *Client) absorb(n *inode, record *pb.Inode, sent stamp) bool {
 	switch known := n.record; {
-	case known == nil || record.Generation > known.Generation:
+	case sent.era < n.era:
+		return true
+	case known == nil || sent.era > n.era || record.Generation > known.Generation:
 		if len(n.changes) > 0 {
 			return false
 		}
-		n.record, n.objects = record, objectmap.Map{Size: record.Size}
+		n.record, n.objects, n.era = record, objectmap.Map{Size: record.Size}, sent.era
 	case record.Generation == known.Generation && record.Revision >= known.Revision:
 		n.record = record
 	}
@@ -175,8 +179,8 @@ func (c *Client) learn(ctx context.Context, tree Node, record *pb.Inode, sent st
 }
 
 // loadPage keeps a page of the object map that came with a record.
-func (n *inode) loadPage(record *pb.Inode, start uint64, objects []*pb.Object) {
-	if record.Generation == n.record.Generation {
+func (n *inode) loadPage(record *pb.Inode, sent stamp, start uint64, objects []*pb.Object) {
+	if sent.era == n.era && record.Generation == n.record.Generation {
 		n.objects.Load(start, objects)
 	}
 }
@@ -195,7 +199,7 @@ func (c *Client) attr(n *inode) Attr {
 	attr := Attr{
 		Node: n.node, Mode: r.Mode, UID: r.Uid, GID: r.Gid, Links: r.Links, Rdev: r.Rdev,
 		Size: r.Size, Allocated: r.Allocated, Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
-		Generation: r.Generation, Writing: r.Writer != 0 || len(r.OpenIn) > 0, Expires: c.expiry(n.node, n.asOf),
+		Generation: n.era + r.Generation, Writing: r.Writer != 0 || len(r.OpenIn) > 0, Expires: c.expiry(n.node, n.asOf),
 	}
 	for _, ch := range n.changes {
 		attr.Size, attr.Mtime, attr.Ctime, attr.Dirty = ch.Size, ch.mtime, max(attr.Ctime, ch.mtime), true

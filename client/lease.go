@@ -107,7 +107,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 		c.track(n)
 	default:
 		c.absorb(n, reply.Inode, sent)
-		n.loadPage(reply.Inode, 0, reply.Objects)
+		n.loadPage(reply.Inode, sent, 0, reply.Objects)
 		n.learnContext(reply.Context)
 		c.learnRoom(s, n, reply.Quotas)
 		n.lease.state, n.lease.yield = held, n.lease.yield || reply.Wanted

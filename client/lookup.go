@@ -55,7 +55,7 @@ func (c *Client) deliver(ctx context.Context, tree Node, record *pb.Inode, objec
 		want.use(n)
 	}
 	if want.objects > 0 && n.inUse() {
-		n.loadPage(record, want.start, objects)
+		n.loadPage(record, q.stamp, want.start, objects)
 	}
 	return nil
 }

@@ -71,6 +71,11 @@ func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 	if err != nil {
 		return err
 	}
+	if reply.Era != c.era.Load() { // The session must not begin with the map of an earlier era.
+		if _, err := c.heartbeat(ctx, &pb.HeartbeatRequest{}); err != nil {
+			return err
+		}
+	}
 	c.heard(reply.Session)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -191,7 +196,7 @@ func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*
 		// A shard must not judge our holders by an older map than chose them.
 		c.heard(change.Position)
 	}
-	c.stores.Update(reply.Map)
+	c.stores.Update(reply.Map, reply.Era)
 	if reply.Limited {
 		c.limited.Store(true)
 	}
@@ -199,6 +204,7 @@ func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*
 	c.router.Learn(reply.Roster)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.enterEra(reply.Era)
 	c.space = Space{FreeBytes: reply.FreeBytes, CapacityBytes: reply.CapacityBytes}
 	return reply, nil
 }

@@ -166,7 +166,7 @@ func (f *File) prepare(ctx context.Context, mayTie bool) (*session, error) {
 		}
 		s, err := c.admit(ctx)
 		switch {
-		case f.closed || f.lost != nil:
+		case f.closed || f.loss() != nil:
 			continue
 		case err != nil:
 		case n.record.Voided > f.opened:

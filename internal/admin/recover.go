@@ -1,8 +1,14 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"time"
 
+	"github.com/realmfs/realmfs/internal/mend"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/replica"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -24,4 +30,73 @@ func ForceRecovery(ctx context.Context, network wire.Network, address string, ac
 		return nil, err
 	}
 	return &Recovery{Kept: reply.Kept, Abandoned: reply.Abandoned, Warning: reply.Warning, Done: acceptLoss}, nil
+}
+
+// RecoveryReport says what the latest recovery from a loss of metadata has done.
+type RecoveryReport struct {
+	Era      uint64    `json:"era"` // Its first position.
+	Began    time.Time `json:"began"`
+	Over     bool      `json:"over"`
+	Accepted bool      `json:"accepted"` // Until then the stores delete nothing.
+
+	RemovedNames     uint64 `json:"removed_names"`
+	FoundInodes      uint64 `json:"found_inodes"`
+	DeletedSnapshots uint64 `json:"deleted_snapshots"`
+	StoppedRestores  uint64 `json:"stopped_restores"`
+}
+
+func reportRecovery(r *pb.Recovery) *RecoveryReport {
+	if r == nil {
+		return nil
+	}
+	return &RecoveryReport{
+		Era: r.Era, Began: time.Unix(0, r.Time).UTC(), Over: r.Stage == pb.Recovery_OVER, Accepted: !r.Pending,
+		RemovedNames: r.RemovedNames, FoundInodes: r.FoundInodes, DeletedSnapshots: r.DeletedSnapshots, StoppedRestores: r.StoppedRestores,
+	}
+}
+
+// Changes says what was done to make the groups agree.
+func (r *RecoveryReport) Changes() string {
+	return fmt.Sprintf("names removed because their files were lost: %d, nameless files and directories now at /%s*: %d, "+
+		"incomplete snapshots deleted: %d, rollbacks and clones stopped: %d",
+		r.RemovedNames, mend.FoundPrefix, r.FoundInodes, r.DeletedSnapshots, r.StoppedRestores)
+}
+
+func (s *survey) noteRecovery(status *pb.TimelineStatus) {
+	switch s.Recovery = reportRecovery(status.Recovery); {
+	case s.Recovery == nil:
+	case !s.Recovery.Over:
+		s.Ill(Trouble{
+			What:     "the cluster is recovering from a loss of metadata, and awaits " + cmp.Or(status.RecoveryAwaits, "the shards"),
+			Response: "clients wait until the timeline and every shard agree again",
+			Advice:   "if a shard has no leader, start its crew, or force that to recover too",
+		})
+	case !s.Recovery.Accepted:
+		s.Ill(Trouble{
+			What: fmt.Sprintf("the recovery of %s, which may have lost confirmed changes, has not been accepted (%s)",
+				s.Recovery.Began.Format(time.RFC3339), s.Recovery.Changes()),
+			Response: "clients are served, but the stores delete nothing, so no space is freed",
+			Advice:   "run 'realmfs fsck' and look at the latest work; then run 'realmfs accept-recovery'",
+		})
+	}
+}
+
+// AcceptRecovery lets the stores delete again, and with that gives up the data of
+// whatever the latest recovery has lost.
+func AcceptRecovery(ctx context.Context, network wire.Network, metas []string) (*RecoveryReport, error) {
+	router, err := connect(ctx, network, metas)
+	if err != nil {
+		return nil, err
+	}
+	status, err := ask(ctx, router, wire.TimelineStatus, realm.Timeline, &pb.Empty{})
+	switch {
+	case err != nil:
+		return nil, err
+	case status.Recovery == nil:
+		return nil, errors.New("this cluster has never had to recover from a loss of metadata")
+	case status.Recovery.Stage != pb.Recovery_OVER:
+		return nil, errors.New("the recovery is not over yet; 'realmfs status' says what it awaits")
+	}
+	accepted, err := ask(ctx, router, wire.AcceptRecovery, realm.Timeline, &pb.AcceptRecoveryRequest{Era: status.Recovery.Era})
+	return reportRecovery(accepted), err
 }

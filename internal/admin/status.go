@@ -65,6 +65,9 @@ type Report struct {
 	ReplicaGroups int    `json:"replica_groups"`
 	MovingGroups  int    `json:"moving_groups"` // Those that a new member is still copying.
 
+	// Recovery is the latest from a loss of metadata, or nil.
+	Recovery *RecoveryReport `json:"recovery,omitempty"`
+
 	Metas  []MetaReport  `json:"metas"`
 	Groups []GroupReport `json:"groups"` // The timeline, then the shards.
 	Stores []StoreReport `json:"stores"`
@@ -367,6 +370,7 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 		})
 	}
 	s.settled = a.reply.Settled
+	s.noteRecovery(a.reply)
 	return cluster
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
 
@@ -20,7 +21,11 @@ func newForceRecovery() *cobra.Command {
 A meta node that has restarted cannot know that its disk is current, so it waits to
 hear from enough others. If 'realmfs status' shows such a wait, bring the others back
 if you possibly can. This is the last resort: whatever only they hold is lost, even if
-it was confirmed. Without --accept-data-loss it only says what it would do.`,
+it was confirmed. Without --accept-data-loss it only says what it would do.
+
+The cluster then begins a new era. Every client loses its session and what it had not
+committed, the timeline and the shards are made to agree, and the stores delete nothing
+until 'realmfs accept-recovery'. Stores and mounts need no restart.`,
 		Example: `  realmfs force-recovery meta1:7100
   realmfs force-recovery meta1:7100 --accept-data-loss`,
 		Args: cobra.ExactArgs(1),
@@ -48,6 +53,39 @@ it was confirmed. Without --accept-data-loss it only says what it would do.`,
 	}
 	registerCredential(cmd, &credential)
 	cmd.Flags().BoolVar(&acceptLoss, "accept-data-loss", false, "go ahead")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+func newAcceptRecovery() *cobra.Command {
+	var target targetFlags
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "accept-recovery",
+		Short: "Let the stores delete again after a forced recovery",
+		Long: `Let the stores delete again after a forced recovery.
+
+After a loss of metadata the stores keep everything, even the data of the files that
+were lost, in case a better copy of the metadata turns up. No space is freed meanwhile,
+and the cluster is not healthy. This command gives that data up for good. Run
+'realmfs fsck' first, and look at the latest work.`,
+		Example: `  realmfs accept-recovery --metas meta1:7100`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return target.run(func(network wire.Network, metas []string) error {
+				report, err := admin.AcceptRecovery(cmd.Context(), network, metas)
+				if err != nil {
+					return err
+				}
+				if asJSON {
+					return printJSON(cmd, report)
+				}
+				cmd.Printf("Accepted the recovery (%s).\nThe stores now delete what no file and no snapshot needs.\n", report.Changes())
+				return nil
+			})
+		},
+	}
+	target.register(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

@@ -68,7 +68,7 @@ func newRoot() *cobra.Command {
 	add("Snapshots:", newSnapshot(), newConsole())
 	add("The processes of a cluster:", newInit(), newMeta(), newStore(), newMount())
 	add("Looking after a cluster:", newStatus(), newFsck(), newQuota(), newClients(), newAudit(), newCredential(),
-		newShards(), newMetas(), newStores(), newForceRecovery())
+		newShards(), newMetas(), newStores(), newForceRecovery(), newAcceptRecovery())
 	add("Measuring and testing:", newBench(), newFarm(), newTorture())
 	root.AddCommand(newVersion())
 	return root

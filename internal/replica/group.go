@@ -73,6 +73,10 @@ func loadGroup(h *Host, id realm.Shard) (*Group, error) {
 // ID returns the group's number.
 func (g *Group) ID() realm.Shard { return g.id }
 
+// Forced returns a number that changes whenever an operator forces the crew to recover,
+// and is 0 before that. After a change, the group may lack commands that were committed.
+func (g *Group) Forced() uint64 { return g.host.identity().Era.GetNumber() }
+
 // request is a call of Propose, or some calls of Barrier, on the way through the loop.
 type request struct {
 	ctx     context.Context

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"syscall"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -87,7 +88,7 @@ func (h *Host) forceRecovery(ctx context.Context, request *pb.ForceRecoveryReque
 		return nil, refusal("none of the meta nodes that answer holds any data: start them all")
 	}
 	reply := &pb.ForceRecoveryReply{Warning: "Changes that none of the kept nodes holds are lost for good, even confirmed ones. " +
-		"Restart the stores and the mounts afterwards, and run fsck."}
+		"The cluster then begins a new era: every client loses its session, and the stores delete nothing until 'realmfs accept-recovery'."}
 	for m, address := range roster.Addresses(h.crew.Load()) {
 		if p.heard&member(m).bit() != 0 {
 			reply.Kept = append(reply.Kept, address)
@@ -104,7 +105,7 @@ func (h *Host) forceRecovery(ctx context.Context, request *pb.ForceRecoveryReque
 		for _, other := range p.replies {
 			number = max(number, other.Identity.Era.GetNumber())
 		}
-		id.Era = &pb.Era{Number: number + 1, Kept: p.heard}
+		id.Era = &pb.Era{Number: max(number+1, uint64(max(time.Now().UnixMicro(), 0))), Previous: number, Kept: p.heard}
 		if id.Cluster == 0 {
 			id.Cluster, id.Roster.Id = p.cluster, p.cluster
 		}
@@ -127,7 +128,8 @@ func (h *Host) meetEra(era *pb.Era) error {
 		case sameEra(era, id.Era):
 		case era.GetNumber() <= own:
 			return wire.Unavailable("a forced recovery has left that node out")
-		case era.Number == own+1 && era.Kept&h.self.bit() != 0:
+		case era.Kept&h.self.bit() != 0 && (era.Previous == own || era.Previous == id.Era.GetPrevious()):
+			// In the second case two members were forced at once.
 			id.Era = era
 		default:
 			return h.disk.condemn("an operator has forced a recovery without this node")

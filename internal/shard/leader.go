@@ -64,6 +64,11 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		l.position.Store(s.machine.totals.Position)
 		l.guests = newGuests(s.machine)
 	})
+	for l.noteForced() != nil {
+		if wire.Sleep(ctx, tick) != nil {
+			return
+		}
+	}
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	l.tasks.Go(l.follow)
@@ -111,9 +116,17 @@ func (l *leader) follow() {
 		request := &pb.FollowRequest{Shard: uint32(l.machine.id)}
 		l.group.View(func(pebble.Reader) {
 			request.Applied, request.Seeded = l.machine.totals.Position, l.machine.totals.Seeded
+			request.AppliedTime, request.Lost = l.machine.totals.EventTime, l.machine.totals.Lost
 		})
 		news, err := wire.Follow.Ask(l.ctx, l.router, realm.Timeline, request)
-		if err == nil && (len(news.Events) > 0 || news.Seed != nil) {
+		if news.GetDiverged() {
+			l.noteDiverged(request)
+			continue
+		}
+		if news.GetEra() != nil {
+			l.accounts.book.ForgetOthers()
+		}
+		if err == nil && (len(news.Events) > 0 || news.Seed != nil || news.Era != nil) {
 			command := &pb.ShardCommand{What: &pb.ShardCommand_Advance{Advance: news}}
 			if hasSnapshot(news.Events) {
 				command.Finished = l.closed.list()

@@ -65,6 +65,10 @@ type Machine struct {
 	commits  atomic.Uint64 // Applied since the process started.
 	trimming atomic.Bool
 
+	// Copies of what the totals say, for callers outside a View.
+	era        atomic.Uint64
+	recovering atomic.Bool
+
 	records  *records.Records
 	totals   *pb.ShardTotals
 	sessions map[realm.Session]*pb.ShardSession
@@ -106,6 +110,7 @@ func (m *Machine) load(state pebble.Reader) {
 	if m.totals = kv.Get[pb.ShardTotals](state, m.keys.totals); m.totals == nil {
 		m.totals = &pb.ShardTotals{}
 	}
+	m.publishEra()
 	m.sessions = loadBySession[pb.ShardSession](state, m.keys.sessions)
 	m.prepared = loadBySession[pb.Prepared](state, m.keys.prepared)
 	m.leases = map[realm.Ino]lease{}
@@ -159,7 +164,17 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 			m.secret = secret
 			kv.Set(state, m.keys.secret, secret)
 		}
+		if start := what.Advance.Era; start != nil {
+			u.enterEra(start)
+		}
 		u.advance(what.Advance.Events)
+	case *pb.ShardCommand_Forced:
+		u.totals.Forced = what.Forced
+		u.markLost()
+	case *pb.ShardCommand_Diverged:
+		if what.Diverged == u.totals.Position {
+			u.markLost()
+		}
 	case *pb.ShardCommand_Commit:
 		m.commits.Add(1)
 		u.limits = command.Limits
@@ -200,7 +215,12 @@ func (u *update) advance(events []*pb.Event) {
 			u.makeRoot(event.Time)
 		}
 		u.totals.Position, u.Now = event.Position, realm.Position(event.Position)
+		u.totals.EventTime = event.Time
 		switch what := event.What.(type) {
+		case *pb.Event_Mend:
+			u.mend(what.Mend, event.Time)
+		case *pb.Event_Recovered:
+			u.recovered()
 		case *pb.Event_Created:
 			u.CreateSnapshot(what.Created)
 		case *pb.Event_Deleted:

@@ -39,6 +39,8 @@ func (u *update) restoring(news *pb.Restoring) {
 		return
 	}
 	key := u.keys.restores.Uint(job.Number)
+	u.totals.LastRestore = max(u.totals.LastRestore, job.Number)
+	u.totals.StoppedRestore = u.totals.StoppedRestore || u.totals.Lost // Its edits do not come again.
 	if job.Stage == pb.Restore_OVER {
 		delete(u.restores, job.Number)
 		kv.Delete(u.state, key)

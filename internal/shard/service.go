@@ -63,6 +63,8 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.Quotas, (*leader).quotas)
 	handle(d, wire.Usage, (*leader).usage)
 	handle(d, wire.Audit, (*leader).audit)
+	handle(d, wire.Survey, (*leader).survey)
+	handle(d, wire.Standing, (*leader).standing)
 	handle(d, wire.Edits, (*leader).edits)
 	handle(d, wire.ChangedInodes, (*leader).changedInodes)
 	handle(d, wire.ChangedEntries, (*leader).changedEntries)
@@ -89,8 +91,7 @@ func handle[Q, R any](d *Dispatcher, method wire.Method[Q, R], answer func(*lead
 		if l == nil {
 			return nil, wire.Unavailable("the leader of shard %d is taking over", header.Shard)
 		}
-		// The root exists from position 1.
-		if err := l.catchUp(ctx, max(header.Position, header.Session, 1)); err != nil {
+		if err := l.admit(ctx, method.ID, header); err != nil {
 			return nil, err
 		}
 		if err := l.guardSession(ctx, header); err != nil {
@@ -98,6 +99,19 @@ func handle[Q, R any](d *Dispatcher, method wire.Method[Q, R], answer func(*lead
 		}
 		return answer(l, ctx, request)
 	})
+}
+
+// admit waits until the shard has caught up with a caller, and refuses one that a
+// recovery is in the way of.
+func (l *leader) admit(ctx context.Context, method uint16, header *pb.Header) error {
+	if method == wire.Standing.ID || method == wire.Survey.ID {
+		return l.catchUp(ctx, header.Position)
+	}
+	// The root exists from position 1.
+	if err := l.catchUp(ctx, max(header.Position, header.Session, 1)); err != nil {
+		return err
+	}
+	return l.machine.checkEra(method, header)
 }
 
 func (l *leader) catchUp(ctx context.Context, position uint64) error {

@@ -52,6 +52,8 @@ func (s *store) failure(id engine.ID, err error) error {
 	switch {
 	case errors.Is(err, engine.ErrAbsent), errors.Is(err, engine.ErrDamaged):
 		return wire.Errorf(pb.Failure_LACKS, "version %+v: %v", id, err)
+	case errors.Is(err, engine.ErrNameTaken):
+		return wire.Malformed("store %d: %v", s.id, err)
 	case errors.Is(err, engine.ErrNoSpace):
 		return wire.Errorf(pb.Failure_NO_SPACE, "store %d: %v", s.id, err)
 	}
@@ -230,11 +232,15 @@ func (s *store) notify(ctx context.Context, notices *pb.Notices) (*pb.Empty, err
 	return &pb.Empty{}, s.drop(append(release, replaced...))
 }
 
+// drop is the one way in which a version leaves the store.
 func (s *store) drop(ids []engine.ID) error {
 	if len(ids) == 0 {
 		return nil
 	}
 	s.ledger.forget(ids)
+	if s.keeping.Load() {
+		return nil // Reconciling finds them again.
+	}
 	return s.engine.Drop(ids)
 }
 

@@ -7,6 +7,7 @@
 //   - A version is given up only on its shard's word (R8): it is released, or it is
 //     committed and the store has left its group. So an acknowledgement stays true
 //     for as long as a commit can rely on it.
+//   - After a recovery of the metadata, nothing is given up until an operator agrees.
 //   - The store calls itself caught up only while it has listed what the shards name
 //     of each of its groups, and lacks none of that, nor any that it was told to keep.
 //
@@ -69,7 +70,7 @@ func Run(ctx context.Context, config Config) error {
 	defer dir.lock.Close()
 	for {
 		err := runIncarnation(ctx, config, dir)
-		if errors.Is(err, errSuperseded) || errors.Is(err, engine.ErrIndexDamaged) {
+		if errors.Is(err, errSuperseded) || errors.Is(err, errNewEra) || errors.Is(err, engine.ErrIndexDamaged) {
 			config.Log.Warn("starting again", "cause", err)
 			if wire.Sleep(ctx, time.Second) == nil {
 				continue
@@ -94,6 +95,9 @@ type store struct {
 	id          uint32
 	incarnation uint64
 	key         *warrant.Key
+
+	era     uint64      // In which it has joined.
+	keeping atomic.Bool // It deletes nothing: see era.go.
 
 	reads   slots
 	fetches slots
@@ -166,7 +170,7 @@ func discover(ctx context.Context, node *wire.Node, config Config, cluster uint6
 func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	reply, err := wire.Join.Ask(ctx, s.router, realm.Timeline, &pb.JoinRequest{
 		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: rand.Uint64(),
-		Capacity: uint64(s.engine.Stats().CapacityBytes),
+		Capacity: uint64(s.engine.Stats().CapacityBytes), Era: dir.era(), Held: s.heldGroups(),
 	})
 	if err != nil {
 		return fmt.Errorf("joining the cluster: %w", err)
@@ -174,6 +178,11 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	if err := dir.setStore(reply.Id); err != nil {
 		return err
 	}
+	if err := dir.setEra(reply.Recovery.GetEra()); err != nil {
+		return err
+	}
+	s.era = reply.Recovery.GetEra()
+	s.heedRecovery(reply.Recovery)
 	s.id, s.incarnation, s.key = reply.Id, reply.Incarnation, warrant.NewKey(reply.Secret)
 	s.router.Learn(reply.Roster)
 	s.ledger.join(reply)
@@ -212,6 +221,10 @@ func (s *store) reportLoop(ctx context.Context) error {
 			})
 		cancel()
 		if err == nil {
+			if reply.Recovery.GetEra() != s.era {
+				return errNewEra
+			}
+			s.heedRecovery(reply.Recovery)
 			fencedAfter = reply.Position
 			s.router.Learn(reply.Roster) // First, so that a review asks every shard that the map's position has.
 			s.ledger.hear(reply)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -55,6 +56,9 @@ type leader struct {
 
 	drivers drivers
 
+	shardLost      atomic.Bool            // Some shard has said that it needs a recovery.
+	recoveryAwaits atomic.Pointer[string] // For people, while one is under way.
+
 	seedMu  sync.Mutex // May be taken around a View.
 	seeding *seeding
 }
@@ -66,7 +70,7 @@ func (s *Service) lead(ctx context.Context, _ uint64) {
 		silent: map[realm.Session]time.Duration{}, stuck: map[realm.Session]*stuckClient{},
 		flushes: map[[2]uint64]time.Time{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
 	}
-	for l.adoptRoster() != nil || l.adoptSecret() != nil {
+	for l.adoptRoster() != nil || l.adoptSecret() != nil || l.haltIfForced() != nil {
 		if wire.Sleep(ctx, tick) != nil {
 			return
 		}
@@ -78,6 +82,7 @@ func (s *Service) lead(ctx context.Context, _ uint64) {
 	s.leader.Store(l)
 	defer s.leader.Store(nil)
 	for wire.Sleep(ctx, tick) == nil {
+		l.tendRecovery()
 		l.fenceSilent()
 		l.tendMap()
 		l.tendCrews()
@@ -116,8 +121,11 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 		m := l.machine
 		cluster = m.cluster
 		status = &pb.TimelineStatus{Position: m.totals.Position, Snapshots: m.totals.Snapshots, Sessions: uint64(len(m.sessions))}
-		status.Restores = uint64(len(m.restores))
+		status.Restores, status.Recovery = uint64(len(m.restores)), m.totals.Recovery
 	})
+	if awaits := l.recoveryAwaits.Load(); awaits != nil {
+		status.RecoveryAwaits = *awaits
+	}
 	status.Map = cluster.Since(0)
 	status.Settled = l.plan(cluster) == nil &&
 		!slices.ContainsFunc(cluster.Groups, func(group *pb.Group) bool { return len(group.Former) > 0 })

@@ -31,6 +31,7 @@ package timeline
 
 import (
 	"bytes"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -79,6 +80,8 @@ type Machine struct {
 	fenced    []*pb.Event
 	restores  map[uint64]*pb.Restore
 	schedules []*pb.Schedule // Replaced, never changed.
+
+	halted atomic.Bool // A copy of recovering, for callers outside a View.
 }
 
 // Load implements replica.Machine.
@@ -94,6 +97,7 @@ func (m *Machine) Load(state pebble.Reader) error {
 	m.cluster, m.roster = saved.Map(state, mapKeys), kv.Get[pb.Cluster](state, rosterKey)
 	m.secret = nil
 	kv.Read(state, secretKey, func(secret []byte) { m.secret = bytes.Clone(secret) })
+	m.halted.Store(m.recovering())
 	m.loadRestores(state)
 	m.loadSchedules(state)
 	return nil
@@ -122,7 +126,12 @@ func (m *Machine) Apply(state *kv.State, _ uint64, encoded []byte) any {
 	command := kv.Decode[pb.TimelineCommand](encoded)
 	u := update{m, state, command.Time, command.Caller}
 	defer kv.Put(state, totalsKey, m.totals)
+	if m.recovering() && command.GetRecovery() == nil && command.GetRoster() == nil && command.GetSecret() == nil {
+		return errRecovering
+	}
 	switch what := command.What.(type) {
+	case *pb.TimelineCommand_Recovery:
+		return u.stepRecovery(what.Recovery)
 	case *pb.TimelineCommand_Open:
 		return u.open(what.Open)
 	case *pb.TimelineCommand_End:

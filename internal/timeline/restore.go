@@ -80,7 +80,7 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 		return refusal(syscall.EACCES)
 	case from == nil || readDir(u.state, job.Target.Dir) == nil:
 		return refusal(syscall.ENOENT)
-	case u.totals.Restores == realm.MaxRestores:
+	case u.totals.Restores >= realm.MaxRestores:
 		return refusal(syscall.ENOSPC)
 	case slices.ContainsFunc(slices.Collect(maps.Values(u.restores)), func(other *pb.Restore) bool { return u.overlap(job, other) }):
 		return refusal(syscall.EAGAIN)

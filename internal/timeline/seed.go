@@ -20,6 +20,7 @@ import (
 type seeding struct {
 	shard    uint32
 	position uint64
+	era      uint64
 	cursor   *kv.Cursor
 }
 
@@ -32,10 +33,10 @@ func (l *leader) seed(request *pb.FollowRequest) (*pb.Events, error) {
 	if l.seeding == nil || l.seeding.shard != request.Shard {
 		l.dropSeeding()
 		l.group.View(func(state pebble.Reader) {
-			l.seeding = &seeding{request.Shard, l.machine.totals.Position, kv.Open(state, prefix, prefix.End())}
+			l.seeding = &seeding{request.Shard, l.machine.totals.Position, l.machine.era(), kv.Open(state, prefix, prefix.End())}
 		})
 	}
-	page := &pb.Seed{From: request.Seeded, To: &pb.Seed_Mark{Position: l.seeding.position}}
+	page := &pb.Seed{From: request.Seeded, To: &pb.Seed_Mark{Position: l.seeding.position}, Era: l.seeding.era}
 	if page.From.GetPosition() != l.seeding.position {
 		page.From = &pb.Seed_Mark{Position: l.seeding.position}
 	}

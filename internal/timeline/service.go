@@ -71,6 +71,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.Catalog, (*leader).catalog)
 	handle(s, wire.SaveTimes, (*leader).saveTimes)
 	handle(s, wire.Deeds, (*leader).deeds)
+	handle(s, wire.AcceptRecovery, (*leader).acceptRecovery)
 	handle(s, wire.Spread, (*leader).spread)
 	return s
 }
@@ -94,6 +95,9 @@ func handle[Q, R any](s *Service, method wire.Method[Q, R], answer func(*leader,
 		l := s.leader.Load()
 		if l == nil {
 			return nil, wire.Unavailable("the timeline's leader is taking over")
+		}
+		if l.machine.halted.Load() && !servedInRecovery(method.ID) {
+			return nil, errRecovering
 		}
 		if err := l.guardTicket(ctx, request); err != nil {
 			return nil, err
@@ -205,6 +209,8 @@ func (l *leader) follow(ctx context.Context, request *pb.FollowRequest) (*pb.Eve
 	switch {
 	case request.Shard == 0 || request.Shard > current.Shards:
 		return nil, wire.Malformed("there is no shard %d", request.Shard)
+	case added && l.machine.halted.Load():
+		return nil, errRecovering // The recovery does not know of this shard.
 	case added && request.Applied == 0 && position > 0:
 		return l.seed(request)
 	}
@@ -214,26 +220,44 @@ func (l *leader) follow(ctx context.Context, request *pb.FollowRequest) (*pb.Eve
 	if added {
 		l.endSeeding()
 	}
+	if request.Lost {
+		l.shardLost.Store(true)
+	}
+	reply := l.awaitEvents(ctx, request)
+	if reply.Diverged { // A leader that has been deposed is merely behind the shard.
+		if err := l.group.Barrier(ctx); err != nil {
+			return nil, err
+		}
+		reply = l.awaitEvents(ctx, request)
+	}
+	return reply, nil
+}
+
+// awaitEvents returns an empty reply if there is no news for a long poll.
+func (l *leader) awaitEvents(ctx context.Context, request *pb.FollowRequest) *pb.Events {
 	poll, cancel := context.WithTimeout(ctx, wire.LongPoll)
 	defer cancel()
-	var (
-		reply = &pb.Events{}
-		err   error
-	)
+	reply := &pb.Events{}
 	if request.Applied == 0 {
 		reply.Secret = l.secret
 	}
-	_ = l.group.Await(poll, func(state pebble.Reader) bool { // Without news, the reply is empty.
-		totals := l.machine.totals
-		if request.Applied < totals.Forgotten || request.Applied > totals.Position {
-			err = wire.Unavailable("the timeline holds events %d to %d, not those after %d", totals.Forgotten+1, totals.Position, request.Applied)
+	_ = l.group.Await(poll, func(state pebble.Reader) bool {
+		m := l.machine
+		if recovery := m.totals.Recovery; recovery.GetStage() == pb.Recovery_MENDING && request.Applied < recovery.Era {
+			reply.Era = m.eraStart(state)
 			return true
 		}
-		l.noteApplied(request.Shard, request.Applied)
-		reply.Events = l.machine.Events(state, request.Applied)
+		if reply.Diverged = !m.continues(state, request.Applied, request.AppliedTime); reply.Diverged {
+			return true
+		}
+		// What a shard applies after a loss, or in a recovery, confirms nothing to a client.
+		if !request.Lost && !m.recovering() {
+			l.noteApplied(request.Shard, request.Applied)
+		}
+		reply.Events = m.Events(state, request.Applied)
 		return len(reply.Events) > 0
 	})
-	return reply, err
+	return reply
 }
 
 func (l *leader) noteApplied(shard uint32, position uint64) {
@@ -253,7 +277,7 @@ func (l *leader) reach(ctx context.Context, milestone *pb.Milestone) (*pb.Empty,
 		advanced := l.advanced
 		l.mu.Unlock()
 		if behind < 0 {
-			return &pb.Empty{}, nil
+			return &pb.Empty{}, l.checkEra(milestone)
 		}
 		select {
 		case <-advanced:

@@ -43,7 +43,7 @@ func (u update) open(request *pb.OpenSessionRequest) any {
 			Nonce:   request.Nonce,
 		})
 	}
-	return &pb.OpenSessionReply{Session: uint64(id)}
+	return &pb.OpenSessionReply{Session: uint64(id), Era: u.era()}
 }
 
 // hasMostSessions reports whether the caller's credential has reached maxSessions.
@@ -152,6 +152,7 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 		reply = &pb.HeartbeatReply{
 			Map:       l.machine.cluster.Since(realm.Position(request.MapPosition)),
 			Limited:   l.machine.totals.Quotas > 0,
+			Era:       l.machine.era(),
 			FreeBytes: l.free, CapacityBytes: l.capacity, Sessions: uint32(len(l.machine.sessions)), Roster: l.machine.rosterAfter(request.RosterVersion),
 		}
 		l.saves.Add(time.Now(), request.Saves)

@@ -19,7 +19,10 @@ import (
 )
 
 func (u update) join(request *pb.JoinRequest) any {
-	id := request.Id
+	id, returning := request.Id, request.Era != u.era()
+	if returning && u.cluster.Store(id).GetAddress() != request.Address {
+		id = 0 // It may have got its id in the history that was lost, and another store may have that now.
+	}
 	if id == 0 {
 		id = uint32(len(u.cluster.Stores) + 1)
 		for _, store := range u.cluster.Stores {
@@ -41,9 +44,13 @@ func (u update) join(request *pb.JoinRequest) any {
 			Id: id, Address: request.Address, Domain: request.Domain, Capacity: request.Capacity,
 			Full: old.GetFull(), Draining: old.GetDraining(),
 		}
-		u.changeMap(&pb.MapChange{Stores: []*pb.Store{store}})
+		change := &pb.MapChange{Stores: []*pb.Store{store}}
+		if returning {
+			change.Groups = u.cluster.WithFormer(id, request.Held)
+		}
+		u.changeMap(change)
 	}
-	return &pb.JoinReply{Id: id, Incarnation: u.cluster.Store(id).Incarnation, Map: u.cluster.Since(0), Roster: u.roster}
+	return &pb.JoinReply{Id: id, Incarnation: u.cluster.Store(id).Incarnation, Map: u.cluster.Since(0), Roster: u.roster, Recovery: u.totals.Recovery}
 }
 
 func (u update) changeMap(change *pb.MapChange) {
@@ -75,7 +82,7 @@ func (l *leader) report(_ context.Context, request *pb.ReportRequest) (reply *pb
 	l.group.View(func(pebble.Reader) {
 		m := l.machine
 		reply = &pb.ReportReply{Position: m.totals.Position, Map: m.cluster.Since(realm.Position(request.MapPosition))}
-		reply.Roster = m.rosterAfter(request.RosterVersion)
+		reply.Roster, reply.Recovery = m.rosterAfter(request.RosterVersion), m.totals.Recovery
 		for _, event := range slices.Backward(m.fenced) {
 			if event.Position <= request.FencedAfter {
 				break

@@ -58,6 +58,14 @@ func Ended(session realm.Session) error {
 	return Errorf(pb.Failure_FENCED, "session %d has ended", session)
 }
 
+// NewEra answers a client that has not heard of a recovery. That has ended all sessions.
+func NewEra() error {
+	return &Error{Code: pb.Failure_FENCED, Errno: syscall.EREMCHG, Message: "the cluster has recovered from a loss of metadata"}
+}
+
+// IsNewEra reports whether a call failed with NewEra.
+func IsNewEra(err error) bool { return errors.Is(err, syscall.EREMCHG) }
+
 // NotLeader sends the caller to another meta node: to leader, if that is known.
 func NotLeader(leader string) error {
 	return &Error{Code: pb.Failure_NOT_LEADER, Leader: leader, Message: "this node does not lead the group"}

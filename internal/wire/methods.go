@@ -93,6 +93,8 @@ var (
 	Roster     = Method[pb.Empty, pb.Cluster]{ID: 66, Who: Everyone}
 	ReportMeta = Method[pb.MetaReport, pb.MetaReportReply]{ID: 67, Who: Servers}
 	Arrange    = Method[pb.ArrangeRequest, pb.Cluster]{ID: 68, Who: Administrators}
+	// AcceptRecovery lets the stores delete again after a recovery.
+	AcceptRecovery = Method[pb.AcceptRecoveryRequest, pb.Recovery]{ID: 140, Who: Administrators}
 	// ArrangeStores drains or removes stores.
 	ArrangeStores = Method[pb.ArrangeStoresRequest, pb.MapChange]{ID: 69, Who: Administrators}
 )
@@ -121,6 +123,10 @@ var (
 	Prepare = Method[pb.PrepareRequest, pb.PrepareReply]{ID: 70, Who: Servers}
 	Flush   = Method[pb.FlushRequest, pb.Empty]{ID: 71, Who: Servers}
 	Edits   = Method[pb.EditsRequest, pb.EditsReply]{ID: 75, Who: Servers}
+
+	// The timeline makes these in a recovery.
+	Standing = Method[pb.StandingRequest, pb.ShardStanding]{ID: 141, Who: Servers}
+	Survey   = Method[pb.SurveyRequest, pb.SurveyReply]{ID: 142, Who: Servers}
 )
 
 // Served by stores.

@@ -87,11 +87,14 @@ func (p *Pool) Map() *placement.Map { return p.current.Load().Map }
 // Full reports whether every group has a member that is full.
 func (p *Pool) Full() bool { return p.current.Load().full }
 
-// Update takes in a change to the map.
-func (p *Pool) Update(change *pb.MapChange) {
+// Update takes in a change to the map. It replaces a map from before the era.
+func (p *Pool) Update(change *pb.MapChange, era uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	next := *p.current.Load()
+	if uint64(next.Position) < era {
+		next.Map, next.ranked = &placement.Map{}, nil
+	}
 	next.Map = next.With(change)
 	if len(change.GetStores())+len(change.GetGroups()) > 0 {
 		next.ranked = slices.SortedFunc(slices.Values(next.Groups), func(a, b *pb.Group) int {

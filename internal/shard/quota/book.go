@@ -141,3 +141,10 @@ func (b *Book) Learn(shard realm.Shard, reply *pb.UsageReply) {
 		b.others[shard] = next
 	}
 }
+
+// ForgetOthers drops the other shards' reports. After a recovery their terms may have gone back.
+func (b *Book) ForgetOthers() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	clear(b.others)
+}

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/wire"
@@ -39,7 +41,11 @@ func (e *Engine) Write(w *Write) (err error) {
 		e.lastWrite.Store(time.Now().UnixNano())
 	}
 	// A repeat vouches for the bytes anew, so it has to look at them.
-	if _, err := e.Verify(w.ID, &Pass{}); !errors.Is(err, ErrAbsent) && !errors.Is(err, ErrDamaged) {
+	_, err = e.Verify(w.ID, &Pass{})
+	if err == nil && !w.Repair {
+		err = e.checkRepeat(w)
+	}
+	if !errors.Is(err, ErrAbsent) && !errors.Is(err, ErrDamaged) {
 		return err
 	}
 	for {
@@ -54,6 +60,31 @@ func (e *Engine) Write(w *Write) (err error) {
 			return err
 		}
 	}
+}
+
+// ErrNameTaken refuses a write that would give a version's name a second meaning.
+var ErrNameTaken = errors.New("a version of that name is here, and has other bytes")
+
+// checkRepeat compares a write with the version of the same name that is here. If the
+// base has gone meanwhile, only what the write itself brings can be compared.
+func (e *Engine) checkRepeat(w *Write) error {
+	held, err := e.Read(w.ID, Range{0, w.Length})
+	if err != nil {
+		return err
+	}
+	same := held.Length == w.Length
+	if whole, err := e.flatten(w); err == nil {
+		same = same && bytes.Equal(whole, held.Data)
+	}
+	rest := w.Data
+	for _, r := range w.Ranges {
+		same = same && bytes.Equal(rest[:r.Length], held.Data[r.Offset:r.end()])
+		rest = rest[r.Length:]
+	}
+	if !same {
+		return fmt.Errorf("%w: %+v", ErrNameTaken, w.ID)
+	}
+	return nil
 }
 
 func (e *Engine) writeOn(base *layout, w *Write) error {

@@ -24,6 +24,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type SurveyRequest_Kind int32
+
+const (
+	SurveyRequest_ENTRIES   SurveyRequest_Kind = 0
+	SurveyRequest_INODES    SurveyRequest_Kind = 1
+	SurveyRequest_TREE      SurveyRequest_Kind = 2
+	SurveyRequest_SNAPSHOTS SurveyRequest_Kind = 3
+)
+
+// Enum value maps for SurveyRequest_Kind.
+var (
+	SurveyRequest_Kind_name = map[int32]string{
+		0: "ENTRIES",
+		1: "INODES",
+		2: "TREE",
+		3: "SNAPSHOTS",
+	}
+	SurveyRequest_Kind_value = map[string]int32{
+		"ENTRIES":   0,
+		"INODES":    1,
+		"TREE":      2,
+		"SNAPSHOTS": 3,
+	}
+)
+
+func (x SurveyRequest_Kind) Enum() *SurveyRequest_Kind {
+	p := new(SurveyRequest_Kind)
+	*p = x
+	return p
+}
+
+func (x SurveyRequest_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SurveyRequest_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_meta_proto_enumTypes[0].Descriptor()
+}
+
+func (SurveyRequest_Kind) Type() protoreflect.EnumType {
+	return &file_meta_proto_enumTypes[0]
+}
+
+func (x SurveyRequest_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SurveyRequest_Kind.Descriptor instead.
+func (SurveyRequest_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{27, 0}
+}
+
 // Event is one entry of the timeline, which every shard applies in order.
 type Event struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -39,6 +91,8 @@ type Event struct {
 	//	*Event_Map
 	//	*Event_Restoring
 	//	*Event_Quota
+	//	*Event_Mend
+	//	*Event_Recovered
 	//	*Event_Held
 	What          isEvent_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
@@ -168,6 +222,24 @@ func (x *Event) GetQuota() *Quota {
 	return nil
 }
 
+func (x *Event) GetMend() *ShardMend {
+	if x != nil {
+		if x, ok := x.What.(*Event_Mend); ok {
+			return x.Mend
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetRecovered() *Empty {
+	if x != nil {
+		if x, ok := x.What.(*Event_Recovered); ok {
+			return x.Recovered
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetHeld() *Snapshot {
 	if x != nil {
 		if x, ok := x.What.(*Event_Held); ok {
@@ -213,6 +285,14 @@ type Event_Quota struct {
 	Quota *Quota `protobuf:"bytes,80,opt,name=quota,proto3,oneof"` // Without limits, it is removed.
 }
 
+type Event_Mend struct {
+	Mend *ShardMend `protobuf:"bytes,140,opt,name=mend,proto3,oneof"`
+}
+
+type Event_Recovered struct {
+	Recovered *Empty `protobuf:"bytes,141,opt,name=recovered,proto3,oneof"` // The groups agree again, so the shards serve.
+}
+
 type Event_Held struct {
 	Held *Snapshot `protobuf:"bytes,50,opt,name=held,proto3,oneof"` // Its hold was set or released.
 }
@@ -232,6 +312,10 @@ func (*Event_Map) isEvent_What() {}
 func (*Event_Restoring) isEvent_What() {}
 
 func (*Event_Quota) isEvent_What() {}
+
+func (*Event_Mend) isEvent_What() {}
+
+func (*Event_Recovered) isEvent_What() {}
 
 func (*Event_Held) isEvent_What() {}
 
@@ -721,7 +805,9 @@ type FollowRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Applied       uint64                 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
-	Seeded        *Seed_Mark             `protobuf:"bytes,3,opt,name=seeded,proto3" json:"seeded,omitempty"` // How far a new shard is with its starting state.
+	Seeded        *Seed_Mark             `protobuf:"bytes,3,opt,name=seeded,proto3" json:"seeded,omitempty"`                                 // How far a new shard is with its starting state.
+	AppliedTime   int64                  `protobuf:"varint,140,opt,name=applied_time,json=appliedTime,proto3" json:"applied_time,omitempty"` // Of that event, or 0. It tells two histories apart.
+	Lost          bool                   `protobuf:"varint,141,opt,name=lost,proto3" json:"lost,omitempty"`                                  // As in ShardStanding.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,11 +863,27 @@ func (x *FollowRequest) GetSeeded() *Seed_Mark {
 	return nil
 }
 
+func (x *FollowRequest) GetAppliedTime() int64 {
+	if x != nil {
+		return x.AppliedTime
+	}
+	return 0
+}
+
+func (x *FollowRequest) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 type Events struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	Seed          *Seed                  `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
-	Secret        []byte                 `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"` // The cluster's, for a shard that has applied nothing.
+	Secret        []byte                 `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"`       // The cluster's, for a shard that has applied nothing.
+	Era           *EraStart              `protobuf:"bytes,140,opt,name=era,proto3" json:"era,omitempty"`            // For a shard that is still in an earlier one.
+	Diverged      bool                   `protobuf:"varint,141,opt,name=diverged,proto3" json:"diverged,omitempty"` // No event of the timeline follows what the shard has applied.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -837,6 +939,20 @@ func (x *Events) GetSecret() []byte {
 	return nil
 }
 
+func (x *Events) GetEra() *EraStart {
+	if x != nil {
+		return x.Era
+	}
+	return nil
+}
+
+func (x *Events) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
+}
+
 // Seed is a page of what a shard that is added starts from, in place of all
 // events up to a position.
 type Seed struct {
@@ -848,6 +964,7 @@ type Seed struct {
 	Sessions      []*Seed_Session        `protobuf:"bytes,5,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	Map           []*MapChange           `protobuf:"bytes,6,rep,name=map,proto3" json:"map,omitempty"`
 	Quotas        []*Quota               `protobuf:"bytes,80,rep,name=quotas,proto3" json:"quotas,omitempty"`
+	Era           uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +1046,13 @@ func (x *Seed) GetQuotas() []*Quota {
 		return x.Quotas
 	}
 	return nil
+}
+
+func (x *Seed) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 // Milestone is reached when all these shards have applied the position.
@@ -1057,6 +1181,7 @@ type TimelineCommand struct {
 	//	*TimelineCommand_Chore
 	//	*TimelineCommand_Secret
 	//	*TimelineCommand_Quota
+	//	*TimelineCommand_Recovery
 	//	*TimelineCommand_Roster
 	What          isTimelineCommand_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
@@ -1240,6 +1365,15 @@ func (x *TimelineCommand) GetQuota() *SetQuotaRequest {
 	return nil
 }
 
+func (x *TimelineCommand) GetRecovery() *RecoveryStep {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_Recovery); ok {
+			return x.Recovery
+		}
+	}
+	return nil
+}
+
 func (x *TimelineCommand) GetRoster() *Cluster {
 	if x != nil {
 		if x, ok := x.What.(*TimelineCommand_Roster); ok {
@@ -1309,6 +1443,10 @@ type TimelineCommand_Quota struct {
 	Quota *SetQuotaRequest `protobuf:"bytes,80,opt,name=quota,proto3,oneof"`
 }
 
+type TimelineCommand_Recovery struct {
+	Recovery *RecoveryStep `protobuf:"bytes,140,opt,name=recovery,proto3,oneof"`
+}
+
 type TimelineCommand_Roster struct {
 	Roster *Cluster `protobuf:"bytes,30,opt,name=roster,proto3,oneof"` // Ignored unless its version is higher.
 }
@@ -1341,6 +1479,8 @@ func (*TimelineCommand_Secret) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Quota) isTimelineCommand_What() {}
 
+func (*TimelineCommand_Recovery) isTimelineCommand_What() {}
+
 func (*TimelineCommand_Roster) isTimelineCommand_What() {}
 
 type TimelineTotals struct {
@@ -1355,6 +1495,8 @@ type TimelineTotals struct {
 	Deeds         uint64                 `protobuf:"varint,75,opt,name=deeds,proto3" json:"deeds,omitempty"`   // The last number given out.
 	Frozen        uint64                 `protobuf:"varint,41,opt,name=frozen,proto3" json:"frozen,omitempty"` // When the last of those began.
 	Quotas        uint64                 `protobuf:"varint,80,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Forced        uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"` // The crew's Era.number, as of the last recovery.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1455,6 +1597,20 @@ func (x *TimelineTotals) GetFrozen() uint64 {
 func (x *TimelineTotals) GetQuotas() uint64 {
 	if x != nil {
 		return x.Quotas
+	}
+	return 0
+}
+
+func (x *TimelineTotals) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *TimelineTotals) GetForced() uint64 {
+	if x != nil {
+		return x.Forced
 	}
 	return 0
 }
@@ -1669,6 +1825,8 @@ type ShardCommand struct {
 	//	*ShardCommand_Trim
 	//	*ShardCommand_Delivered_
 	//	*ShardCommand_Edits
+	//	*ShardCommand_Forced
+	//	*ShardCommand_Diverged
 	What          isShardCommand_What `protobuf_oneof:"what"`
 	Finished      []*Mark             `protobuf:"bytes,70,rep,name=finished,proto3" json:"finished,omitempty"` // These go first.
 	unknownFields protoimpl.UnknownFields
@@ -1791,6 +1949,24 @@ func (x *ShardCommand) GetEdits() *EditsRequest {
 	return nil
 }
 
+func (x *ShardCommand) GetForced() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_Forced); ok {
+			return x.Forced
+		}
+	}
+	return 0
+}
+
+func (x *ShardCommand) GetDiverged() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_Diverged); ok {
+			return x.Diverged
+		}
+	}
+	return 0
+}
+
 func (x *ShardCommand) GetFinished() []*Mark {
 	if x != nil {
 		return x.Finished
@@ -1834,6 +2010,14 @@ type ShardCommand_Edits struct {
 	Edits *EditsRequest `protobuf:"bytes,40,opt,name=edits,proto3,oneof"`
 }
 
+type ShardCommand_Forced struct {
+	Forced uint64 `protobuf:"varint,140,opt,name=forced,proto3,oneof"` // The crew's Era.number.
+}
+
+type ShardCommand_Diverged struct {
+	Diverged uint64 `protobuf:"varint,141,opt,name=diverged,proto3,oneof"` // Ignored unless the shard is still at this position.
+}
+
 func (*ShardCommand_Advance) isShardCommand_What() {}
 
 func (*ShardCommand_Commit) isShardCommand_What() {}
@@ -1850,6 +2034,10 @@ func (*ShardCommand_Delivered_) isShardCommand_What() {}
 
 func (*ShardCommand_Edits) isShardCommand_What() {}
 
+func (*ShardCommand_Forced) isShardCommand_What() {}
+
+func (*ShardCommand_Diverged) isShardCommand_What() {}
+
 type ShardTotals struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Position       uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1860,9 +2048,17 @@ type ShardTotals struct {
 	LateClones     uint64                 `protobuf:"varint,6,opt,name=late_clones,json=lateClones,proto3" json:"late_clones,omitempty"`
 	NeedlessClones uint64                 `protobuf:"varint,160,opt,name=needless_clones,json=needlessClones,proto3" json:"needless_clones,omitempty"`
 	ExpiredClones  uint64                 `protobuf:"varint,161,opt,name=expired_clones,json=expiredClones,proto3" json:"expired_clones,omitempty"`
-	Index          uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`    // In the Raft log, of the last command applied.
-	Voided         uint64                 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"` // When a rollback last took a lease.
-	Seeded         *Seed_Mark             `protobuf:"bytes,20,opt,name=seeded,proto3" json:"seeded,omitempty"`  // While a new shard takes in its starting state.
+	Index          uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`                                           // In the Raft log, of the last command applied.
+	Voided         uint64                 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`                                        // When a rollback last took a lease.
+	Seeded         *Seed_Mark             `protobuf:"bytes,20,opt,name=seeded,proto3" json:"seeded,omitempty"`                                         // While a new shard takes in its starting state.
+	Era            uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`                                             // See Recovery.
+	Forced         uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"`                                       // The crew's Era.number, when a leader last looked.
+	EventTime      int64                  `protobuf:"varint,142,opt,name=event_time,json=eventTime,proto3" json:"event_time,omitempty"`                // Of the event at `position`, or 0.
+	Lost           bool                   `protobuf:"varint,143,opt,name=lost,proto3" json:"lost,omitempty"`                                           // As in ShardStanding.
+	Mending        bool                   `protobuf:"varint,144,opt,name=mending,proto3" json:"mending,omitempty"`                                     // It has entered the era, and the recovery is not over.
+	Intact         *uint64                `protobuf:"varint,145,opt,name=intact,proto3,oneof" json:"intact,omitempty"`                                 // As in ShardStanding.
+	LastRestore    uint64                 `protobuf:"varint,146,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`          // The highest number that it has heard of.
+	StoppedRestore bool                   `protobuf:"varint,147,opt,name=stopped_restore,json=stoppedRestore,proto3" json:"stopped_restore,omitempty"` // The recovery may have left half of a rollback or a clone here.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1974,6 +2170,62 @@ func (x *ShardTotals) GetSeeded() *Seed_Mark {
 	return nil
 }
 
+func (x *ShardTotals) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetForced() uint64 {
+	if x != nil {
+		return x.Forced
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetEventTime() int64 {
+	if x != nil {
+		return x.EventTime
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *ShardTotals) GetMending() bool {
+	if x != nil {
+		return x.Mending
+	}
+	return false
+}
+
+func (x *ShardTotals) GetIntact() uint64 {
+	if x != nil && x.Intact != nil {
+		return *x.Intact
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetLastRestore() uint64 {
+	if x != nil {
+		return x.LastRestore
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetStoppedRestore() bool {
+	if x != nil {
+		return x.StoppedRestore
+	}
+	return false
+}
+
 type ShardSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`      // Of the last commit that this shard answered,
@@ -2058,6 +2310,637 @@ func (x *ShardSession) GetClaims() *Claims {
 	return nil
 }
 
+// RecoveryStep is a command of the timeline. See timeline/recovery.go.
+type RecoveryStep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to What:
+	//
+	//	*RecoveryStep_Halt
+	//	*RecoveryStep_Begin_
+	//	*RecoveryStep_Mend
+	//	*RecoveryStep_Finish
+	//	*RecoveryStep_Accept
+	What          isRecoveryStep_What `protobuf_oneof:"what"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryStep) Reset() {
+	*x = RecoveryStep{}
+	mi := &file_meta_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryStep) ProtoMessage() {}
+
+func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
+func (*RecoveryStep) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RecoveryStep) GetWhat() isRecoveryStep_What {
+	if x != nil {
+		return x.What
+	}
+	return nil
+}
+
+func (x *RecoveryStep) GetHalt() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*RecoveryStep_Halt); ok {
+			return x.Halt
+		}
+	}
+	return 0
+}
+
+func (x *RecoveryStep) GetBegin() *RecoveryStep_Begin {
+	if x != nil {
+		if x, ok := x.What.(*RecoveryStep_Begin_); ok {
+			return x.Begin
+		}
+	}
+	return nil
+}
+
+func (x *RecoveryStep) GetMend() *Mend {
+	if x != nil {
+		if x, ok := x.What.(*RecoveryStep_Mend); ok {
+			return x.Mend
+		}
+	}
+	return nil
+}
+
+func (x *RecoveryStep) GetFinish() *Empty {
+	if x != nil {
+		if x, ok := x.What.(*RecoveryStep_Finish); ok {
+			return x.Finish
+		}
+	}
+	return nil
+}
+
+func (x *RecoveryStep) GetAccept() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*RecoveryStep_Accept); ok {
+			return x.Accept
+		}
+	}
+	return 0
+}
+
+type isRecoveryStep_What interface {
+	isRecoveryStep_What()
+}
+
+type RecoveryStep_Halt struct {
+	Halt uint64 `protobuf:"varint,1,opt,name=halt,proto3,oneof"` // With the crew's Era.number.
+}
+
+type RecoveryStep_Begin_ struct {
+	Begin *RecoveryStep_Begin `protobuf:"bytes,2,opt,name=begin,proto3,oneof"`
+}
+
+type RecoveryStep_Mend struct {
+	Mend *Mend `protobuf:"bytes,3,opt,name=mend,proto3,oneof"`
+}
+
+type RecoveryStep_Finish struct {
+	Finish *Empty `protobuf:"bytes,4,opt,name=finish,proto3,oneof"`
+}
+
+type RecoveryStep_Accept struct {
+	Accept uint64 `protobuf:"varint,5,opt,name=accept,proto3,oneof"` // With the era.
+}
+
+func (*RecoveryStep_Halt) isRecoveryStep_What() {}
+
+func (*RecoveryStep_Begin_) isRecoveryStep_What() {}
+
+func (*RecoveryStep_Mend) isRecoveryStep_What() {}
+
+func (*RecoveryStep_Finish) isRecoveryStep_What() {}
+
+func (*RecoveryStep_Accept) isRecoveryStep_What() {}
+
+// EraStart takes a shard from any earlier position to the first of an era.
+type EraStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`       // The whole map.
+	Quotas        []*Quota               `protobuf:"bytes,4,rep,name=quotas,proto3" json:"quotas,omitempty"` // All of them.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EraStart) Reset() {
+	*x = EraStart{}
+	mi := &file_meta_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraStart) ProtoMessage() {}
+
+func (x *EraStart) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
+func (*EraStart) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *EraStart) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *EraStart) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *EraStart) GetMap() *MapChange {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
+func (x *EraStart) GetQuotas() []*Quota {
+	if x != nil {
+		return x.Quotas
+	}
+	return nil
+}
+
+// Mend is one batch of the changes that make the groups agree. See package mend.
+type Mend struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tree          []*TreeEdit            `protobuf:"bytes,1,rep,name=tree,proto3" json:"tree,omitempty"`       // For the timeline,
+	Deleted       []*Snapshot            `protobuf:"bytes,2,rep,name=deleted,proto3" json:"deleted,omitempty"` // as are these.
+	Shard         *ShardMend             `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	RemovedNames  uint64                 `protobuf:"varint,4,opt,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"` // To add to those in the Recovery,
+	FoundInodes   uint64                 `protobuf:"varint,5,opt,name=found_inodes,json=foundInodes,proto3" json:"found_inodes,omitempty"`    // as are these.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mend) Reset() {
+	*x = Mend{}
+	mi := &file_meta_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mend) ProtoMessage() {}
+
+func (x *Mend) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mend.ProtoReflect.Descriptor instead.
+func (*Mend) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Mend) GetTree() []*TreeEdit {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
+func (x *Mend) GetDeleted() []*Snapshot {
+	if x != nil {
+		return x.Deleted
+	}
+	return nil
+}
+
+func (x *Mend) GetShard() *ShardMend {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+func (x *Mend) GetRemovedNames() uint64 {
+	if x != nil {
+		return x.RemovedNames
+	}
+	return 0
+}
+
+func (x *Mend) GetFoundInodes() uint64 {
+	if x != nil {
+		return x.FoundInodes
+	}
+	return 0
+}
+
+// ShardMend is the event by which one shard gets its part of a Mend.
+type ShardMend struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Moves         []*Decision_Move       `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
+	Parts         []*Part                `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	Deleted       []uint64               `protobuf:"varint,4,rep,packed,name=deleted,proto3" json:"deleted,omitempty"` // Snapshots.
+	Snapshots     []*Snapshot            `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`     // New to the shard, or with another hold.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardMend) Reset() {
+	*x = ShardMend{}
+	mi := &file_meta_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardMend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardMend) ProtoMessage() {}
+
+func (x *ShardMend) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardMend.ProtoReflect.Descriptor instead.
+func (*ShardMend) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ShardMend) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardMend) GetMoves() []*Decision_Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+func (x *ShardMend) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *ShardMend) GetDeleted() []uint64 {
+	if x != nil {
+		return x.Deleted
+	}
+	return nil
+}
+
+func (x *ShardMend) GetSnapshots() []*Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+type StandingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandingRequest) Reset() {
+	*x = StandingRequest{}
+	mi := &file_meta_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandingRequest) ProtoMessage() {}
+
+func (x *StandingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
+func (*StandingRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *StandingRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+// ShardStanding says how far a shard has got. A shard tells it even while it serves nobody else.
+type ShardStanding struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Position  uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	EventTime int64                  `protobuf:"varint,2,opt,name=event_time,json=eventTime,proto3" json:"event_time,omitempty"`
+	// It may have lost commands, or has applied events that the timeline has lost. It
+	// serves nobody until a recovery is over.
+	Lost bool `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	// If set, the shard has lost commands: its part of any snapshot after this position is in doubt.
+	Intact        *uint64    `protobuf:"varint,4,opt,name=intact,proto3,oneof" json:"intact,omitempty"`
+	Serial        uint64     `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
+	LastRestore   uint64     `protobuf:"varint,6,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`
+	Map           *MapChange `protobuf:"bytes,7,opt,name=map,proto3" json:"map,omitempty"` // The whole map.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardStanding) Reset() {
+	*x = ShardStanding{}
+	mi := &file_meta_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardStanding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardStanding) ProtoMessage() {}
+
+func (x *ShardStanding) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardStanding.ProtoReflect.Descriptor instead.
+func (*ShardStanding) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ShardStanding) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ShardStanding) GetEventTime() int64 {
+	if x != nil {
+		return x.EventTime
+	}
+	return 0
+}
+
+func (x *ShardStanding) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *ShardStanding) GetIntact() uint64 {
+	if x != nil && x.Intact != nil {
+		return *x.Intact
+	}
+	return 0
+}
+
+func (x *ShardStanding) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *ShardStanding) GetLastRestore() uint64 {
+	if x != nil {
+		return x.LastRestore
+	}
+	return 0
+}
+
+func (x *ShardStanding) GetMap() *MapChange {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
+// Survey lists, a page at a time, the live records of a shard that other groups must agree with.
+type SurveyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Kind          SurveyRequest_Kind     `protobuf:"varint,2,opt,name=kind,proto3,enum=realmfs.SurveyRequest_Kind" json:"kind,omitempty"`
+	Resume        []byte                 `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"` // From the last reply.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyRequest) Reset() {
+	*x = SurveyRequest{}
+	mi := &file_meta_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyRequest) ProtoMessage() {}
+
+func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
+func (*SurveyRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *SurveyRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *SurveyRequest) GetKind() SurveyRequest_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return SurveyRequest_ENTRIES
+}
+
+func (x *SurveyRequest) GetResume() []byte {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
+type SurveyReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*Part_EntryEdit      `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"` // Without `was`.
+	Inodes        []*Inode               `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`   // With their numbers, types, names and parents only.
+	Tree          []*Decision_Move       `protobuf:"bytes,3,rep,name=tree,proto3" json:"tree,omitempty"`
+	Snapshots     []*Snapshot            `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Resume        []byte                 `protobuf:"bytes,5,opt,name=resume,proto3" json:"resume,omitempty"` // Empty at the end.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyReply) Reset() {
+	*x = SurveyReply{}
+	mi := &file_meta_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyReply) ProtoMessage() {}
+
+func (x *SurveyReply) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyReply.ProtoReflect.Descriptor instead.
+func (*SurveyReply) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *SurveyReply) GetEntries() []*Part_EntryEdit {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *SurveyReply) GetInodes() []*Inode {
+	if x != nil {
+		return x.Inodes
+	}
+	return nil
+}
+
+func (x *SurveyReply) GetTree() []*Decision_Move {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
+func (x *SurveyReply) GetSnapshots() []*Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *SurveyReply) GetResume() []byte {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
 // TreeLink is a directory's place in the tree.
 type TreeLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2070,7 +2953,7 @@ type TreeLink struct {
 
 func (x *TreeLink) Reset() {
 	*x = TreeLink{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2965,7 @@ func (x *TreeLink) String() string {
 func (*TreeLink) ProtoMessage() {}
 
 func (x *TreeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2978,7 @@ func (x *TreeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeLink.ProtoReflect.Descriptor instead.
 func (*TreeLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TreeLink) GetParent() uint64 {
@@ -2128,7 +3011,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +3023,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +3036,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -2174,7 +3057,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +3069,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +3082,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Remains) GetInode() *Inode {
@@ -2230,7 +3113,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +3125,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +3138,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Relayed) GetAddress() string {
@@ -2303,7 +3186,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +3198,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +3211,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Batch) GetCalls() []*Relayed {
@@ -2348,7 +3231,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +3243,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +3256,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Answer) GetFailed() bool {
@@ -2399,7 +3282,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +3294,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +3307,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Answers) GetAnswers() []*Answer {
@@ -2445,7 +3328,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +3340,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +3387,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +3399,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +3440,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +3452,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +3501,7 @@ type Part_LinkEdit struct {
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +3513,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +3567,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +3579,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +3619,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +3631,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +3671,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +3683,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +3725,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +3737,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3791,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +3803,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3842,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3854,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3886,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3898,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3933,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3945,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,12 +3989,72 @@ func (x *ShardCommand_Delivered_Stretch) GetThrough() uint64 {
 	return 0
 }
 
+type RecoveryStep_Begin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	Restores      uint64                 `protobuf:"varint,2,opt,name=restores,proto3" json:"restores,omitempty"` // Later rollbacks and clones are numbered above this.
+	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`            // The whole of the newest that any group has.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryStep_Begin) Reset() {
+	*x = RecoveryStep_Begin{}
+	mi := &file_meta_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryStep_Begin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryStep_Begin) ProtoMessage() {}
+
+func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryStep_Begin.ProtoReflect.Descriptor instead.
+func (*RecoveryStep_Begin) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{21, 0}
+}
+
+func (x *RecoveryStep_Begin) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *RecoveryStep_Begin) GetRestores() uint64 {
+	if x != nil {
+		return x.Restores
+	}
+	return 0
+}
+
+func (x *RecoveryStep_Begin) GetMap() *MapChange {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
 var File_meta_proto protoreflect.FileDescriptor
 
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\arealmfs\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xaa\x03\n" +
+	"meta.proto\x12\arealmfs\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\x86\x04\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12-\n" +
@@ -3122,7 +4065,9 @@ const file_meta_proto_rawDesc = "" +
 	"\bdecision\x18\a \x01(\v2\x11.realmfs.DecisionH\x00R\bdecision\x12&\n" +
 	"\x03map\x18\b \x01(\v2\x12.realmfs.MapChangeH\x00R\x03map\x122\n" +
 	"\trestoring\x18( \x01(\v2\x12.realmfs.RestoringH\x00R\trestoring\x12&\n" +
-	"\x05quota\x18P \x01(\v2\x0e.realmfs.QuotaH\x00R\x05quota\x12'\n" +
+	"\x05quota\x18P \x01(\v2\x0e.realmfs.QuotaH\x00R\x05quota\x12)\n" +
+	"\x04mend\x18\x8c\x01 \x01(\v2\x12.realmfs.ShardMendH\x00R\x04mend\x12/\n" +
+	"\trecovered\x18\x8d\x01 \x01(\v2\x0e.realmfs.EmptyH\x00R\trecovered\x12'\n" +
 	"\x04held\x182 \x01(\v2\x11.realmfs.SnapshotH\x00R\x04heldB\x06\n" +
 	"\x04what\"e\n" +
 	"\tRestoring\x12*\n" +
@@ -3174,15 +4119,19 @@ const file_meta_proto_rawDesc = "" +
 	"\fPrepareReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05retry\x18\x02 \x01(\bR\x05retry\x12\x14\n" +
-	"\x05errno\x18\x03 \x01(\rR\x05errno\"k\n" +
+	"\x05errno\x18\x03 \x01(\rR\x05errno\"\xa4\x01\n" +
 	"\rFollowRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12*\n" +
-	"\x06seeded\x18\x03 \x01(\v2\x12.realmfs.Seed.MarkR\x06seeded\"k\n" +
+	"\x06seeded\x18\x03 \x01(\v2\x12.realmfs.Seed.MarkR\x06seeded\x12\"\n" +
+	"\fapplied_time\x18\x8c\x01 \x01(\x03R\vappliedTime\x12\x13\n" +
+	"\x04lost\x18\x8d\x01 \x01(\bR\x04lost\"\xae\x01\n" +
 	"\x06Events\x12&\n" +
 	"\x06events\x18\x01 \x03(\v2\x0e.realmfs.EventR\x06events\x12!\n" +
 	"\x04seed\x18\x02 \x01(\v2\r.realmfs.SeedR\x04seed\x12\x16\n" +
-	"\x06secret\x18F \x01(\fR\x06secret\"\xad\x03\n" +
+	"\x06secret\x18F \x01(\fR\x06secret\x12$\n" +
+	"\x03era\x18\x8c\x01 \x01(\v2\x11.realmfs.EraStartR\x03era\x12\x1b\n" +
+	"\bdiverged\x18\x8d\x01 \x01(\bR\bdiverged\"\xc0\x03\n" +
 	"\x04Seed\x12&\n" +
 	"\x04from\x18\x01 \x01(\v2\x12.realmfs.Seed.MarkR\x04from\x12\"\n" +
 	"\x02to\x18\x02 \x01(\v2\x12.realmfs.Seed.MarkR\x02to\x12*\n" +
@@ -3190,7 +4139,8 @@ const file_meta_proto_rawDesc = "" +
 	"\tsnapshots\x18\x04 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x121\n" +
 	"\bsessions\x18\x05 \x03(\v2\x15.realmfs.Seed.SessionR\bsessions\x12$\n" +
 	"\x03map\x18\x06 \x03(\v2\x12.realmfs.MapChangeR\x03map\x12&\n" +
-	"\x06quotas\x18P \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x1a4\n" +
+	"\x06quotas\x18P \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12\x11\n" +
+	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x1a4\n" +
 	"\x04Mark\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x1aE\n" +
@@ -3202,7 +4152,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
 	"\fFlushRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xe1\x06\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\x97\a\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
 	"\x06caller\x18F \x01(\v2\x0f.realmfs.HolderR\x06caller\x121\n" +
@@ -3219,12 +4169,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x04keep\x182 \x01(\v2\x14.realmfs.KeepRequestH\x00R\x04keep\x12&\n" +
 	"\x05chore\x183 \x01(\v2\x0e.realmfs.ChoreH\x00R\x05chore\x12\x18\n" +
 	"\x06secret\x18G \x01(\fH\x00R\x06secret\x120\n" +
-	"\x05quota\x18P \x01(\v2\x18.realmfs.SetQuotaRequestH\x00R\x05quota\x12*\n" +
+	"\x05quota\x18P \x01(\v2\x18.realmfs.SetQuotaRequestH\x00R\x05quota\x124\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2\x15.realmfs.RecoveryStepH\x00R\brecovery\x12*\n" +
 	"\x06roster\x18\x1e \x01(\v2\x10.realmfs.ClusterH\x00R\x06roster\x1aH\n" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
 	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06changeB\x06\n" +
-	"\x04what\"\xa0\x02\n" +
+	"\x04what\"\xe9\x02\n" +
 	"\x0eTimelineTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
@@ -3237,7 +4188,9 @@ const file_meta_proto_rawDesc = "" +
 	"\brestores\x18( \x01(\x04R\brestores\x12\x14\n" +
 	"\x05deeds\x18K \x01(\x04R\x05deeds\x12\x16\n" +
 	"\x06frozen\x18) \x01(\x04R\x06frozen\x12\x16\n" +
-	"\x06quotas\x18P \x01(\x04R\x06quotas\"\xa4\x01\n" +
+	"\x06quotas\x18P \x01(\x04R\x06quotas\x12.\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x17\n" +
+	"\x06forced\x18\x8d\x01 \x01(\x04R\x06forced\"\xa4\x01\n" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
@@ -3252,7 +4205,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
-	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\x88\a\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xc2\a\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -3262,7 +4215,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x04reap\x18\x05 \x01(\v2\x1a.realmfs.ShardCommand.ReapH\x00R\x04reap\x12\x14\n" +
 	"\x04trim\x18\x06 \x01(\rH\x00R\x04trim\x12?\n" +
 	"\tdelivered\x18\a \x01(\v2\x1f.realmfs.ShardCommand.DeliveredH\x00R\tdelivered\x12-\n" +
-	"\x05edits\x18( \x01(\v2\x15.realmfs.EditsRequestH\x00R\x05edits\x12)\n" +
+	"\x05edits\x18( \x01(\v2\x15.realmfs.EditsRequestH\x00R\x05edits\x12\x19\n" +
+	"\x06forced\x18\x8c\x01 \x01(\x04H\x00R\x06forced\x12\x1d\n" +
+	"\bdiverged\x18\x8d\x01 \x01(\x04H\x00R\bdiverged\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x1ag\n" +
 	"\aAcquire\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
@@ -3281,7 +4236,7 @@ const file_meta_proto_rawDesc = "" +
 	"\breleases\x18\x02 \x01(\bR\breleases\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x04R\athroughB\x06\n" +
-	"\x04what\"\xe7\x02\n" +
+	"\x04what\"\xda\x04\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -3294,14 +4249,80 @@ const file_meta_proto_rawDesc = "" +
 	"\x0eexpired_clones\x18\xa1\x01 \x01(\x04R\rexpiredClones\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voided\x18( \x01(\x04R\x06voided\x12*\n" +
-	"\x06seeded\x18\x14 \x01(\v2\x12.realmfs.Seed.MarkR\x06seeded\"\xf5\x01\n" +
+	"\x06seeded\x18\x14 \x01(\v2\x12.realmfs.Seed.MarkR\x06seeded\x12\x11\n" +
+	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12\x17\n" +
+	"\x06forced\x18\x8d\x01 \x01(\x04R\x06forced\x12\x1e\n" +
+	"\n" +
+	"event_time\x18\x8e\x01 \x01(\x03R\teventTime\x12\x13\n" +
+	"\x04lost\x18\x8f\x01 \x01(\bR\x04lost\x12\x19\n" +
+	"\amending\x18\x90\x01 \x01(\bR\amending\x12\x1c\n" +
+	"\x06intact\x18\x91\x01 \x01(\x04H\x00R\x06intact\x88\x01\x01\x12\"\n" +
+	"\flast_restore\x18\x92\x01 \x01(\x04R\vlastRestore\x12(\n" +
+	"\x0fstopped_restore\x18\x93\x01 \x01(\bR\x0estoppedRestoreB\t\n" +
+	"\a_intact\"\xf5\x01\n" +
 	"\fShardSession\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
 	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
-	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\"L\n" +
+	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\"\xa7\x02\n" +
+	"\fRecoveryStep\x12\x14\n" +
+	"\x04halt\x18\x01 \x01(\x04H\x00R\x04halt\x123\n" +
+	"\x05begin\x18\x02 \x01(\v2\x1b.realmfs.RecoveryStep.BeginH\x00R\x05begin\x12#\n" +
+	"\x04mend\x18\x03 \x01(\v2\r.realmfs.MendH\x00R\x04mend\x12(\n" +
+	"\x06finish\x18\x04 \x01(\v2\x0e.realmfs.EmptyH\x00R\x06finish\x12\x18\n" +
+	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x1a[\n" +
+	"\x05Begin\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
+	"\brestores\x18\x02 \x01(\x04R\brestores\x12$\n" +
+	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03mapB\x06\n" +
+	"\x04what\"~\n" +
+	"\bEraStart\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12$\n" +
+	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12&\n" +
+	"\x06quotas\x18\x04 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xcc\x01\n" +
+	"\x04Mend\x12%\n" +
+	"\x04tree\x18\x01 \x03(\v2\x11.realmfs.TreeEditR\x04tree\x12+\n" +
+	"\adeleted\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\adeleted\x12(\n" +
+	"\x05shard\x18\x03 \x01(\v2\x12.realmfs.ShardMendR\x05shard\x12#\n" +
+	"\rremoved_names\x18\x04 \x01(\x04R\fremovedNames\x12!\n" +
+	"\ffound_inodes\x18\x05 \x01(\x04R\vfoundInodes\"\xbf\x01\n" +
+	"\tShardMend\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
+	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\x12#\n" +
+	"\x05parts\x18\x03 \x03(\v2\r.realmfs.PartR\x05parts\x12\x18\n" +
+	"\adeleted\x18\x04 \x03(\x04R\adeleted\x12/\n" +
+	"\tsnapshots\x18\x05 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\":\n" +
+	"\x0fStandingRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\xe7\x01\n" +
+	"\rShardStanding\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
+	"\n" +
+	"event_time\x18\x02 \x01(\x03R\teventTime\x12\x12\n" +
+	"\x04lost\x18\x03 \x01(\bR\x04lost\x12\x1b\n" +
+	"\x06intact\x18\x04 \x01(\x04H\x00R\x06intact\x88\x01\x01\x12\x16\n" +
+	"\x06serial\x18\x05 \x01(\x04R\x06serial\x12!\n" +
+	"\flast_restore\x18\x06 \x01(\x04R\vlastRestore\x12$\n" +
+	"\x03map\x18\a \x01(\v2\x12.realmfs.MapChangeR\x03mapB\t\n" +
+	"\a_intact\"\xbb\x01\n" +
+	"\rSurveyRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12/\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1b.realmfs.SurveyRequest.KindR\x04kind\x12\x16\n" +
+	"\x06resume\x18\x03 \x01(\fR\x06resume\"8\n" +
+	"\x04Kind\x12\v\n" +
+	"\aENTRIES\x10\x00\x12\n" +
+	"\n" +
+	"\x06INODES\x10\x01\x12\b\n" +
+	"\x04TREE\x10\x02\x12\r\n" +
+	"\tSNAPSHOTS\x10\x03\"\xdd\x01\n" +
+	"\vSurveyReply\x121\n" +
+	"\aentries\x18\x01 \x03(\v2\x17.realmfs.Part.EntryEditR\aentries\x12&\n" +
+	"\x06inodes\x18\x02 \x03(\v2\x0e.realmfs.InodeR\x06inodes\x12*\n" +
+	"\x04tree\x18\x03 \x03(\v2\x16.realmfs.Decision.MoveR\x04tree\x12/\n" +
+	"\tsnapshots\x18\x04 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\x16\n" +
+	"\x06resume\x18\x05 \x01(\fR\x06resume\"L\n" +
 	"\bTreeLink\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -3338,158 +4359,196 @@ func file_meta_proto_rawDescGZIP() []byte {
 	return file_meta_proto_rawDescData
 }
 
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_meta_proto_goTypes = []any{
-	(*Event)(nil),                          // 0: realmfs.Event
-	(*Restoring)(nil),                      // 1: realmfs.Restoring
-	(*Attempt)(nil),                        // 2: realmfs.Attempt
-	(*Decision)(nil),                       // 3: realmfs.Decision
-	(*Part)(nil),                           // 4: realmfs.Part
-	(*Prepared)(nil),                       // 5: realmfs.Prepared
-	(*PrepareRequest)(nil),                 // 6: realmfs.PrepareRequest
-	(*PrepareReply)(nil),                   // 7: realmfs.PrepareReply
-	(*FollowRequest)(nil),                  // 8: realmfs.FollowRequest
-	(*Events)(nil),                         // 9: realmfs.Events
-	(*Seed)(nil),                           // 10: realmfs.Seed
-	(*Milestone)(nil),                      // 11: realmfs.Milestone
-	(*FlushRequest)(nil),                   // 12: realmfs.FlushRequest
-	(*TimelineCommand)(nil),                // 13: realmfs.TimelineCommand
-	(*TimelineTotals)(nil),                 // 14: realmfs.TimelineTotals
-	(*TimelineSession)(nil),                // 15: realmfs.TimelineSession
-	(*TimelineDir)(nil),                    // 16: realmfs.TimelineDir
-	(*SnapshotOutcome)(nil),                // 17: realmfs.SnapshotOutcome
-	(*ShardCommand)(nil),                   // 18: realmfs.ShardCommand
-	(*ShardTotals)(nil),                    // 19: realmfs.ShardTotals
-	(*ShardSession)(nil),                   // 20: realmfs.ShardSession
-	(*TreeLink)(nil),                       // 21: realmfs.TreeLink
-	(*Locks)(nil),                          // 22: realmfs.Locks
-	(*Remains)(nil),                        // 23: realmfs.Remains
-	(*Relayed)(nil),                        // 24: realmfs.Relayed
-	(*Batch)(nil),                          // 25: realmfs.Batch
-	(*Answer)(nil),                         // 26: realmfs.Answer
-	(*Answers)(nil),                        // 27: realmfs.Answers
-	(*Decision_Move)(nil),                  // 28: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 29: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 30: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 31: realmfs.Part.LinkEdit
-	(*Seed_Mark)(nil),                      // 32: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 33: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 34: realmfs.TimelineCommand.Replan
-	(*ShardCommand_Acquire)(nil),           // 35: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 36: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 37: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 38: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Delivered_Stretch)(nil), // 39: realmfs.ShardCommand.Delivered.Stretch
-	(*Snapshot)(nil),                       // 40: realmfs.Snapshot
-	(*Empty)(nil),                          // 41: realmfs.Empty
-	(*MapChange)(nil),                      // 42: realmfs.MapChange
-	(*Quota)(nil),                          // 43: realmfs.Quota
-	(*Restore)(nil),                        // 44: realmfs.Restore
-	(*Inode)(nil),                          // 45: realmfs.Inode
-	(*Changes)(nil),                        // 46: realmfs.Changes
-	(*Header)(nil),                         // 47: realmfs.Header
-	(*Holder)(nil),                         // 48: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 49: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 50: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 51: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 52: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 53: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 54: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 55: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 56: realmfs.KeepRequest
-	(*Chore)(nil),                          // 57: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 58: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 59: realmfs.Cluster
-	(*Session)(nil),                        // 60: realmfs.Session
-	(*Schedule)(nil),                       // 61: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 62: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 63: realmfs.EditsRequest
-	(*Mark)(nil),                           // 64: realmfs.Mark
-	(*Outcome)(nil),                        // 65: realmfs.Outcome
-	(*Claims)(nil),                         // 66: realmfs.Claims
-	(*Lock)(nil),                           // 67: realmfs.Lock
-	(*Entry)(nil),                          // 68: realmfs.Entry
+	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
+	(*Event)(nil),                          // 1: realmfs.Event
+	(*Restoring)(nil),                      // 2: realmfs.Restoring
+	(*Attempt)(nil),                        // 3: realmfs.Attempt
+	(*Decision)(nil),                       // 4: realmfs.Decision
+	(*Part)(nil),                           // 5: realmfs.Part
+	(*Prepared)(nil),                       // 6: realmfs.Prepared
+	(*PrepareRequest)(nil),                 // 7: realmfs.PrepareRequest
+	(*PrepareReply)(nil),                   // 8: realmfs.PrepareReply
+	(*FollowRequest)(nil),                  // 9: realmfs.FollowRequest
+	(*Events)(nil),                         // 10: realmfs.Events
+	(*Seed)(nil),                           // 11: realmfs.Seed
+	(*Milestone)(nil),                      // 12: realmfs.Milestone
+	(*FlushRequest)(nil),                   // 13: realmfs.FlushRequest
+	(*TimelineCommand)(nil),                // 14: realmfs.TimelineCommand
+	(*TimelineTotals)(nil),                 // 15: realmfs.TimelineTotals
+	(*TimelineSession)(nil),                // 16: realmfs.TimelineSession
+	(*TimelineDir)(nil),                    // 17: realmfs.TimelineDir
+	(*SnapshotOutcome)(nil),                // 18: realmfs.SnapshotOutcome
+	(*ShardCommand)(nil),                   // 19: realmfs.ShardCommand
+	(*ShardTotals)(nil),                    // 20: realmfs.ShardTotals
+	(*ShardSession)(nil),                   // 21: realmfs.ShardSession
+	(*RecoveryStep)(nil),                   // 22: realmfs.RecoveryStep
+	(*EraStart)(nil),                       // 23: realmfs.EraStart
+	(*Mend)(nil),                           // 24: realmfs.Mend
+	(*ShardMend)(nil),                      // 25: realmfs.ShardMend
+	(*StandingRequest)(nil),                // 26: realmfs.StandingRequest
+	(*ShardStanding)(nil),                  // 27: realmfs.ShardStanding
+	(*SurveyRequest)(nil),                  // 28: realmfs.SurveyRequest
+	(*SurveyReply)(nil),                    // 29: realmfs.SurveyReply
+	(*TreeLink)(nil),                       // 30: realmfs.TreeLink
+	(*Locks)(nil),                          // 31: realmfs.Locks
+	(*Remains)(nil),                        // 32: realmfs.Remains
+	(*Relayed)(nil),                        // 33: realmfs.Relayed
+	(*Batch)(nil),                          // 34: realmfs.Batch
+	(*Answer)(nil),                         // 35: realmfs.Answer
+	(*Answers)(nil),                        // 36: realmfs.Answers
+	(*Decision_Move)(nil),                  // 37: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 38: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 39: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 40: realmfs.Part.LinkEdit
+	(*Seed_Mark)(nil),                      // 41: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 42: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 43: realmfs.TimelineCommand.Replan
+	(*ShardCommand_Acquire)(nil),           // 44: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 45: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 46: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 47: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Delivered_Stretch)(nil), // 48: realmfs.ShardCommand.Delivered.Stretch
+	(*RecoveryStep_Begin)(nil),             // 49: realmfs.RecoveryStep.Begin
+	(*Snapshot)(nil),                       // 50: realmfs.Snapshot
+	(*Empty)(nil),                          // 51: realmfs.Empty
+	(*MapChange)(nil),                      // 52: realmfs.MapChange
+	(*Quota)(nil),                          // 53: realmfs.Quota
+	(*Restore)(nil),                        // 54: realmfs.Restore
+	(*Inode)(nil),                          // 55: realmfs.Inode
+	(*Changes)(nil),                        // 56: realmfs.Changes
+	(*Header)(nil),                         // 57: realmfs.Header
+	(*Holder)(nil),                         // 58: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 59: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 60: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 61: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 62: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 63: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 64: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 65: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 66: realmfs.KeepRequest
+	(*Chore)(nil),                          // 67: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 68: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 69: realmfs.Cluster
+	(*Recovery)(nil),                       // 70: realmfs.Recovery
+	(*Session)(nil),                        // 71: realmfs.Session
+	(*Schedule)(nil),                       // 72: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 73: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 74: realmfs.EditsRequest
+	(*Mark)(nil),                           // 75: realmfs.Mark
+	(*Outcome)(nil),                        // 76: realmfs.Outcome
+	(*Claims)(nil),                         // 77: realmfs.Claims
+	(*TreeEdit)(nil),                       // 78: realmfs.TreeEdit
+	(*Lock)(nil),                           // 79: realmfs.Lock
+	(*Entry)(nil),                          // 80: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	40, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	41, // 1: realmfs.Event.opened:type_name -> realmfs.Empty
-	3,  // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	42, // 3: realmfs.Event.map:type_name -> realmfs.MapChange
-	1,  // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	43, // 5: realmfs.Event.quota:type_name -> realmfs.Quota
-	40, // 6: realmfs.Event.held:type_name -> realmfs.Snapshot
-	44, // 7: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	28, // 8: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	2,  // 9: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	28, // 10: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	45, // 11: realmfs.Decision.made:type_name -> realmfs.Inode
-	29, // 12: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	30, // 13: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	31, // 14: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	46, // 15: realmfs.Part.changes:type_name -> realmfs.Changes
-	2,  // 16: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	4,  // 17: realmfs.Prepared.part:type_name -> realmfs.Part
-	47, // 18: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	5,  // 19: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	32, // 20: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	0,  // 21: realmfs.Events.events:type_name -> realmfs.Event
-	10, // 22: realmfs.Events.seed:type_name -> realmfs.Seed
-	32, // 23: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	32, // 24: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	28, // 25: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	40, // 26: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	33, // 27: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	42, // 28: realmfs.Seed.map:type_name -> realmfs.MapChange
-	43, // 29: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	47, // 30: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	48, // 31: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	49, // 32: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	50, // 33: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	51, // 34: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	52, // 35: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	3,  // 36: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	53, // 37: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	34, // 38: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	54, // 39: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	55, // 40: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	56, // 41: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	57, // 42: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	58, // 43: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	59, // 44: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	60, // 45: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	2,  // 46: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	40, // 47: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	11, // 48: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	61, // 49: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	48, // 50: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	9,  // 51: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	62, // 52: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	5,  // 53: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	35, // 54: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	37, // 55: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	38, // 56: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	63, // 57: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	64, // 58: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	32, // 59: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	65, // 60: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	11, // 61: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	2,  // 62: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	66, // 63: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	67, // 64: realmfs.Locks.locks:type_name -> realmfs.Lock
-	45, // 65: realmfs.Remains.inode:type_name -> realmfs.Inode
-	48, // 66: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	24, // 67: realmfs.Batch.calls:type_name -> realmfs.Relayed
-	26, // 68: realmfs.Answers.answers:type_name -> realmfs.Answer
-	68, // 69: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	2,  // 70: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	42, // 71: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	36, // 72: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	39, // 73: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	50, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	51, // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	4,  // 2: realmfs.Event.decision:type_name -> realmfs.Decision
+	52, // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	2,  // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
+	53, // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	25, // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
+	51, // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
+	50, // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	54, // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	37, // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	3,  // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
+	37, // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	55, // 13: realmfs.Decision.made:type_name -> realmfs.Inode
+	38, // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	39, // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	40, // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	56, // 17: realmfs.Part.changes:type_name -> realmfs.Changes
+	3,  // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	5,  // 19: realmfs.Prepared.part:type_name -> realmfs.Part
+	57, // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	6,  // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	41, // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	1,  // 23: realmfs.Events.events:type_name -> realmfs.Event
+	11, // 24: realmfs.Events.seed:type_name -> realmfs.Seed
+	23, // 25: realmfs.Events.era:type_name -> realmfs.EraStart
+	41, // 26: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	41, // 27: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	37, // 28: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	50, // 29: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	42, // 30: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	52, // 31: realmfs.Seed.map:type_name -> realmfs.MapChange
+	53, // 32: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	57, // 33: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	58, // 34: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	59, // 35: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	60, // 36: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	61, // 37: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	62, // 38: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	4,  // 39: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	63, // 40: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	43, // 41: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	64, // 42: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	65, // 43: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	66, // 44: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	67, // 45: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	68, // 46: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	22, // 47: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	69, // 48: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	70, // 49: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	71, // 50: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	3,  // 51: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	50, // 52: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	12, // 53: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	72, // 54: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	58, // 55: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	10, // 56: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	73, // 57: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	6,  // 58: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	44, // 59: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	46, // 60: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	47, // 61: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	74, // 62: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	75, // 63: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	41, // 64: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	76, // 65: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	12, // 66: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	3,  // 67: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	77, // 68: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	49, // 69: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	24, // 70: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	51, // 71: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	52, // 72: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	53, // 73: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	78, // 74: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	50, // 75: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	25, // 76: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	37, // 77: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	5,  // 78: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	50, // 79: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	57, // 80: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	52, // 81: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	57, // 82: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,  // 83: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	39, // 84: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	55, // 85: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	37, // 86: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	50, // 87: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	79, // 88: realmfs.Locks.locks:type_name -> realmfs.Lock
+	55, // 89: realmfs.Remains.inode:type_name -> realmfs.Inode
+	58, // 90: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	33, // 91: realmfs.Batch.calls:type_name -> realmfs.Relayed
+	35, // 92: realmfs.Answers.answers:type_name -> realmfs.Answer
+	80, // 93: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	3,  // 94: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	52, // 95: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	45, // 96: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	48, // 97: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	52, // 98: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	99, // [99:99] is the sub-list for method output_type
+	99, // [99:99] is the sub-list for method input_type
+	99, // [99:99] is the sub-list for extension type_name
+	99, // [99:99] is the sub-list for extension extendee
+	0,  // [0:99] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3512,6 +4571,8 @@ func file_meta_proto_init() {
 		(*Event_Map)(nil),
 		(*Event_Restoring)(nil),
 		(*Event_Quota)(nil),
+		(*Event_Mend)(nil),
+		(*Event_Recovered)(nil),
 		(*Event_Held)(nil),
 	}
 	file_meta_proto_msgTypes[13].OneofWrappers = []any{
@@ -3529,6 +4590,7 @@ func file_meta_proto_init() {
 		(*TimelineCommand_Chore)(nil),
 		(*TimelineCommand_Secret)(nil),
 		(*TimelineCommand_Quota)(nil),
+		(*TimelineCommand_Recovery)(nil),
 		(*TimelineCommand_Roster)(nil),
 	}
 	file_meta_proto_msgTypes[18].OneofWrappers = []any{
@@ -3540,19 +4602,31 @@ func file_meta_proto_init() {
 		(*ShardCommand_Trim)(nil),
 		(*ShardCommand_Delivered_)(nil),
 		(*ShardCommand_Edits)(nil),
+		(*ShardCommand_Forced)(nil),
+		(*ShardCommand_Diverged)(nil),
 	}
+	file_meta_proto_msgTypes[19].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[21].OneofWrappers = []any{
+		(*RecoveryStep_Halt)(nil),
+		(*RecoveryStep_Begin_)(nil),
+		(*RecoveryStep_Mend)(nil),
+		(*RecoveryStep_Finish)(nil),
+		(*RecoveryStep_Accept)(nil),
+	}
+	file_meta_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   40,
+			NumEnums:      1,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_meta_proto_goTypes,
 		DependencyIndexes: file_meta_proto_depIdxs,
+		EnumInfos:         file_meta_proto_enumTypes,
 		MessageInfos:      file_meta_proto_msgTypes,
 	}.Build()
 	File_meta_proto = out.File

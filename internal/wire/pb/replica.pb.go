@@ -111,12 +111,14 @@ func (x *MetaIdentity) GetEra() *Era {
 	return nil
 }
 
-// Era counts forced recoveries. What a member holds from an earlier era may
+// Era names a crew's latest forced recovery. What a member holds from an earlier era may
 // contradict the present one, unless it was kept.
 type Era struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Kept          uint64                 `protobuf:"varint,2,opt,name=kept,proto3" json:"kept,omitempty"` // A bit for each member that the recovery drew on.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It rises, and follows the clock, so that forcing the same old disks twice gives two numbers.
+	Number        uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Previous      uint64 `protobuf:"varint,140,opt,name=previous,proto3" json:"previous,omitempty"` // The highest number among the kept members.
+	Kept          uint64 `protobuf:"varint,2,opt,name=kept,proto3" json:"kept,omitempty"`           // A bit for each member that the recovery drew on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (*Era) Descriptor() ([]byte, []int) {
 func (x *Era) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *Era) GetPrevious() uint64 {
+	if x != nil {
+		return x.Previous
 	}
 	return 0
 }
@@ -1102,9 +1111,10 @@ const file_replica_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06tenure\x18\x04 \x01(\x04R\x06tenure\x12\x14\n" +
 	"\x05blank\x18\x05 \x01(\bR\x05blank\x12\x1e\n" +
-	"\x03era\x18\x06 \x01(\v2\f.realmfs.EraR\x03era\"1\n" +
+	"\x03era\x18\x06 \x01(\v2\f.realmfs.EraR\x03era\"N\n" +
 	"\x03Era\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
+	"\bprevious\x18\x8c\x01 \x01(\x04R\bprevious\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\"\xe1\x02\n" +
 	"\tRaftBatch\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +

@@ -132,7 +132,8 @@ type Header struct {
 	// If not 0, the live inodes in the reply are pinned for the session: they
 	// stay readable after their last link goes. See AttendRequest.
 	Pin           uint64 `protobuf:"varint,4,opt,name=pin,proto3" json:"pin,omitempty"`
-	Pass          []byte `protobuf:"bytes,5,opt,name=pass,proto3" json:"pass,omitempty"` // Of the session.
+	Pass          []byte `protobuf:"bytes,5,opt,name=pass,proto3" json:"pass,omitempty"`  // Of the session.
+	Era           uint64 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"` // That the session's client knows of. In any other the answer is FENCED.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +201,13 @@ func (x *Header) GetPass() []byte {
 		return x.Pass
 	}
 	return nil
+}
+
+func (x *Header) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 // Reads of the live tree (snapshot 0) are linearizable. A read in a deleted
@@ -3223,13 +3231,14 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\arealmfs\x1a\vtypes.proto\"z\n" +
+	"\vshard.proto\x12\arealmfs\x1a\vtypes.proto\"\x8d\x01\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12\x10\n" +
 	"\x03pin\x18\x04 \x01(\x04R\x03pin\x12\x12\n" +
-	"\x04pass\x18\x05 \x01(\fR\x04pass\"\x94\x01\n" +
+	"\x04pass\x18\x05 \x01(\fR\x04pass\x12\x11\n" +
+	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\"\x94\x01\n" +
 	"\rLookupRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12$\n" +

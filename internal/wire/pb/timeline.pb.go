@@ -69,7 +69,7 @@ func (x ArrangeStoresRequest_What) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ArrangeStoresRequest_What.Descriptor instead.
 func (ArrangeStoresRequest_What) EnumDescriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{20, 0}
+	return file_timeline_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type OpenSessionRequest struct {
@@ -129,6 +129,7 @@ type OpenSessionReply struct {
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`                   // Also a position that the client has now heard of.
 	Pass          []byte                 `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`                          // To show with every use of the session. See package warrant.
 	ReadOnly      bool                   `protobuf:"varint,3,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"` // Of the credential, so that the client can refuse early.
+	Era           uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`                         // See Recovery.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +183,13 @@ func (x *OpenSessionReply) GetReadOnly() bool {
 		return x.ReadOnly
 	}
 	return false
+}
+
+func (x *OpenSessionReply) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 type EndSessionRequest struct {
@@ -402,6 +410,7 @@ type HeartbeatReply struct {
 	Roster        *Cluster               `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"`      // If it is newer.
 	Sessions      uint32                 `protobuf:"varint,11,opt,name=sessions,proto3" json:"sessions,omitempty"` // The more there are, the less eagerly each should retry.
 	Limited       bool                   `protobuf:"varint,80,opt,name=limited,proto3" json:"limited,omitempty"`   // The cluster has a quota.
+	Era           uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`          // A map from before it is void, and `map` is then the whole map.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +492,13 @@ func (x *HeartbeatReply) GetLimited() bool {
 		return x.Limited
 	}
 	return false
+}
+
+func (x *HeartbeatReply) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 type SessionsReply struct {
@@ -848,6 +864,8 @@ type JoinRequest struct {
 	Domain        string                 `protobuf:"bytes,3,opt,name=domain,proto3" json:"domain,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"` // Random, so that a repeat changes nothing.
 	Capacity      uint64                 `protobuf:"varint,20,opt,name=capacity,proto3" json:"capacity,omitempty"`
+	Era           uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`          // In which it last joined.
+	Held          []uint32               `protobuf:"varint,141,rep,packed,name=held,proto3" json:"held,omitempty"` // The groups of which it has versions.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +935,20 @@ func (x *JoinRequest) GetCapacity() uint64 {
 	return 0
 }
 
+func (x *JoinRequest) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *JoinRequest) GetHeld() []uint32 {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
 type JoinReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -924,6 +956,7 @@ type JoinReply struct {
 	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"` // The whole map.
 	Roster        *Cluster               `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
 	Secret        []byte                 `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"` // The cluster's: see package warrant.
+	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -989,6 +1022,13 @@ func (x *JoinReply) GetRoster() *Cluster {
 func (x *JoinReply) GetSecret() []byte {
 	if x != nil {
 		return x.Secret
+	}
+	return nil
+}
+
+func (x *JoinReply) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
 	}
 	return nil
 }
@@ -1070,6 +1110,7 @@ type ReportReply struct {
 	Map           *MapChange             `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
 	Fenced        []uint64               `protobuf:"varint,3,rep,packed,name=fenced,proto3" json:"fenced,omitempty"` // Sessions fenced lately: refuse their writes.
 	Roster        *Cluster               `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"`        // If it is newer. It has every shard that `position` has.
+	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1132,16 +1173,25 @@ func (x *ReportReply) GetRoster() *Cluster {
 	return nil
 }
 
+func (x *ReportReply) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
 type TimelineStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Snapshots     uint64                 `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
-	Sessions      uint64                 `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	Map           *MapChange             `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`             // The whole map.
-	Settled       bool                   `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`    // The placement needs no further change.
-	Restores      uint64                 `protobuf:"varint,40,opt,name=restores,proto3" json:"restores,omitempty"` // Rollbacks and clones that are under way.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Position       uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Snapshots      uint64                 `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Sessions       uint64                 `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	Map            *MapChange             `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`             // The whole map.
+	Settled        bool                   `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`    // The placement needs no further change.
+	Restores       uint64                 `protobuf:"varint,40,opt,name=restores,proto3" json:"restores,omitempty"` // Rollbacks and clones that are under way.
+	Recovery       *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	RecoveryAwaits string                 `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"` // While one is under way.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TimelineStatus) Reset() {
@@ -1216,6 +1266,65 @@ func (x *TimelineStatus) GetRestores() uint64 {
 	return 0
 }
 
+func (x *TimelineStatus) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *TimelineStatus) GetRecoveryAwaits() string {
+	if x != nil {
+		return x.RecoveryAwaits
+	}
+	return ""
+}
+
+// AcceptRecoveryRequest lets the stores delete again, and is answered with the Recovery.
+type AcceptRecoveryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"` // It is refused in any other, so a late repeat is harmless.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptRecoveryRequest) Reset() {
+	*x = AcceptRecoveryRequest{}
+	mi := &file_timeline_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptRecoveryRequest) ProtoMessage() {}
+
+func (x *AcceptRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*AcceptRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *AcceptRecoveryRequest) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
 // A meta node reports every wire.HeartbeatEvery.
 type MetaReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1231,7 +1340,7 @@ type MetaReport struct {
 
 func (x *MetaReport) Reset() {
 	*x = MetaReport{}
-	mi := &file_timeline_proto_msgTypes[17]
+	mi := &file_timeline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1352,7 @@ func (x *MetaReport) String() string {
 func (*MetaReport) ProtoMessage() {}
 
 func (x *MetaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[17]
+	mi := &file_timeline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1365,7 @@ func (x *MetaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReport.ProtoReflect.Descriptor instead.
 func (*MetaReport) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{17}
+	return file_timeline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MetaReport) GetAddress() string {
@@ -1311,7 +1420,7 @@ type MetaReportReply struct {
 
 func (x *MetaReportReply) Reset() {
 	*x = MetaReportReply{}
-	mi := &file_timeline_proto_msgTypes[18]
+	mi := &file_timeline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1432,7 @@ func (x *MetaReportReply) String() string {
 func (*MetaReportReply) ProtoMessage() {}
 
 func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[18]
+	mi := &file_timeline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1445,7 @@ func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReportReply.ProtoReflect.Descriptor instead.
 func (*MetaReportReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{18}
+	return file_timeline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MetaReportReply) GetRoster() *Cluster {
@@ -1370,7 +1479,7 @@ type ArrangeRequest struct {
 
 func (x *ArrangeRequest) Reset() {
 	*x = ArrangeRequest{}
-	mi := &file_timeline_proto_msgTypes[19]
+	mi := &file_timeline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1491,7 @@ func (x *ArrangeRequest) String() string {
 func (*ArrangeRequest) ProtoMessage() {}
 
 func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[19]
+	mi := &file_timeline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1504,7 @@ func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{19}
+	return file_timeline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ArrangeRequest) GetVersion() uint64 {
@@ -1489,7 +1598,7 @@ type ArrangeStoresRequest struct {
 
 func (x *ArrangeStoresRequest) Reset() {
 	*x = ArrangeStoresRequest{}
-	mi := &file_timeline_proto_msgTypes[20]
+	mi := &file_timeline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1610,7 @@ func (x *ArrangeStoresRequest) String() string {
 func (*ArrangeStoresRequest) ProtoMessage() {}
 
 func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[20]
+	mi := &file_timeline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1623,7 @@ func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeStoresRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeStoresRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{20}
+	return file_timeline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArrangeStoresRequest) GetWhat() ArrangeStoresRequest_What {
@@ -1549,7 +1658,7 @@ type SessionsReply_State struct {
 
 func (x *SessionsReply_State) Reset() {
 	*x = SessionsReply_State{}
-	mi := &file_timeline_proto_msgTypes[21]
+	mi := &file_timeline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1670,7 @@ func (x *SessionsReply_State) String() string {
 func (*SessionsReply_State) ProtoMessage() {}
 
 func (x *SessionsReply_State) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[21]
+	mi := &file_timeline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,11 +1714,12 @@ const file_timeline_proto_rawDesc = "" +
 	"\x0etimeline.proto\x12\arealmfs\x1a\vstore.proto\x1a\vtypes.proto\"B\n" +
 	"\x12OpenSessionRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"]\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"p\n" +
 	"\x10OpenSessionReply\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\fR\x04pass\x12\x1b\n" +
-	"\tread_only\x18\x03 \x01(\bR\breadOnly\"|\n" +
+	"\tread_only\x18\x03 \x01(\bR\breadOnly\x12\x11\n" +
+	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\"|\n" +
 	"\x11EndSessionRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
@@ -1625,7 +1735,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\x12\x14\n" +
 	"\x05saves\x182 \x01(\fR\x05saves\x12%\n" +
 	"\x0eroster_version\x18\n" +
-	" \x01(\x04R\rrosterVersion\"\xf2\x01\n" +
+	" \x01(\x04R\rrosterVersion\"\x85\x02\n" +
 	"\x0eHeartbeatReply\x12$\n" +
 	"\x03map\x18\x01 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x1d\n" +
 	"\n" +
@@ -1635,7 +1745,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\x06roster\x18\n" +
 	" \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x1a\n" +
 	"\bsessions\x18\v \x01(\rR\bsessions\x12\x18\n" +
-	"\alimited\x18P \x01(\bR\alimited\"\xbb\x01\n" +
+	"\alimited\x18P \x01(\bR\alimited\x12\x11\n" +
+	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\"\xbb\x01\n" +
 	"\rSessionsReply\x128\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1c.realmfs.SessionsReply.StateR\bsessions\x1ap\n" +
 	"\x05State\x12*\n" +
@@ -1663,38 +1774,46 @@ const file_timeline_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12\x18\n" +
 	"\apending\x18( \x01(\bR\apending\x12\x1a\n" +
-	"\brestored\x18) \x01(\x04R\brestored\"\x81\x01\n" +
+	"\brestored\x18) \x01(\x04R\brestored\"\xa9\x01\n" +
 	"\vJoinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06domain\x18\x03 \x01(\tR\x06domain\x12\x14\n" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x1a\n" +
-	"\bcapacity\x18\x14 \x01(\x04R\bcapacity\"\xa5\x01\n" +
+	"\bcapacity\x18\x14 \x01(\x04R\bcapacity\x12\x11\n" +
+	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12\x13\n" +
+	"\x04held\x18\x8d\x01 \x03(\rR\x04held\"\xd5\x01\n" +
 	"\tJoinReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12$\n" +
 	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12(\n" +
 	"\x06roster\x18\x04 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
-	"\x06secret\x18F \x01(\fR\x06secret\"\xaa\x01\n" +
+	"\x06secret\x18F \x01(\fR\x06secret\x12.\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\"\xaa\x01\n" +
 	"\rReportRequest\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.realmfs.StoreStatusR\x06status\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12!\n" +
 	"\ffenced_after\x18\x03 \x01(\x04R\vfencedAfter\x12%\n" +
 	"\x0eroster_version\x18\n" +
-	" \x01(\x04R\rrosterVersion\"\x91\x01\n" +
+	" \x01(\x04R\rrosterVersion\"\xc1\x01\n" +
 	"\vReportReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x16\n" +
 	"\x06fenced\x18\x03 \x03(\x04R\x06fenced\x12(\n" +
 	"\x06roster\x18\n" +
-	" \x01(\v2\x10.realmfs.ClusterR\x06roster\"\xc2\x01\n" +
+	" \x01(\v2\x10.realmfs.ClusterR\x06roster\x12.\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\"\x9c\x02\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
 	"\bsessions\x18\x03 \x01(\x04R\bsessions\x12$\n" +
 	"\x03map\x18\x04 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x18\n" +
 	"\asettled\x18\x05 \x01(\bR\asettled\x12\x1a\n" +
-	"\brestores\x18( \x01(\x04R\brestores\"\xaf\x01\n" +
+	"\brestores\x18( \x01(\x04R\brestores\x12.\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12(\n" +
+	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\")\n" +
+	"\x15AcceptRecoveryRequest\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\"\xaf\x01\n" +
 	"\n" +
 	"MetaReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -1738,7 +1857,7 @@ func file_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_timeline_proto_goTypes = []any{
 	(ArrangeStoresRequest_What)(0), // 0: realmfs.ArrangeStoresRequest.What
 	(*OpenSessionRequest)(nil),     // 1: realmfs.OpenSessionRequest
@@ -1758,39 +1877,44 @@ var file_timeline_proto_goTypes = []any{
 	(*ReportRequest)(nil),          // 15: realmfs.ReportRequest
 	(*ReportReply)(nil),            // 16: realmfs.ReportReply
 	(*TimelineStatus)(nil),         // 17: realmfs.TimelineStatus
-	(*MetaReport)(nil),             // 18: realmfs.MetaReport
-	(*MetaReportReply)(nil),        // 19: realmfs.MetaReportReply
-	(*ArrangeRequest)(nil),         // 20: realmfs.ArrangeRequest
-	(*ArrangeStoresRequest)(nil),   // 21: realmfs.ArrangeStoresRequest
-	(*SessionsReply_State)(nil),    // 22: realmfs.SessionsReply.State
-	(*MapChange)(nil),              // 23: realmfs.MapChange
-	(*Cluster)(nil),                // 24: realmfs.Cluster
-	(*Snapshot)(nil),               // 25: realmfs.Snapshot
-	(*StoreStatus)(nil),            // 26: realmfs.StoreStatus
-	(*Session)(nil),                // 27: realmfs.Session
+	(*AcceptRecoveryRequest)(nil),  // 18: realmfs.AcceptRecoveryRequest
+	(*MetaReport)(nil),             // 19: realmfs.MetaReport
+	(*MetaReportReply)(nil),        // 20: realmfs.MetaReportReply
+	(*ArrangeRequest)(nil),         // 21: realmfs.ArrangeRequest
+	(*ArrangeStoresRequest)(nil),   // 22: realmfs.ArrangeStoresRequest
+	(*SessionsReply_State)(nil),    // 23: realmfs.SessionsReply.State
+	(*MapChange)(nil),              // 24: realmfs.MapChange
+	(*Cluster)(nil),                // 25: realmfs.Cluster
+	(*Snapshot)(nil),               // 26: realmfs.Snapshot
+	(*Recovery)(nil),               // 27: realmfs.Recovery
+	(*StoreStatus)(nil),            // 28: realmfs.StoreStatus
+	(*Session)(nil),                // 29: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	23, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	24, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	22, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	24, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	25, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	23, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
 	9,  // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	25, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	26, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
 	9,  // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	25, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	23, // 7: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	24, // 8: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	26, // 9: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	23, // 10: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	24, // 11: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	23, // 12: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	24, // 13: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	0,  // 14: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	27, // 15: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	26, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	24, // 7: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	25, // 8: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	27, // 9: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	28, // 10: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	24, // 11: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	25, // 12: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	27, // 13: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	24, // 14: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	27, // 15: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	25, // 16: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	0,  // 17: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	29, // 18: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }
@@ -1801,7 +1925,7 @@ func file_timeline_proto_init() {
 	file_store_proto_init()
 	file_types_proto_init()
 	file_timeline_proto_msgTypes[8].OneofWrappers = []any{}
-	file_timeline_proto_msgTypes[19].OneofWrappers = []any{
+	file_timeline_proto_msgTypes[20].OneofWrappers = []any{
 		(*ArrangeRequest_Shard)(nil),
 		(*ArrangeRequest_Drain)(nil),
 		(*ArrangeRequest_Forget)(nil),
@@ -1813,7 +1937,7 @@ func file_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timeline_proto_rawDesc), len(file_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

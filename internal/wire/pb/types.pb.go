@@ -88,6 +88,55 @@ func (Failure_Code) EnumDescriptor() ([]byte, []int) {
 	return file_types_proto_rawDescGZIP(), []int{1, 0}
 }
 
+type Recovery_Stage int32
+
+const (
+	Recovery_OVER    Recovery_Stage = 0
+	Recovery_HALTED  Recovery_Stage = 1 // The timeline makes no events, and finds out how far the shards are.
+	Recovery_MENDING Recovery_Stage = 2 // The era has begun, and the groups are being made to agree.
+)
+
+// Enum value maps for Recovery_Stage.
+var (
+	Recovery_Stage_name = map[int32]string{
+		0: "OVER",
+		1: "HALTED",
+		2: "MENDING",
+	}
+	Recovery_Stage_value = map[string]int32{
+		"OVER":    0,
+		"HALTED":  1,
+		"MENDING": 2,
+	}
+)
+
+func (x Recovery_Stage) Enum() *Recovery_Stage {
+	p := new(Recovery_Stage)
+	*p = x
+	return p
+}
+
+func (x Recovery_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Recovery_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_types_proto_enumTypes[1].Descriptor()
+}
+
+func (Recovery_Stage) Type() protoreflect.EnumType {
+	return &file_types_proto_enumTypes[1]
+}
+
+func (x Recovery_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Recovery_Stage.Descriptor instead.
+func (Recovery_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{18, 0}
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1537,6 +1586,108 @@ func (x *Cluster) GetRevoked() []uint64 {
 	return nil
 }
 
+// Recovery describes the latest recovery from a loss of metadata. It begins an era:
+// a stretch of the timeline whose positions are above all that were ever used.
+type Recovery struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Era              uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"` // Its first position. It is 0 until the cluster's first recovery.
+	Stage            Recovery_Stage         `protobuf:"varint,2,opt,name=stage,proto3,enum=realmfs.Recovery_Stage" json:"stage,omitempty"`
+	Time             int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`                                                 // When the era began.
+	Pending          bool                   `protobuf:"varint,4,opt,name=pending,proto3" json:"pending,omitempty"`                                           // No operator has accepted the outcome yet, so stores delete nothing.
+	RemovedNames     uint64                 `protobuf:"varint,5,opt,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`             // Their inodes were lost.
+	FoundInodes      uint64                 `protobuf:"varint,6,opt,name=found_inodes,json=foundInodes,proto3" json:"found_inodes,omitempty"`                // Their names were lost, so they got new ones in the top directory.
+	DeletedSnapshots uint64                 `protobuf:"varint,7,opt,name=deleted_snapshots,json=deletedSnapshots,proto3" json:"deleted_snapshots,omitempty"` // Some shard had lost its part of them.
+	StoppedRestores  uint64                 `protobuf:"varint,8,opt,name=stopped_restores,json=stoppedRestores,proto3" json:"stopped_restores,omitempty"`    // Rollbacks and clones that were under way.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_types_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Recovery) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Recovery) GetStage() Recovery_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Recovery_OVER
+}
+
+func (x *Recovery) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Recovery) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
+func (x *Recovery) GetRemovedNames() uint64 {
+	if x != nil {
+		return x.RemovedNames
+	}
+	return 0
+}
+
+func (x *Recovery) GetFoundInodes() uint64 {
+	if x != nil {
+		return x.FoundInodes
+	}
+	return 0
+}
+
+func (x *Recovery) GetDeletedSnapshots() uint64 {
+	if x != nil {
+		return x.DeletedSnapshots
+	}
+	return 0
+}
+
+func (x *Recovery) GetStoppedRestores() uint64 {
+	if x != nil {
+		return x.StoppedRestores
+	}
+	return 0
+}
+
 // Crew is the meta nodes that host the same groups.
 type Crew struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1549,7 +1700,7 @@ type Crew struct {
 
 func (x *Crew) Reset() {
 	*x = Crew{}
-	mi := &file_types_proto_msgTypes[18]
+	mi := &file_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1712,7 @@ func (x *Crew) String() string {
 func (*Crew) ProtoMessage() {}
 
 func (x *Crew) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[18]
+	mi := &file_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1725,7 @@ func (x *Crew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Crew.ProtoReflect.Descriptor instead.
 func (*Crew) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{18}
+	return file_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Crew) GetSeats() []*Seat {
@@ -1608,7 +1759,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_types_proto_msgTypes[19]
+	mi := &file_types_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1771,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[19]
+	mi := &file_types_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1784,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{19}
+	return file_types_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Seat) GetAddress() string {
@@ -1666,7 +1817,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_types_proto_msgTypes[20]
+	mi := &file_types_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1829,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[20]
+	mi := &file_types_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1842,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{20}
+	return file_types_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Quota) GetDir() uint64 {
@@ -1872,7 +2023,21 @@ const file_types_proto_rawDesc = "" +
 	"\bdraining\x18\x06 \x03(\tR\bdraining\x12\x12\n" +
 	"\x04open\x18\a \x01(\rR\x04open\x12\x18\n" +
 	"\atenures\x18\b \x01(\x04R\atenures\x12\x18\n" +
-	"\arevoked\x18< \x03(\x06R\arevoked\"]\n" +
+	"\arevoked\x18< \x03(\x06R\arevoked\"\xc5\x02\n" +
+	"\bRecovery\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12-\n" +
+	"\x05stage\x18\x02 \x01(\x0e2\x17.realmfs.Recovery.StageR\x05stage\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\x12\x18\n" +
+	"\apending\x18\x04 \x01(\bR\apending\x12#\n" +
+	"\rremoved_names\x18\x05 \x01(\x04R\fremovedNames\x12!\n" +
+	"\ffound_inodes\x18\x06 \x01(\x04R\vfoundInodes\x12+\n" +
+	"\x11deleted_snapshots\x18\a \x01(\x04R\x10deletedSnapshots\x12)\n" +
+	"\x10stopped_restores\x18\b \x01(\x04R\x0fstoppedRestores\"*\n" +
+	"\x05Stage\x12\b\n" +
+	"\x04OVER\x10\x00\x12\n" +
+	"\n" +
+	"\x06HALTED\x10\x01\x12\v\n" +
+	"\aMENDING\x10\x02\"]\n" +
 	"\x04Crew\x12#\n" +
 	"\x05seats\x18\x01 \x03(\v2\r.realmfs.SeatR\x05seats\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x18\n" +
@@ -1902,49 +2067,52 @@ func file_types_proto_rawDescGZIP() []byte {
 	return file_types_proto_rawDescData
 }
 
-var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_types_proto_goTypes = []any{
-	(Failure_Code)(0), // 0: realmfs.Failure.Code
-	(*Empty)(nil),     // 1: realmfs.Empty
-	(*Failure)(nil),   // 2: realmfs.Failure
-	(*Context)(nil),   // 3: realmfs.Context
-	(*Version)(nil),   // 4: realmfs.Version
-	(*Object)(nil),    // 5: realmfs.Object
-	(*Xattr)(nil),     // 6: realmfs.Xattr
-	(*Inode)(nil),     // 7: realmfs.Inode
-	(*Entry)(nil),     // 8: realmfs.Entry
-	(*Edge)(nil),      // 9: realmfs.Edge
-	(*Place)(nil),     // 10: realmfs.Place
-	(*Snapshot)(nil),  // 11: realmfs.Snapshot
-	(*Hold)(nil),      // 12: realmfs.Hold
-	(*Holder)(nil),    // 13: realmfs.Holder
-	(*Session)(nil),   // 14: realmfs.Session
-	(*Store)(nil),     // 15: realmfs.Store
-	(*Group)(nil),     // 16: realmfs.Group
-	(*MapChange)(nil), // 17: realmfs.MapChange
-	(*Cluster)(nil),   // 18: realmfs.Cluster
-	(*Crew)(nil),      // 19: realmfs.Crew
-	(*Seat)(nil),      // 20: realmfs.Seat
-	(*Quota)(nil),     // 21: realmfs.Quota
+	(Failure_Code)(0),   // 0: realmfs.Failure.Code
+	(Recovery_Stage)(0), // 1: realmfs.Recovery.Stage
+	(*Empty)(nil),       // 2: realmfs.Empty
+	(*Failure)(nil),     // 3: realmfs.Failure
+	(*Context)(nil),     // 4: realmfs.Context
+	(*Version)(nil),     // 5: realmfs.Version
+	(*Object)(nil),      // 6: realmfs.Object
+	(*Xattr)(nil),       // 7: realmfs.Xattr
+	(*Inode)(nil),       // 8: realmfs.Inode
+	(*Entry)(nil),       // 9: realmfs.Entry
+	(*Edge)(nil),        // 10: realmfs.Edge
+	(*Place)(nil),       // 11: realmfs.Place
+	(*Snapshot)(nil),    // 12: realmfs.Snapshot
+	(*Hold)(nil),        // 13: realmfs.Hold
+	(*Holder)(nil),      // 14: realmfs.Holder
+	(*Session)(nil),     // 15: realmfs.Session
+	(*Store)(nil),       // 16: realmfs.Store
+	(*Group)(nil),       // 17: realmfs.Group
+	(*MapChange)(nil),   // 18: realmfs.MapChange
+	(*Cluster)(nil),     // 19: realmfs.Cluster
+	(*Recovery)(nil),    // 20: realmfs.Recovery
+	(*Crew)(nil),        // 21: realmfs.Crew
+	(*Seat)(nil),        // 22: realmfs.Seat
+	(*Quota)(nil),       // 23: realmfs.Quota
 }
 var file_types_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Failure.code:type_name -> realmfs.Failure.Code
-	4,  // 1: realmfs.Object.version:type_name -> realmfs.Version
-	6,  // 2: realmfs.Inode.xattrs:type_name -> realmfs.Xattr
-	3,  // 3: realmfs.Inode.context:type_name -> realmfs.Context
-	9,  // 4: realmfs.Place.trail:type_name -> realmfs.Edge
-	12, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
-	13, // 6: realmfs.Session.holder:type_name -> realmfs.Holder
-	15, // 7: realmfs.MapChange.stores:type_name -> realmfs.Store
-	16, // 8: realmfs.MapChange.groups:type_name -> realmfs.Group
-	19, // 9: realmfs.Cluster.crews:type_name -> realmfs.Crew
-	20, // 10: realmfs.Crew.seats:type_name -> realmfs.Seat
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 1: realmfs.Object.version:type_name -> realmfs.Version
+	7,  // 2: realmfs.Inode.xattrs:type_name -> realmfs.Xattr
+	4,  // 3: realmfs.Inode.context:type_name -> realmfs.Context
+	10, // 4: realmfs.Place.trail:type_name -> realmfs.Edge
+	13, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
+	14, // 6: realmfs.Session.holder:type_name -> realmfs.Holder
+	16, // 7: realmfs.MapChange.stores:type_name -> realmfs.Store
+	17, // 8: realmfs.MapChange.groups:type_name -> realmfs.Group
+	21, // 9: realmfs.Cluster.crews:type_name -> realmfs.Crew
+	1,  // 10: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
+	22, // 11: realmfs.Crew.seats:type_name -> realmfs.Seat
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -1957,8 +2125,8 @@ func file_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   21,
+			NumEnums:      2,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+// When the cluster recovers from a loss of metadata it begins a new era, in which a file
+// may be older than the client has seen it. So what the client has cached counts only in
+// the era in which it was learnt, and a shard answers only a client that knows its era.
+// Cached file data stays good, since no era gives a version's name to other bytes.
+
+var errRecovered = fmt.Errorf("the cluster has recovered from a loss of metadata since the file was opened: %w", syscall.EIO)
+
+// enterEra acts on the era that a heartbeat tells of.
+func (c *Client) enterEra(era uint64) {
+	if era <= c.era.Load() {
+		return
+	}
+	c.era.Store(era)
+	c.heard(era)
+	if c.session != nil && uint64(c.session.id) < era {
+		c.lose(c.session, wire.NewEra())
+	}
+	for _, n := range c.inodes {
+		c.doubt(n)
+	}
+	clear(c.names)
+	clear(c.snapshots)
+	c.changed.raise()
+}
+
+// awaitEra takes Client.mu. It ends a query that a shard has refused for its era, and
+// waits until the client has heard of a later one.
+func (c *Client) awaitEra(ctx context.Context, q query) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.finish(q)
+	for c.era.Load() == q.era {
+		if c.barred != nil {
+			return c.barred
+		}
+		c.beatSoon()
+		if err := c.await(ctx, c.changed.next()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loss returns why the handle has lost a write or a lock, or nil. A handle that was open
+// for writing before a recovery may have lost even confirmed writes, and must not write
+// on behind a gap.
+func (f *File) loss() error {
+	if f.lost == nil && f.writable && f.era < f.client.era.Load() {
+		f.lost = errRecovered
+	}
+	return f.lost
+}

@@ -1,0 +1,113 @@
+// Package mend makes the timeline and the shards agree again after some of them have lost
+// commands. Each group is consistent in itself, but an operation across groups may have
+// survived in some and not in others.
+//
+// The names in directories decide, because they are what people saw:
+//   - A name whose inode is lost is removed.
+//   - An inode whose names are all lost gets one in the top directory.
+//   - The directory tree, in the timeline and in each shard, is made to follow the names.
+//   - A snapshot stays only if every shard that holds a part of it still has that part.
+//
+// The timeline's leader runs it while nothing else changes the shards. It keeps nothing:
+// after a crash the next leader looks at the groups again, and mends what is left. It
+// holds every directory in memory, and every link between two shards.
+package mend
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// batch is how many changes go into one command.
+const batch = 128
+
+// Timeline is what the timeline holds.
+type Timeline struct {
+	Position  uint64
+	Dirs      map[uint64]*pb.TimelineDir
+	Snapshots []*pb.Snapshot
+}
+
+// Job is one try at mending.
+type Job struct {
+	Router   *wire.Router
+	Timeline Timeline
+	// Standings has one for each shard, in their order, taken after it entered the era.
+	Standings []*pb.ShardStanding
+	// Commit has the timeline apply a batch, and pass its part on to a shard.
+	Commit func(context.Context, *pb.Mend) error
+}
+
+// Run returns once all changes are committed in the timeline.
+func (j *Job) Run(ctx context.Context) error {
+	found, held := newNamespace(), make([]map[uint64]*pb.Snapshot, len(j.Standings))
+	for shard := range j.shards {
+		held[shard-1] = map[uint64]*pb.Snapshot{}
+		for _, kind := range []pb.SurveyRequest_Kind{pb.SurveyRequest_ENTRIES, pb.SurveyRequest_INODES, pb.SurveyRequest_SNAPSHOTS} {
+			err := j.survey(ctx, shard, kind, func(page *pb.SurveyReply) {
+				found.add(page)
+				for _, snapshot := range page.Snapshots {
+					held[shard-1][snapshot.Sequence] = snapshot
+				}
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	plan := found.plan()
+	if err := j.mendSnapshots(ctx, plan, held); err != nil {
+		return err
+	}
+	if err := j.mendTimeline(ctx, plan); err != nil {
+		return err
+	}
+	for shard := range j.shards {
+		if err := j.mendTree(ctx, shard, plan); err != nil {
+			return err
+		}
+	}
+	for _, edit := range plan.edits {
+		if err := j.Commit(ctx, edit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *Job) shards(yield func(realm.Shard) bool) {
+	for i := range j.Standings {
+		if !yield(realm.Shard(i + 1)) {
+			return
+		}
+	}
+}
+
+func (j *Job) survey(ctx context.Context, shard realm.Shard, kind pb.SurveyRequest_Kind, use func(*pb.SurveyReply)) error {
+	request := &pb.SurveyRequest{Header: &pb.Header{Shard: uint32(shard), Position: j.Timeline.Position}, Kind: kind}
+	for {
+		page, err := wire.Survey.Ask(ctx, j.Router, shard, request)
+		if err != nil {
+			return fmt.Errorf("surveying shard %d: %w", shard, err)
+		}
+		use(page)
+		if request.Resume = page.Resume; len(page.Resume) == 0 {
+			return nil
+		}
+	}
+}
+
+// commitAll commits changes of one kind, a batch at a time.
+func commitAll[T any](ctx context.Context, j *Job, changes []T, wrap func([]T) *pb.Mend) error {
+	for some := range slices.Chunk(changes, batch) {
+		if err := j.Commit(ctx, wrap(some)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

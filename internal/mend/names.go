@@ -1,0 +1,189 @@
+package mend
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// FoundPrefix begins the name of an inode that has lost all its own.
+const FoundPrefix = "lost+found."
+
+const root = uint64(realm.Root)
+
+// namespace is what the shards' surveys list.
+type namespace struct {
+	entries map[uint64][]*pb.Entry // By directory.
+	inodes  map[uint64]*pb.Inode   // A parent of 0 stands for a link that is known to be sound.
+}
+
+func newNamespace() *namespace {
+	return &namespace{entries: map[uint64][]*pb.Entry{}, inodes: map[uint64]*pb.Inode{}}
+}
+
+func (n *namespace) add(page *pb.SurveyReply) {
+	for _, named := range page.Entries {
+		n.entries[named.Dir] = append(n.entries[named.Dir], named.Entry)
+	}
+	for _, inode := range page.Inodes {
+		n.inodes[inode.Ino] = inode
+	}
+}
+
+// reach says that a directory has a name for a file of some shard.
+type reach struct {
+	dir   uint64
+	shard realm.Shard
+}
+
+// plan is the namespace as it will be, and the edits that make it so. Any prefix of the
+// edits leaves a namespace from which the same can be reached.
+type plan struct {
+	*namespace
+	tree    []*pb.Decision_Move // Every directory but the root, each after its parent.
+	reaches []reach
+	edits   []*pb.Mend
+
+	placed  map[uint64]bool     // The root, and the directories in the tree.
+	matched map[uint64][]uint64 // By file, the parents for which a name has been found.
+}
+
+func (p *plan) hasDir(dir uint64) bool { return p.placed[dir] }
+
+func (n *namespace) plan() *plan {
+	p := &plan{namespace: n, placed: map[uint64]bool{root: true}, matched: map[uint64][]uint64{}}
+	p.walk(root)
+	inodes := slices.Sorted(maps.Keys(n.inodes))
+	p.findDirs(inodes)
+	for _, ino := range inodes {
+		if !realm.Ino(ino).IsDir() {
+			p.mendLinks(n.inodes[ino])
+		}
+	}
+	slices.SortFunc(p.reaches, func(a, b reach) int { return cmp.Or(cmp.Compare(a.dir, b.dir), cmp.Compare(a.shard, b.shard)) })
+	p.reaches = slices.Compact(p.reaches)
+	return p
+}
+
+// walk goes through all that can be reached from a directory that has been placed.
+func (p *plan) walk(top uint64) {
+	for queue := []uint64{top}; len(queue) > 0; queue = queue[1:] {
+		dir := queue[0]
+		for _, entry := range p.entries[dir] {
+			switch inode := p.inodes[entry.Ino]; {
+			case inode == nil || p.placed[entry.Ino]:
+				p.removeName(dir, entry)
+			case realm.Ino(entry.Ino).IsDir():
+				p.place(inode, dir, entry.Name)
+				queue = append(queue, entry.Ino)
+			case count(inode.Parents, dir) > count(p.matched[entry.Ino], dir):
+				p.matched[entry.Ino] = append(p.matched[entry.Ino], dir)
+				p.reaches = append(p.reaches, reach{dir, realm.Ino(entry.Ino).Shard()})
+			default: // The file has not heard of this name, so it has another.
+				p.removeName(dir, entry)
+			}
+		}
+	}
+}
+
+func count(parents []uint64, dir uint64) (n int) {
+	for _, parent := range parents {
+		if parent == dir {
+			n++
+		}
+	}
+	return n
+}
+
+// place puts a directory in the tree, and has its inode name that parent and no other.
+func (p *plan) place(dir *pb.Inode, parent uint64, name []byte) {
+	p.placed[dir.Ino] = true
+	p.tree = append(p.tree, &pb.Decision_Move{Dir: dir.Ino, Parent: parent, Name: name})
+	if !slices.Contains(dir.Parents, parent) {
+		p.editLink(&pb.Part_LinkEdit{Ino: dir.Ino, To: parent, Name: name})
+	}
+	for _, other := range dir.Parents {
+		if other != parent {
+			p.editLink(&pb.Part_LinkEdit{Ino: dir.Ino, From: other, Name: name})
+		}
+	}
+}
+
+// findDirs names the directories that cannot be reached. It begins with those that no
+// name leads to, so that the rest stay where they are, unless they form a loop.
+func (p *plan) findDirs(inodes []uint64) {
+	named := map[uint64]bool{}
+	for dir, entries := range p.entries {
+		for _, entry := range entries {
+			named[entry.Ino] = named[entry.Ino] || p.inodes[dir] != nil
+		}
+	}
+	for _, inLoop := range []bool{false, true} {
+		for _, ino := range inodes {
+			if realm.Ino(ino).IsDir() && !p.placed[ino] && named[ino] == inLoop {
+				p.place(p.inodes[ino], root, p.addFoundName(p.inodes[ino]))
+				p.walk(ino)
+			}
+		}
+	}
+}
+
+// mendLinks takes from a file the parents that have no name for it.
+func (p *plan) mendLinks(file *pb.Inode) {
+	if len(file.Parents) == 0 { // It is a copy that a stopped rollback or clone may not have completed.
+		p.editLink(&pb.Part_LinkEdit{Ino: file.Ino})
+		return
+	}
+	nameless := slices.DeleteFunc(slices.Clone(file.Parents), func(parent uint64) bool { return parent == 0 })
+	for _, parent := range p.matched[file.Ino] {
+		i := slices.Index(nameless, parent)
+		nameless = slices.Delete(nameless, i, i+1)
+	}
+	var name []byte
+	if len(nameless) == len(file.Parents) {
+		// The new link comes first, or the file would be an orphan for a moment, and be reaped.
+		name = p.addFoundName(file)
+		p.editLink(&pb.Part_LinkEdit{Ino: file.Ino, To: root, Name: name})
+		p.reaches = append(p.reaches, reach{root, realm.Ino(file.Ino).Shard()})
+	}
+	for _, parent := range nameless {
+		p.editLink(&pb.Part_LinkEdit{Ino: file.Ino, From: parent, Name: name})
+	}
+}
+
+// addFoundName gives an inode a free name in the top directory.
+func (p *plan) addFoundName(inode *pb.Inode) []byte {
+	var name []byte
+	taken := func(entry *pb.Entry) bool { return string(entry.Name) == string(name) }
+	for suffix := ""; name == nil || slices.ContainsFunc(p.entries[root], taken); suffix += "~" {
+		name = fmt.Appendf(nil, "%s%d%s.%s", FoundPrefix, inode.Ino, suffix, inode.Name)
+		name = name[:min(len(name), realm.MaxName)]
+	}
+	entry := &pb.Entry{Name: name, Ino: inode.Ino, Type: inode.Mode}
+	p.edit(root, &pb.Part{Entries: []*pb.Part_EntryEdit{{Dir: root, Entry: entry}}}).FoundInodes++
+	return name
+}
+
+func (p *plan) removeName(dir uint64, entry *pb.Entry) {
+	edit := &pb.Part_EntryEdit{Dir: dir, Was: entry.Ino, Entry: &pb.Entry{Name: entry.Name}}
+	p.edit(dir, &pb.Part{Entries: []*pb.Part_EntryEdit{edit}}).RemovedNames++
+}
+
+func (p *plan) editLink(edit *pb.Part_LinkEdit) {
+	p.edit(edit.Ino, &pb.Part{Links: []*pb.Part_LinkEdit{edit}})
+}
+
+// edit adds a part for the shard of an inode, and returns the batch that has it.
+func (p *plan) edit(ino uint64, part *pb.Part) *pb.Mend {
+	shard := uint32(realm.Ino(ino).Shard())
+	if n := len(p.edits); n == 0 || p.edits[n-1].Shard.Shard != shard || len(p.edits[n-1].Shard.Parts) == batch {
+		p.edits = append(p.edits, &pb.Mend{Shard: &pb.ShardMend{Shard: shard}})
+	}
+	last := p.edits[len(p.edits)-1]
+	last.Shard.Parts = append(last.Shard.Parts, part)
+	return last
+}

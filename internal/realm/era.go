@@ -1,0 +1,33 @@
+package realm
+
+import "time"
+
+// When metadata is lost, so is the knowledge of which numbers have been used, while
+// stores and clients still hold things under them. So a recovery begins an era, in
+// which positions and files' serials start above any that can have been used.
+//
+// No node that is left may know how high those went, so the start comes from the
+// clock. Neither counter can rise by one in each eraTick for long, and the numbers
+// last for 142 years from eraEpoch.
+const (
+	eraTick  = 8 * time.Microsecond
+	eraEpoch = 946684800 // The year 2000, in seconds since 1970.
+	// eraMargin stands in for a clock that is plainly wrong. It is more than a year of
+	// events at 100 a second.
+	eraMargin = 1 << 32
+)
+
+// NextEra returns the first position of a new era, given the highest position or
+// serial that is known to have been used.
+func NextEra(now time.Time, used uint64) uint64 {
+	byClock := now.Sub(time.Unix(eraEpoch, 0)) / eraTick
+	if byClock <= 0 || uint64(byClock) <= used || byClock > firstCopy-eraMargin {
+		return used + eraMargin
+	}
+	return uint64(byClock)
+}
+
+// RestoresInEra returns the number above which an era's rollbacks and clones are
+// numbered. These numbers are too few to follow the clock, so they skip at least 16,384.
+// The gap varies, so that two eras which begin from the same state are likely to differ.
+func RestoresInEra(era, used uint64) uint64 { return used + 1<<14 + era%(1<<16) }

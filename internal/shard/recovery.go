@@ -1,0 +1,174 @@
+package shard
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/placement/saved"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/shard/records"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A shard's share of a recovery from a loss of metadata. The timeline leads it: see
+// timeline/recovery.go.
+//
+// A shard is lost once its crew has been forced to recover, or once the timeline has no
+// event that follows the shard's last. From then, or from when it enters a new era, until
+// the event that ends the recovery, it answers only the timeline.
+
+// surveyStride is how many records one page of a survey looks at.
+const surveyStride = 4096
+
+func (m *Machine) publishEra() {
+	m.era.Store(m.totals.Era)
+	m.recovering.Store(m.totals.Lost || m.totals.Mending)
+}
+
+// checkEra refuses a caller while the shard recovers, and afterwards one that would
+// misread the answer because it has not heard of that.
+func (m *Machine) checkEra(method uint16, header *pb.Header) error {
+	switch era := m.era.Load(); {
+	case m.recovering.Load():
+		return wire.Unavailable("shard %d is recovering from a loss of metadata", m.id)
+	case header.Session != 0 && header.Era < era, method == wire.Judge.ID && header.Position < era:
+		return wire.NewEra()
+	}
+	return nil
+}
+
+// noteForced comes before a new leader serves anybody.
+func (l *leader) noteForced() error {
+	var known uint64
+	l.group.View(func(pebble.Reader) { known = l.machine.totals.Forced })
+	if forced := l.group.Forced(); forced != known {
+		return l.run(l.ctx, &pb.ShardCommand{What: &pb.ShardCommand_Forced{Forced: forced}})
+	}
+	return nil
+}
+
+// noteDiverged acts on the timeline's word that no event follows a request. The next
+// request then asks for a recovery.
+func (l *leader) noteDiverged(request *pb.FollowRequest) {
+	if !request.Lost {
+		l.log.Warn("the timeline has no event that follows this shard's last", "position", request.Applied)
+		// After a failure the timeline says it again.
+		_ = l.run(l.ctx, &pb.ShardCommand{What: &pb.ShardCommand_Diverged{Diverged: request.Applied}})
+	}
+	_ = wire.Sleep(l.ctx, tick)
+}
+
+func (u *update) markLost() {
+	if u.totals.Intact == nil {
+		u.totals.Intact = new(u.totals.Position)
+	}
+	u.totals.Lost = true
+	u.totals.StoppedRestore = u.totals.StoppedRestore || len(u.restores) > 0
+	u.publishEra()
+}
+
+// enterEra ends all that was under way, and takes the timeline's map and quotas. The
+// tree and the snapshots follow as events.
+func (u *update) enterEra(start *pb.EraStart) {
+	if u.totals.Position >= start.Era {
+		return
+	}
+	// The position rises first, so that no snapshot sees what follows.
+	fresh := u.totals.Position == 0
+	u.totals.Position, u.totals.EventTime, u.Now = start.Era, 0, realm.Position(start.Era)
+	u.totals.Era, u.totals.Serial = start.Era, max(u.totals.Serial, start.Era)
+	u.totals.Lost, u.totals.Mending = false, true
+	u.publishEra()
+	if fresh && u.id == realm.Root.Shard() {
+		u.makeRoot(start.Time)
+	}
+	for _, id := range slices.Sorted(maps.Keys(u.sessions)) {
+		u.endSession(id)
+	}
+	u.totals.StoppedRestore = u.totals.StoppedRestore || len(u.restores) > 0
+	clear(u.restores)
+	kv.DeleteUnder(u.state, u.keys.restores)
+	u.cluster = u.cluster.With(start.Map)
+	saved.Change(u.state, u.keys.cluster, start.Map)
+	for _, dir := range slices.Sorted(maps.Keys(u.meter.Limits)) {
+		u.setQuota(&pb.Quota{Dir: dir})
+	}
+	for _, quota := range start.Quotas {
+		u.setQuota(quota)
+	}
+}
+
+// mend applies an event. A shard that is lost skips it, since it was planned for other
+// records, and the next recovery will plan again.
+func (u *update) mend(mend *pb.ShardMend, time int64) {
+	if realm.Shard(mend.Shard) != u.id || u.totals.Lost {
+		return
+	}
+	for _, sequence := range mend.Deleted {
+		if u.Snapshot(realm.Position(sequence)) != nil {
+			u.DeleteSnapshot(realm.Position(sequence))
+		}
+	}
+	for _, snapshot := range mend.Snapshots {
+		if u.Snapshot(realm.Position(snapshot.Sequence)) != nil {
+			u.AmendSnapshot(snapshot)
+		} else {
+			u.CreateSnapshot(snapshot)
+		}
+	}
+	for _, move := range mend.Moves {
+		u.moveDir(move, true)
+	}
+	for _, part := range mend.Parts {
+		if part.Time = time; u.hasInodesOf(part) {
+			u.carryOut(0, part, nil)
+		}
+	}
+}
+
+func (u *update) hasInodesOf(part *pb.Part) bool {
+	lacks := func(ino uint64) bool { return u.Inode(realm.Ino(ino), realm.Live) == nil }
+	return !slices.ContainsFunc(part.Entries, func(edit *pb.Part_EntryEdit) bool { return lacks(edit.Dir) }) &&
+		!slices.ContainsFunc(part.Links, func(edit *pb.Part_LinkEdit) bool { return lacks(edit.Ino) })
+}
+
+// recovered applies the event that ends a recovery. A shard that has been lost again
+// since it entered the era waits for the next.
+func (u *update) recovered() {
+	if !u.totals.Lost {
+		u.totals.Mending, u.totals.Intact, u.totals.StoppedRestore = false, nil, false
+		u.publishEra()
+	}
+}
+
+func (l *leader) standing(ctx context.Context, _ *pb.StandingRequest) (standing *pb.ShardStanding, err error) {
+	_, err = l.read(ctx, 0, func(records.Reader) error {
+		totals := l.machine.totals
+		standing = &pb.ShardStanding{
+			Position: totals.Position, EventTime: totals.EventTime, Lost: totals.Lost, Intact: totals.Intact,
+			Serial: totals.Serial, LastRestore: totals.LastRestore, Map: l.machine.cluster.Since(0),
+		}
+		return nil
+	})
+	return standing, err
+}
+
+// survey needs no frozen state: while a shard is being mended, only the timeline's
+// events change what it lists.
+func (l *leader) survey(ctx context.Context, request *pb.SurveyRequest) (reply *pb.SurveyReply, err error) {
+	_, err = l.read(ctx, 0, func(r records.Reader) error {
+		totals := l.machine.totals
+		if totals.Lost || !totals.Mending {
+			return wire.Denied(syscall.ESTALE, "shard %d has lost metadata again", l.machine.id)
+		}
+		reply = r.Survey(request, surveyStride, totals.StoppedRestore)
+		return nil
+	})
+	return reply, err
+}
