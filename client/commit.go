@@ -149,6 +149,7 @@ func (ch *change) encode() *pb.FileChange {
 	n := ch.inode
 	file := &pb.FileChange{
 		Ino: n.node.Ino, Base: n.record.Generation + uint64(slices.Index(n.changes, ch)), Size: ch.Size, Mtime: ch.mtime,
+		Drop: ch.drop,
 	}
 	if ch.Cuts() {
 		file.Cut = new(ch.Kept)
@@ -216,6 +217,7 @@ func (c *Client) advance(n *inode, ch *change, outcome *pb.Outcome) {
 	next := proto.CloneOf(n.record)
 	next.Generation, next.Size, next.Mtime = generation, ch.Size, ch.mtime
 	next.Allocated = min(next.Allocated+ch.written, ch.Size)
+	next.Mode = wire.ModeAfter(ch.drop, next.Mode, next.Gid)
 	n.record = next
 	c.doubt(n)
 }

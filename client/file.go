@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -43,7 +44,9 @@ type File struct {
 	lost            error  // Set for good once it has lost a write or a lock.
 	writes, flushed uint64 // How many changes it has logged, and how many are confirmed.
 	unconfirmed     int64  // Bytes written since the last confirmation.
+	sinceGivingWay  int64  // Bytes written since it last gave way, as a stream.
 	reads           readPattern
+	mirror          *Mirror
 	waited          time.Duration // In opening and confirming.
 }
 
@@ -198,6 +201,7 @@ func (f *File) check() error {
 func (f *File) Sync(ctx context.Context) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
+	f.client.endTie(f)
 	return f.confirm(ctx, f.flushed == 0 && f.writes > 0 && !f.synchronous)
 }
 
@@ -208,7 +212,6 @@ func (f *File) confirm(ctx context.Context, done bool) error {
 	if done && !f.closed && n.writers == 1 && n.lease.state == held {
 		n.lease.yield = true
 	}
-	c.endTie(f)
 	if err := f.check(); err != nil {
 		return err
 	}
@@ -228,7 +231,8 @@ func (f *File) confirm(ctx context.Context, done bool) error {
 }
 
 // Flush does what close(2) must. If the handle has unconfirmed writes, it commits
-// them and all before them, and gives up the lease. The handle stays usable.
+// them and all before them, and gives up the lease. The handle stays usable,
+// and another thread may be writing through it, so a write() that may continue is waited for.
 func (f *File) Flush(ctx context.Context) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
@@ -236,10 +240,14 @@ func (f *File) Flush(ctx context.Context) error {
 }
 
 func (f *File) flush(ctx context.Context) error {
-	if err := f.check(); err != nil || f.flushed == f.writes {
+	if err := f.check(); err != nil || f.flushed == f.writes && !f.inode.hasMappedChanges() {
 		return err
 	}
 	return f.confirm(ctx, true)
+}
+
+func (n *inode) hasMappedChanges() bool {
+	return slices.ContainsFunc(n.changes, func(ch *change) bool { return ch.mapped })
 }
 
 // Close is Flush, and then ends the handle and its locks, whatever the error.
@@ -253,6 +261,7 @@ func (f *File) Close(ctx context.Context) error {
 	if f.writable && f.inode.writers == 1 && f.flushed < f.writes {
 		f.inode.unfinished = false // This close is known to be the last, so it needs no mark.
 	}
+	c.endTie(f)
 	err := f.flush(ctx)
 	if unlocking := f.dropLocks(ctx); err == nil {
 		err = unlocking

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/objectmap"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -37,6 +38,8 @@ type inode struct {
 	objects objectmap.Map // Of record's generation.
 	era     uint64        // Of the record. Generations and revisions are ordered only within one.
 	asOf    time.Time
+	// inherited and edited are the parts of its version that belong to the inode.
+	inherited, edited uint64
 	// doubted is a tick. An answer to an earlier request may lack something that
 	// this client has done or learnt, so it is not cached.
 	doubted uint64
@@ -133,6 +136,7 @@ func (c *Client) absorb(n *inode, record *pb.Inode, sent stamp) bool {
 			return false
 		}
 		n.record, n.objects, n.era = record, objectmap.Map{Size: record.Size}, sent.era
+		n.inherited, n.edited = record.Generation, 0
 	case record.Generation == known.Generation && record.Revision >= known.Revision:
 		n.record = record
 	}
@@ -200,8 +204,10 @@ func (c *Client) attr(n *inode) Attr {
 		Node: n.node, Mode: r.Mode, UID: r.Uid, GID: r.Gid, Links: r.Links, Rdev: r.Rdev,
 		Size: r.Size, Allocated: r.Allocated, Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
 		Generation: n.era + r.Generation, Writing: r.Writer != 0 || len(r.OpenIn) > 0, Expires: c.expiry(n.node, n.asOf),
+		version: c.versionOf(n),
 	}
 	for _, ch := range n.changes {
+		attr.Mode = wire.ModeAfter(ch.drop, attr.Mode, attr.GID)
 		attr.Size, attr.Mtime, attr.Ctime, attr.Dirty = ch.Size, ch.mtime, max(attr.Ctime, ch.mtime), true
 		// An estimate, but never 0 for a file with data, which tools take for a hole.
 		attr.Allocated = min(attr.Allocated+ch.written, ch.Size)

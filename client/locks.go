@@ -76,7 +76,6 @@ func (f *File) SetLock(ctx context.Context, lock Lock, wait bool) error {
 	c := f.client
 	for backoff := (wire.Backoff{}); ; {
 		c.mu.Lock()
-		c.endTie(f)
 		var err error
 		if lock.Kind != Unlocked {
 			err = f.check()

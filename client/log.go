@@ -48,6 +48,8 @@ type change struct {
 	mtime   int64
 	written uint64
 	authors []*File
+	drop    *pb.DropPrivileges // Nil if all its writers may keep the file's privileges.
+	mapped  bool               // It has bytes that the kernel wrote back, which the close of any handle confirms.
 	sealed  bool
 	awaited bool // It is one write, which has yet to return. See through.go.
 
@@ -127,6 +129,7 @@ func (c *Client) change(s *session, f *File) *change {
 	}
 	f.writes++
 	f.noteWrites()
+	f.noteEdit()
 	n.lease.used, n.unfinished = true, true
 	return ch
 }

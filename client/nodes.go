@@ -97,6 +97,8 @@ type Attr struct {
 	Writing bool
 	// Expires is until when the caller may cache it.
 	Expires time.Time
+
+	version version // For a Mirror.
 }
 
 // IsDir reports whether the node is a directory.

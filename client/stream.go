@@ -47,12 +47,14 @@ func (w *waiters) about() bool { return w.count > 0 || time.Since(w.left) < lull
 
 // giveWay is called, with Client.mu held, before a handle writes so many bytes.
 func (f *File) giveWay(ctx context.Context, bytes int) {
-	c, before := f.client, f.unconfirmed
+	c := f.client
 	f.unconfirmed += int64(bytes)
-	// Those who wait may be waiting for the end of this very write().
-	if before < streamBytes || before/realm.ObjectSize == f.unconfirmed/realm.ObjectSize || c.ties[f] != nil {
+	f.sinceGivingWay += int64(bytes)
+	// Those who wait may be waiting for the end of this very write(), so only its first piece gives way.
+	if f.unconfirmed <= streamBytes || f.sinceGivingWay < realm.ObjectSize || c.ties[f] != nil {
 		return
 	}
+	f.sinceGivingWay %= realm.ObjectSize
 	for start := time.Now(); c.waiters.about() && time.Since(start) < maxGiveWay && ctx.Err() == nil; {
 		c.mu.Unlock()
 		_ = wire.Sleep(ctx, lull/2)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"syscall"
@@ -14,7 +15,7 @@ const (
 	// MaxWholeWrite is the longest write, or run of continued writes, that is sure
 	// to be committed, and so to be in a snapshot, whole or not at all.
 	MaxWholeWrite = 32 << 20
-	// tieFor is the silence after which a continuation clearly won't come.
+	// tieFor is the default of Write.Patience.
 	tieFor = 100 * time.Millisecond
 	// smallWrite is the size below which writes share buffers.
 	smallWrite = 32 << 10
@@ -29,8 +30,12 @@ type Write struct {
 	// More says that the same write() may continue in the handle's next request.
 	// Until it has, or clearly won't, nothing is committed and the lease stays.
 	More bool
+	// Patience is the silence after which it clearly won't. Zero means 100 ms.
+	Patience time.Duration
 	// Caller names the calling thread, for Returned.
 	Caller uint64
+	// WriteBack says that the kernel is writing out a mapping.
+	WriteBack bool
 }
 
 func (w *Write) sizeAfter(size uint64) uint64 {
@@ -42,12 +47,13 @@ func (w *Write) sizeAfter(size uint64) uint64 {
 
 // tie keeps the log from being cut inside a write().
 type tie struct {
-	caller uint64
-	next   uint64 // Where the continuation would start.
-	bytes  int
-	due    time.Time
-	busy   bool // The continuation is here, and waits for room.
-	timer  *time.Timer
+	caller   uint64
+	next     uint64 // Where the continuation would start.
+	bytes    int
+	patience time.Duration
+	due      time.Time
+	busy     bool // The continuation is here, and waits for room.
+	timer    *time.Timer
 }
 
 // WriteAt writes at an offset. The data is copied, and committed later.
@@ -97,10 +103,9 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer c.review(n)
-	if t := c.ties[f]; t != nil && (t.caller != w.Caller || !w.Append && t.next != uint64(w.Offset)) {
-		c.endTie(f)
-	} else if t != nil {
-		t.busy = true
+	if !w.WriteBack { // A writeback may come between two pieces of a write().
+		c.resumeTie(f, &w)
+		defer func() { c.settleTie(f, &w, err) }()
 	}
 	f.giveWay(ctx, len(w.Data))
 	f.awaitTurn(ctx, w.Caller)
@@ -117,18 +122,17 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	default:
 		c.record(s, f, offset, w.Data, pieces)
 		s.open.caller = w.Caller
+		ch := n.changes[len(n.changes)-1]
+		ch.noteWriter(ctx)
+		ch.mapped = ch.mapped || w.WriteBack
 		if w.More {
-			c.extendTie(f, w.Caller, offset, len(w.Data))
+			c.extendTie(f, &w, offset)
 		}
 		if f.seemsWhole() {
 			return offset, f.writeThrough(ctx, s)
 		}
 		c.cutIfLong(s)
-		if t := c.ties[f]; w.More && t.bytes < MaxWholeWrite {
-			return offset, nil
-		}
 	}
-	c.endTie(f)
 	return offset, err
 }
 
@@ -215,6 +219,7 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	if err == nil && (mayShorten || size > f.inode.size()) {
 		was, ch := f.inode.size(), c.change(s, f)
 		ch.Truncate(size)
+		ch.noteWriter(ctx)
 		s.spend(f.inode, was)
 		for index := range ch.jobs {
 			if patch := ch.Patches[index]; patch == nil || !patch.Sent {
@@ -230,16 +235,37 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	return err
 }
 
-func (c *Client) extendTie(f *File, caller, offset uint64, length int) {
-	t := c.ties[f]
+// resumeTie looks whether a request continues the handle's last one.
+func (c *Client) resumeTie(f *File, w *Write) {
+	switch t := c.ties[f]; {
+	case t == nil:
+	case w.Append || t.next == uint64(w.Offset):
+		t.busy = true
+	default:
+		c.endTie(f)
+	}
+}
+
+func (c *Client) extendTie(f *File, w *Write, offset uint64) {
+	t, patience := c.ties[f], cmp.Or(w.Patience, tieFor)
 	if t == nil {
-		t = &tie{caller: caller}
-		t.timer = time.AfterFunc(tieFor, func() { c.expireTie(f, t) })
+		t = &tie{}
+		t.timer = time.AfterFunc(patience, func() { c.expireTie(f, t) })
 		c.ties[f] = t
 		c.tied.Add(1)
+	} else if patience < t.patience {
+		t.timer.Reset(patience)
 	}
-	t.next, t.bytes = offset+uint64(length), t.bytes+length
-	t.due, t.busy = time.Now().Add(tieFor), false
+	t.caller, t.next, t.bytes = w.Caller, offset+uint64(len(w.Data)), t.bytes+len(w.Data)
+	t.patience, t.due, t.busy = patience, time.Now().Add(patience), false
+}
+
+// settleTie ends the handle's tie after a request, unless another may follow.
+func (c *Client) settleTie(f *File, w *Write, failure error) {
+	t := c.ties[f]
+	if t != nil && (failure != nil || !w.More || len(w.Data) == 0 || t.bytes >= MaxWholeWrite) {
+		c.endTie(f)
+	}
 }
 
 // expireTie takes Client.mu.

@@ -72,6 +72,9 @@ func (t *table) tell(n *node, attr client.Attr, now time.Time, out *fuse.Attr) t
 		n.unsureUntil = now.Add(client.MaxAge)
 	}
 	n.attr = *out
+	if !n.pages.vet(attr, out) {
+		return 0
+	}
 	return max(tickSlack, attr.Expires.Sub(now)) - tickSlack
 }
 
@@ -116,10 +119,17 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		out.Nlink = 0
 		return fuse.OK
 	}
-	if err == nil {
-		f.table.answer(r.node, attr, out)
+	if err != nil {
+		return r.status(err)
 	}
-	return r.status(err)
+	if !attr.IsDir() && f.table.isOpen(r.node) {
+		f.refreshPages(r.node, attr)
+	}
+	f.table.answer(r.node, attr, out)
+	if in.Flags()&fuse.FUSE_GETATTR_FH == 0 { // The kernel names a handle when it asks for its own use.
+		r.revealMtime(attr, out)
+	}
+	return fuse.OK
 }
 
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -145,11 +155,10 @@ func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
 	if err != nil {
 		return attr, err
 	}
-	// Before a fallocate, the kernel asks for this by asking for nothing.
-	if (in.Valid == 0 || in.Valid&fuse.FATTR_KILL_SUIDGID != 0) && change.Mode == nil {
-		if change.Mode, err = r.modeWithoutPrivileges(); err != nil {
-			return attr, err
-		}
+	// Before a fallocate or a cached write, the kernel asks for this by asking for nothing.
+	onlyDrop := in.Valid&^fuse.FATTR_FH == 0
+	if onlyDrop || in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
+		r.dropPrivileges()
 	}
 	if file := r.files.get(handle); byHandle && file != nil && change.Size != nil {
 		r.table.wrote(r.node, 0)
@@ -158,7 +167,7 @@ func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
 		}
 		change.Size = nil
 	}
-	if change == (client.AttrChange{}) && !r.node.id.ReadOnly() {
+	if change == (client.AttrChange{}) && !onlyDrop && !r.node.id.ReadOnly() {
 		return r.client.Stat(r.ctx, client.Ref{Node: r.node.id}, client.Recent)
 	}
 	return r.client.SetAttr(r.ctx, r.node.id, change)
@@ -195,38 +204,6 @@ func attrChange(in *fuse.SetAttrIn) (change client.AttrChange) {
 		change.Mtime = joinTime(mtime)
 	}
 	return change
-}
-
-// privileges returns the bits that a write or a chown clears. Setgid grants
-// nothing unless the group may execute.
-func privileges(mode uint32) uint32 {
-	if mode&syscall.S_IXGRP != 0 {
-		return mode & (syscall.S_ISUID | syscall.S_ISGID)
-	}
-	return mode & syscall.S_ISUID
-}
-
-// modeWithoutPrivileges returns nil if the node has none to lose.
-func (r *request) modeWithoutPrivileges() (*uint32, error) {
-	if privileges(r.table.lastAttr(r.node).Mode) == 0 {
-		return nil, nil
-	}
-	attr, err := r.client.Stat(r.ctx, client.Ref{Node: r.node.id}, client.Latest)
-	return new(attr.Mode & 0o7777 &^ privileges(attr.Mode)), err
-}
-
-// dropPrivileges clears setuid and setgid before an ordinary user changes a file.
-func (r *request) dropPrivileges() error {
-	mode, err := r.modeWithoutPrivileges()
-	if mode == nil || err != nil {
-		return err
-	}
-	attr, err := r.client.SetAttr(r.ctx, r.node.id, client.AttrChange{Mode: mode})
-	if err == nil {
-		r.table.answer(r.node, attr, &fuse.AttrOut{})
-		r.forgetAttr(r.node)
-	}
-	return err
 }
 
 func (f *fileSystem) StatFs(interrupt <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {

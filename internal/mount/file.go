@@ -9,28 +9,23 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
-const (
-	// openFlags are those that the client heeds.
-	openFlags = syscall.O_ACCMODE | syscall.O_TRUNC
-	// The kernel cuts a direct write() after so many pages of the caller's memory
-	// that the piece is longer than this, and does not say whether it did.
-	wholeWrite = device.MaxRequest - 4096
-)
+// openFlags are those that the client heeds.
+const openFlags = syscall.O_ACCMODE | syscall.O_TRUNC
 
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	r.arrive(place{})
+	r.dropPrivilegesAtOpen(in.Mode)
 	var file *client.File
 	err := r.againIfGone(r.checked(func() (err error) {
 		file, err = r.open(int(in.Flags) & openFlags)
 		return err
 	}, r.node))
 	if err == nil {
-		err = r.opened(file, in.Flags, in.Mode, out)
+		err = r.opened(file, in.Flags, out)
 	}
 	return r.finish(err)
 }
@@ -68,30 +63,15 @@ func readsOldContents(flags int) bool {
 }
 
 // opened hands a file to the kernel.
-func (r *request) opened(file *client.File, flags, fuseFlags uint32, out *fuse.OpenOut) error {
+func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) error {
 	attr, err := file.Stat(r.ctx, client.Recent)
-	if err == nil {
-		if readsOldContents(int(flags)) {
-			r.refresh(r.node, attr)
-		} else {
-			// A purge would write out mapped pages that a truncation must discard.
-			r.refreshAttr(r.node, attr)
-			r.table.wrote(r.node, 0)
-		}
-		if fuseFlags&fuse.OPEN_KILL_SUIDGID != 0 && !file.Created() {
-			err = r.dropPrivileges()
-		}
-	}
 	if err != nil {
 		_ = file.Close(r.fileSystem.ctx) // The first error is the one to tell.
 		return err
 	}
 	r.table.countOpens(r.node, 1)
-	out.Fh, out.OpenFlags = r.files.add(file), fuse.FOPEN_KEEP_CACHE
-	if flags&syscall.O_ACCMODE != syscall.O_RDONLY {
-		// The page cache would cut writes up at its own boundaries.
-		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
-	}
+	out.Fh = r.files.add(file)
+	out.OpenFlags = r.admit(r.node, out.Fh, flags, attr)
 	if r.node.id.ReadOnly() {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
@@ -107,6 +87,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		Check: func(attr client.Attr) error { return mayOpenInstead(in, attr) },
 	}
 	dir := r.node
+	r.dropPrivilegesAtOpen(in.OpenFlags)
 	r.arrive(place{dir, name})
 	var file *client.File
 	err := r.checked(func() (err error) {
@@ -125,7 +106,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 		return r.finish(err)
 	}
 	r.node = f.table.enter(r.walker, dir, name, attr, &out.EntryOut)
-	if err = r.opened(file, in.Flags, in.OpenFlags, &out.OpenOut); err != nil {
+	if err = r.opened(file, in.Flags, &out.OpenOut); err != nil {
 		f.table.forget(r.node.number, 1)
 	}
 	return r.finish(err)
@@ -150,54 +131,16 @@ func mayOpenInstead(in *fuse.CreateIn, attr client.Attr) error {
 	return nil
 }
 
-func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	r := f.begin(interrupt, &in.InHeader)
-	defer r.end()
-	n, err := f.files.get(in.Fh).ReadAt(r.ctx, buffer[:in.Size], int64(in.Offset))
-	if err != nil {
-		return nil, r.status(err)
-	}
-	return fuse.ReadResultData(buffer[:n]), fuse.OK
-}
-
-func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	r := f.start(interrupt, &in.InHeader)
-	defer r.end()
-	r.ctx = relieving{r.ctx, f.kernel}
-	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-		if err := r.dropPrivileges(); err != nil {
-			return 0, r.status(err)
-		}
-	}
-	mapped := in.WriteFlags&fuse.WRITE_CACHE != 0
-	if mapped {
-		f.kernel.Relieve() // The kernel finishes its writeback inside our answer.
-	}
-	// The kernel sends no fsync after a direct write, so any piece may be the last.
-	synchronous := !mapped && in.Flags&syscall.O_DSYNC != 0
-	file := f.files.get(in.Fh)
-	_, err := file.Write(r.ctx, client.Write{
-		Data:   data,
-		Offset: int64(in.Offset),
-		Append: !mapped && in.Flags&syscall.O_APPEND != 0, // The kernel's idea of the end may be old.
-		More:   !mapped && !synchronous && len(data) > wholeWrite && !r.thread.EndsWrite(in.Offset, len(data)),
-		Caller: uint64(r.thread),
-	})
-	if err == nil && synchronous {
-		err = file.Sync(r.ctx)
-	}
-	if err != nil {
-		return 0, r.status(err)
-	}
-	f.table.wrote(r.node, in.Offset+uint64(len(data)))
-	return uint32(len(data)), fuse.OK
-}
-
 // Flush is close(2), which does not wait for Release.
 func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	file := f.files.get(in.Fh)
+	// This only saves time: a thread that is in close(2) is in no write(). The kernel
+	// gives 0 for all callers outside the mount's pid namespace.
+	if in.Pid != 0 {
+		f.client.Returned(uint64(in.Pid))
+	}
 	err := file.Flush(r.ctx)
 	if file.Created() {
 		f.saved.Store(new(time.Now()))
@@ -217,6 +160,7 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	n := f.table.node(in.NodeId)
 	f.table.countOpens(n, -1)
+	n.pages.release(in.Fh)
 	if err := f.files.take(in.Fh).Close(f.ctx); err != nil && f.ctx.Err() == nil {
 		f.log.Warn("releasing a file", "inode", n.id.Ino, "error", err)
 	}
@@ -231,6 +175,9 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 	}
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	if in.Uid != 0 { // The kernel has no flag for this.
+		r.dropPrivileges()
+	}
 	err := f.files.get(in.Fh).Extend(r.ctx, in.Offset+in.Length)
 	if err == nil {
 		f.table.wrote(r.node, in.Offset+in.Length)

@@ -125,7 +125,7 @@ func (t *table) pickIdle() (idle, stubborn []*node) {
 }
 
 func (n *node) worth() time.Time {
-	if n.pages.used || n.picked {
+	if n.pages != nil || n.picked {
 		return n.used.Add(pagesWorth)
 	}
 	return n.used

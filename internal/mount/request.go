@@ -33,17 +33,10 @@ type request struct {
 	round  uint64 // Of the horizon.
 }
 
-// begin starts any request but a write, which tells that the caller's last
-// write() is over.
-func (f *fileSystem) begin(interrupt <-chan struct{}, header *fuse.InHeader) request {
-	f.client.Returned(uint64(header.Pid))
-	return f.start(interrupt, header)
-}
-
-// start gives the request a context that ends only if the caller is killed. The
+// begin gives the request a context that ends only if the caller is killed. The
 // kernel reports every signal, but programs expect no EINTR from a file system,
 // and Go's get signals all the time.
-func (f *fileSystem) start(interrupt <-chan struct{}, header *fuse.InHeader) request {
+func (f *fileSystem) begin(interrupt <-chan struct{}, header *fuse.InHeader) request {
 	ctx, cancel := context.WithCancel(f.ctx)
 	if header.Opcode == opRmdir { // It may delete a snapshot, which is recorded.
 		ctx = client.AsUser(ctx, header.Uid)

@@ -46,7 +46,7 @@ type node struct {
 	// Until then the kernel may believe earlier attributes, since it drops the
 	// second of two answers that cross.
 	unsureUntil time.Time
-	pages       pages
+	pages       *pages    // Set for good when a file is first opened.
 	used        time.Time // When it was last looked up, or picked (prune.go).
 	picked      bool
 }

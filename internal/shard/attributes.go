@@ -10,6 +10,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -41,6 +42,7 @@ func (u *update) setAttr(op *pb.SetAttr, time int64) (*pb.Outcome, error) {
 		return nil, syscall.EINVAL
 	}
 	return u.amend(op.Ino, time, func(inode *pb.Inode) {
+		inode.Mode = wire.ModeAfter(op.Drop, inode.Mode, inode.Gid)
 		if op.Mode != nil {
 			inode.Mode = inode.Mode&syscall.S_IFMT | *op.Mode&0o7777
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/shard/namespace"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -201,6 +202,7 @@ func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) 
 		}
 	}
 	file.Size, file.Mtime, file.Ctime = change.Size, change.Mtime, time
+	file.Mode = wire.ModeAfter(change.Drop, file.Mode, file.Gid)
 	file.Generation++
 	if slices.Contains(all.Releases, file.Ino) {
 		u.endLease(file, all)

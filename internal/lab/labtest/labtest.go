@@ -53,8 +53,12 @@ func Race() bool {
 }
 
 // Binary returns the path of the realmfs program, built once from this tree.
+// REALMFS_TEST_BINARY names one to use instead, where building is not possible.
 func Binary(t testing.TB) string {
 	t.Helper()
+	if path := os.Getenv("REALMFS_TEST_BINARY"); path != "" {
+		return path
+	}
 	if binDir == "" {
 		t.Fatal("this package's TestMain must call labtest.Main")
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// MaxRequest is the most that the kernel reads or writes in one request.
+	// MaxRequest is the most that the kernel reads in one request.
 	MaxRequest = minBuffer << (classes - 1)
 	minBuffer  = 4 << 10
 	classes    = 9

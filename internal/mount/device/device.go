@@ -32,6 +32,7 @@ const (
 	opRelease     = 18
 	opGetXattr    = 22
 	opListXattr   = 23
+	opInit        = 26
 	opReadDir     = 28
 	opReleaseDir  = 29
 	opIoctl       = 39
@@ -51,6 +52,9 @@ type Device struct {
 	conn     syscall.RawConn
 	protocol *fuse.ProtocolServer
 	log      *slog.Logger
+	dismiss  func() // It ends the guard.
+
+	mapsDirect atomic.Bool
 
 	workers sync.WaitGroup
 	spare   atomic.Int32
@@ -63,7 +67,7 @@ type Device struct {
 // Mount mounts a file system, whose requests wait until Serve is called. Of the
 // options for mounting, it heeds FsName, Name and Options.
 func Mount(dir string, fs fuse.RawFileSystem, options fuse.MountOptions, log *slog.Logger) (*Device, error) {
-	options.MaxWrite = MaxRequest
+	options.MaxWrite = MaxWrite
 	fd, err := attach(dir, options)
 	if err != nil {
 		return nil, err
@@ -77,6 +81,10 @@ func Mount(dir string, fs fuse.RawFileSystem, options fuse.MountOptions, log *sl
 		turn: make(chan *buffer), ended: make(chan error),
 	}
 	d.conn, _ = d.file.SyscallConn() // Fails only on nil.
+	if d.dismiss, err = guard(dir); err != nil {
+		log.Warn("this mount has no guard, so if it is killed its callers may need umount -f", "cause", err)
+		d.dismiss = func() {}
+	}
 	return d, nil
 }
 
@@ -88,6 +96,7 @@ func (d *Device) Serve(abandon func()) error {
 	abandon()
 	close(d.turn)
 	d.workers.Wait()
+	d.dismiss()
 	// The poller knows of no other error here than the end of the connection.
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != unix.ENODEV {
 		return errors.Join(fmt.Errorf("reading /dev/fuse: %w", err), d.file.Close())
@@ -185,6 +194,8 @@ func (d *Device) answer(request []byte) {
 		size = copy(answer.bytes, bytesOf(&fuse.OutHeader{Length: uint32(outHeaderSize), Status: -int32(status), Unique: header.Unique}))
 	} else if size == 0 {
 		return
+	} else if header.Opcode == opInit {
+		d.negotiate(request, answer.bytes)
 	}
 	// At the answer to a release, the kernel may drop the inode, and wait for its pages.
 	errno := d.write(answer.bytes[:size], header.Opcode == opRelease || header.Opcode == opReleaseDir)

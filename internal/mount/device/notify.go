@@ -14,9 +14,11 @@ func (d *Device) ForgetAttr(node uint64) {
 	d.notify(fuse.NOTIFY_INVAL_INODE, bytesOf(&fuse.NotifyInvalInodeOut{Ino: node, Off: -1}))
 }
 
-// ForgetPages is ForgetAttr that also empties the page cache. It may wait for requests.
-func (d *Device) ForgetPages(node uint64) {
-	d.notify(fuse.NOTIFY_INVAL_INODE, bytesOf(&fuse.NotifyInvalInodeOut{Ino: node}))
+// ForgetPages is ForgetAttr that also drops the cached pages of a range of bytes, which
+// has no end if its length is 0. It waits for the requests that have those pages locked,
+// and for the writeback of those that are dirty.
+func (d *Device) ForgetPages(node uint64, offset, length int64) {
+	d.notify(fuse.NOTIFY_INVAL_INODE, bytesOf(&fuse.NotifyInvalInodeOut{Ino: node, Off: offset, Length: length}))
 }
 
 // EntryNotify takes a name away. It waits for the directory's lock.

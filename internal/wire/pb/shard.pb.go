@@ -69,7 +69,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{29, 0}
+	return file_shard_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type JudgeReply_Verdict int32
@@ -118,7 +118,7 @@ func (x JudgeReply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JudgeReply_Verdict.Descriptor instead.
 func (JudgeReply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{32, 0}
+	return file_shard_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // Header opens every request to a shard. The shard catches up with `position`,
@@ -1847,6 +1847,7 @@ type FileChange struct {
 	Objects       []*Staged              `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"` // then put these in the map,
 	Size          uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`      // then set the size.
 	Mtime         int64                  `protobuf:"varint,6,opt,name=mtime,proto3" json:"mtime,omitempty"`
+	Drop          *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1923,6 +1924,59 @@ func (x *FileChange) GetMtime() int64 {
 	return 0
 }
 
+func (x *FileChange) GetDrop() *DropPrivileges {
+	if x != nil {
+		return x.Drop
+	}
+	return nil
+}
+
+// DropPrivileges clears setuid, and clears setgid if the file's group may execute
+// it, or if any of these groups of the writers is not the file's.
+type DropPrivileges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Groups        []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropPrivileges) Reset() {
+	*x = DropPrivileges{}
+	mi := &file_shard_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropPrivileges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropPrivileges) ProtoMessage() {}
+
+func (x *DropPrivileges) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropPrivileges.ProtoReflect.Descriptor instead.
+func (*DropPrivileges) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *DropPrivileges) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 type Staged struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Object        *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
@@ -1933,7 +1987,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +1999,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2012,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Staged) GetObject() *Object {
@@ -1992,7 +2046,7 @@ type Make struct {
 
 func (x *Make) Reset() {
 	*x = Make{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2058,7 @@ func (x *Make) String() string {
 func (*Make) ProtoMessage() {}
 
 func (x *Make) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2071,7 @@ func (x *Make) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Make.ProtoReflect.Descriptor instead.
 func (*Make) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Make) GetPlace() *Place {
@@ -2079,7 +2133,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2145,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2158,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Link) GetIno() uint64 {
@@ -2131,7 +2185,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2197,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2210,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Remove) GetPlace() *Place {
@@ -2185,7 +2239,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2251,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2264,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26}
+	return file_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Rename) GetFrom() *Place {
@@ -2250,13 +2304,14 @@ type SetAttr struct {
 	Gid           *uint32                `protobuf:"varint,4,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
 	Atime         *int64                 `protobuf:"varint,5,opt,name=atime,proto3,oneof" json:"atime,omitempty"`
 	Mtime         *int64                 `protobuf:"varint,6,opt,name=mtime,proto3,oneof" json:"mtime,omitempty"`
+	Drop          *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"` // It comes before the rest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2323,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2336,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{27}
+	return file_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetAttr) GetIno() uint64 {
@@ -2326,6 +2381,13 @@ func (x *SetAttr) GetMtime() int64 {
 	return 0
 }
 
+func (x *SetAttr) GetDrop() *DropPrivileges {
+	if x != nil {
+		return x.Drop
+	}
+	return nil
+}
+
 type SetXattr struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
@@ -2339,7 +2401,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2413,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2426,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{28}
+	return file_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetXattr) GetIno() uint64 {
@@ -2418,7 +2480,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2492,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2505,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{29}
+	return file_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -2507,7 +2569,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2581,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2594,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{30}
+	return file_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetLock) GetIno() uint64 {
@@ -2567,7 +2629,7 @@ type JudgeRequest struct {
 
 func (x *JudgeRequest) Reset() {
 	*x = JudgeRequest{}
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2641,7 @@ func (x *JudgeRequest) String() string {
 func (*JudgeRequest) ProtoMessage() {}
 
 func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2654,7 @@ func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeRequest.ProtoReflect.Descriptor instead.
 func (*JudgeRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{31}
+	return file_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *JudgeRequest) GetHeader() *Header {
@@ -2619,7 +2681,7 @@ type JudgeReply struct {
 
 func (x *JudgeReply) Reset() {
 	*x = JudgeReply{}
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2693,7 @@ func (x *JudgeReply) String() string {
 func (*JudgeReply) ProtoMessage() {}
 
 func (x *JudgeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2706,7 @@ func (x *JudgeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeReply.ProtoReflect.Descriptor instead.
 func (*JudgeReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{32}
+	return file_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *JudgeReply) GetPosition() uint64 {
@@ -2676,7 +2738,7 @@ type NamedRequest struct {
 
 func (x *NamedRequest) Reset() {
 	*x = NamedRequest{}
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2750,7 @@ func (x *NamedRequest) String() string {
 func (*NamedRequest) ProtoMessage() {}
 
 func (x *NamedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2763,7 @@ func (x *NamedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedRequest.ProtoReflect.Descriptor instead.
 func (*NamedRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{33}
+	return file_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NamedRequest) GetHeader() *Header {
@@ -2736,7 +2798,7 @@ type NamedReply struct {
 
 func (x *NamedReply) Reset() {
 	*x = NamedReply{}
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2810,7 @@ func (x *NamedReply) String() string {
 func (*NamedReply) ProtoMessage() {}
 
 func (x *NamedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2823,7 @@ func (x *NamedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedReply.ProtoReflect.Descriptor instead.
 func (*NamedReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{34}
+	return file_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NamedReply) GetPosition() uint64 {
@@ -2794,7 +2856,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2868,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2881,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{35}
+	return file_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardStatusRequest) GetHeader() *Header {
@@ -2852,7 +2914,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2926,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +2939,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{36}
+	return file_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardStatus) GetPosition() uint64 {
@@ -2968,7 +3030,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3042,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3055,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{37}
+	return file_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AuditRequest) GetHeader() *Header {
@@ -3014,7 +3076,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3088,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3101,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{38}
+	return file_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AuditReply) GetPosition() uint64 {
@@ -3073,7 +3135,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[39]
+	mi := &file_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3085,7 +3147,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[39]
+	mi := &file_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3187,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3199,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3240,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3252,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3265,7 @@ func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged_Holder.ProtoReflect.Descriptor instead.
 func (*Staged_Holder) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22, 0}
+	return file_shard_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *Staged_Holder) GetStore() uint32 {
@@ -3370,7 +3432,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18F \x03(\x04R\n" +
 	"unfinished\x12\x12\n" +
-	"\x04mark\x18G \x01(\x04R\x04mark\"\xa6\x01\n" +
+	"\x04mark\x18G \x01(\x04R\x04mark\"\xd3\x01\n" +
 	"\n" +
 	"FileChange\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
@@ -3378,8 +3440,11 @@ const file_shard_proto_rawDesc = "" +
 	"\x03cut\x18\x03 \x01(\x04H\x00R\x03cut\x88\x01\x01\x12)\n" +
 	"\aobjects\x18\x04 \x03(\v2\x0f.realmfs.StagedR\aobjects\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12\x14\n" +
-	"\x05mtime\x18\x06 \x01(\x03R\x05mtimeB\x06\n" +
-	"\x04_cut\"\xbf\x01\n" +
+	"\x05mtime\x18\x06 \x01(\x03R\x05mtime\x12+\n" +
+	"\x04drop\x18n \x01(\v2\x17.realmfs.DropPrivilegesR\x04dropB\x06\n" +
+	"\x04_cut\"(\n" +
+	"\x0eDropPrivileges\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xbf\x01\n" +
 	"\x06Staged\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.realmfs.ObjectR\x06object\x120\n" +
 	"\aholders\x18\x02 \x03(\v2\x16.realmfs.Staged.HolderR\aholders\x1aZ\n" +
@@ -3406,14 +3471,15 @@ const file_shard_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x02to\x12\x1d\n" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x12\x1a\n" +
-	"\bexchange\x18\x04 \x01(\bR\bexchange\"\xc5\x01\n" +
+	"\bexchange\x18\x04 \x01(\bR\bexchange\"\xf2\x01\n" +
 	"\aSetAttr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x17\n" +
 	"\x04mode\x18\x02 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
 	"\x03uid\x18\x03 \x01(\rH\x01R\x03uid\x88\x01\x01\x12\x15\n" +
 	"\x03gid\x18\x04 \x01(\rH\x02R\x03gid\x88\x01\x01\x12\x19\n" +
 	"\x05atime\x18\x05 \x01(\x03H\x03R\x05atime\x88\x01\x01\x12\x19\n" +
-	"\x05mtime\x18\x06 \x01(\x03H\x04R\x05mtime\x88\x01\x01B\a\n" +
+	"\x05mtime\x18\x06 \x01(\x03H\x04R\x05mtime\x88\x01\x01\x12+\n" +
+	"\x04drop\x18n \x01(\v2\x17.realmfs.DropPrivilegesR\x04dropB\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\b\n" +
@@ -3503,7 +3569,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                 // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),        // 1: realmfs.JudgeReply.Verdict
@@ -3529,109 +3595,112 @@ var file_shard_proto_goTypes = []any{
 	(*Outcome)(nil),                // 21: realmfs.Outcome
 	(*Changes)(nil),                // 22: realmfs.Changes
 	(*FileChange)(nil),             // 23: realmfs.FileChange
-	(*Staged)(nil),                 // 24: realmfs.Staged
-	(*Make)(nil),                   // 25: realmfs.Make
-	(*Link)(nil),                   // 26: realmfs.Link
-	(*Remove)(nil),                 // 27: realmfs.Remove
-	(*Rename)(nil),                 // 28: realmfs.Rename
-	(*SetAttr)(nil),                // 29: realmfs.SetAttr
-	(*SetXattr)(nil),               // 30: realmfs.SetXattr
-	(*Lock)(nil),                   // 31: realmfs.Lock
-	(*SetLock)(nil),                // 32: realmfs.SetLock
-	(*JudgeRequest)(nil),           // 33: realmfs.JudgeRequest
-	(*JudgeReply)(nil),             // 34: realmfs.JudgeReply
-	(*NamedRequest)(nil),           // 35: realmfs.NamedRequest
-	(*NamedReply)(nil),             // 36: realmfs.NamedReply
-	(*ShardStatusRequest)(nil),     // 37: realmfs.ShardStatusRequest
-	(*ShardStatus)(nil),            // 38: realmfs.ShardStatus
-	(*AuditRequest)(nil),           // 39: realmfs.AuditRequest
-	(*AuditReply)(nil),             // 40: realmfs.AuditReply
-	(*AttendReply_NewContext)(nil), // 41: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),     // 42: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),          // 43: realmfs.Staged.Holder
-	(*Place)(nil),                  // 44: realmfs.Place
-	(*Entry)(nil),                  // 45: realmfs.Entry
-	(*Inode)(nil),                  // 46: realmfs.Inode
-	(*Object)(nil),                 // 47: realmfs.Object
-	(*Edge)(nil),                   // 48: realmfs.Edge
-	(*Holder)(nil),                 // 49: realmfs.Holder
-	(*Snapshot)(nil),               // 50: realmfs.Snapshot
-	(*Context)(nil),                // 51: realmfs.Context
-	(*Quota)(nil),                  // 52: realmfs.Quota
-	(*Xattr)(nil),                  // 53: realmfs.Xattr
-	(*Version)(nil),                // 54: realmfs.Version
+	(*DropPrivileges)(nil),         // 24: realmfs.DropPrivileges
+	(*Staged)(nil),                 // 25: realmfs.Staged
+	(*Make)(nil),                   // 26: realmfs.Make
+	(*Link)(nil),                   // 27: realmfs.Link
+	(*Remove)(nil),                 // 28: realmfs.Remove
+	(*Rename)(nil),                 // 29: realmfs.Rename
+	(*SetAttr)(nil),                // 30: realmfs.SetAttr
+	(*SetXattr)(nil),               // 31: realmfs.SetXattr
+	(*Lock)(nil),                   // 32: realmfs.Lock
+	(*SetLock)(nil),                // 33: realmfs.SetLock
+	(*JudgeRequest)(nil),           // 34: realmfs.JudgeRequest
+	(*JudgeReply)(nil),             // 35: realmfs.JudgeReply
+	(*NamedRequest)(nil),           // 36: realmfs.NamedRequest
+	(*NamedReply)(nil),             // 37: realmfs.NamedReply
+	(*ShardStatusRequest)(nil),     // 38: realmfs.ShardStatusRequest
+	(*ShardStatus)(nil),            // 39: realmfs.ShardStatus
+	(*AuditRequest)(nil),           // 40: realmfs.AuditRequest
+	(*AuditReply)(nil),             // 41: realmfs.AuditReply
+	(*AttendReply_NewContext)(nil), // 42: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),     // 43: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),          // 44: realmfs.Staged.Holder
+	(*Place)(nil),                  // 45: realmfs.Place
+	(*Entry)(nil),                  // 46: realmfs.Entry
+	(*Inode)(nil),                  // 47: realmfs.Inode
+	(*Object)(nil),                 // 48: realmfs.Object
+	(*Edge)(nil),                   // 49: realmfs.Edge
+	(*Holder)(nil),                 // 50: realmfs.Holder
+	(*Snapshot)(nil),               // 51: realmfs.Snapshot
+	(*Context)(nil),                // 52: realmfs.Context
+	(*Quota)(nil),                  // 53: realmfs.Quota
+	(*Xattr)(nil),                  // 54: realmfs.Xattr
+	(*Version)(nil),                // 55: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	2,  // 0: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	44, // 1: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	45, // 2: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	46, // 3: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	47, // 4: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	45, // 1: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	46, // 2: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	47, // 3: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	48, // 4: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	2,  // 5: realmfs.StatRequest.header:type_name -> realmfs.Header
-	48, // 6: realmfs.StatRequest.trail:type_name -> realmfs.Edge
-	46, // 7: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	47, // 8: realmfs.StatReply.objects:type_name -> realmfs.Object
+	49, // 6: realmfs.StatRequest.trail:type_name -> realmfs.Edge
+	47, // 7: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	48, // 8: realmfs.StatReply.objects:type_name -> realmfs.Object
 	2,  // 9: realmfs.ListRequest.header:type_name -> realmfs.Header
-	48, // 10: realmfs.ListRequest.trail:type_name -> realmfs.Edge
-	45, // 11: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	46, // 12: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	46, // 13: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	49, // 10: realmfs.ListRequest.trail:type_name -> realmfs.Edge
+	46, // 11: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	47, // 12: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	47, // 13: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	2,  // 14: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	48, // 15: realmfs.SnapshotsRequest.trail:type_name -> realmfs.Edge
-	49, // 16: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	50, // 17: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	49, // 15: realmfs.SnapshotsRequest.trail:type_name -> realmfs.Edge
+	50, // 16: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	51, // 17: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,  // 18: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	46, // 19: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	47, // 20: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	51, // 21: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	52, // 22: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	47, // 19: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	48, // 20: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	52, // 21: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	53, // 22: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
 	2,  // 23: realmfs.AttendRequest.header:type_name -> realmfs.Header
 	2,  // 24: realmfs.FinishedRequest.header:type_name -> realmfs.Header
 	15, // 25: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
-	41, // 26: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	42, // 26: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
 	2,  // 27: realmfs.CommitRequest.header:type_name -> realmfs.Header
 	20, // 28: realmfs.CommitRequest.steps:type_name -> realmfs.Step
 	21, // 29: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	42, // 30: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	43, // 30: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
 	22, // 31: realmfs.Step.changes:type_name -> realmfs.Changes
-	25, // 32: realmfs.Step.make:type_name -> realmfs.Make
-	26, // 33: realmfs.Step.link:type_name -> realmfs.Link
-	27, // 34: realmfs.Step.remove:type_name -> realmfs.Remove
-	28, // 35: realmfs.Step.rename:type_name -> realmfs.Rename
-	29, // 36: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	30, // 37: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	32, // 38: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	46, // 39: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	51, // 40: realmfs.Outcome.context:type_name -> realmfs.Context
-	31, // 41: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	26, // 32: realmfs.Step.make:type_name -> realmfs.Make
+	27, // 33: realmfs.Step.link:type_name -> realmfs.Link
+	28, // 34: realmfs.Step.remove:type_name -> realmfs.Remove
+	29, // 35: realmfs.Step.rename:type_name -> realmfs.Rename
+	30, // 36: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	31, // 37: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	33, // 38: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	47, // 39: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	52, // 40: realmfs.Outcome.context:type_name -> realmfs.Context
+	32, // 41: realmfs.Outcome.conflict:type_name -> realmfs.Lock
 	23, // 42: realmfs.Changes.files:type_name -> realmfs.FileChange
 	12, // 43: realmfs.Changes.claims:type_name -> realmfs.Claims
-	24, // 44: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	47, // 45: realmfs.Staged.object:type_name -> realmfs.Object
-	43, // 46: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	44, // 47: realmfs.Make.place:type_name -> realmfs.Place
-	44, // 48: realmfs.Link.place:type_name -> realmfs.Place
-	44, // 49: realmfs.Remove.place:type_name -> realmfs.Place
-	44, // 50: realmfs.Rename.from:type_name -> realmfs.Place
-	44, // 51: realmfs.Rename.to:type_name -> realmfs.Place
-	53, // 52: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,  // 53: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	31, // 54: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,  // 55: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	54, // 56: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,  // 57: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	2,  // 58: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	54, // 59: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	54, // 60: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 61: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 62: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	51, // 63: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	52, // 64: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	25, // 44: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	24, // 45: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
+	48, // 46: realmfs.Staged.object:type_name -> realmfs.Object
+	44, // 47: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	45, // 48: realmfs.Make.place:type_name -> realmfs.Place
+	45, // 49: realmfs.Link.place:type_name -> realmfs.Place
+	45, // 50: realmfs.Remove.place:type_name -> realmfs.Place
+	45, // 51: realmfs.Rename.from:type_name -> realmfs.Place
+	45, // 52: realmfs.Rename.to:type_name -> realmfs.Place
+	24, // 53: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
+	54, // 54: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,  // 55: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	32, // 56: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,  // 57: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	55, // 58: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,  // 59: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	2,  // 60: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	55, // 61: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	55, // 62: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	2,  // 63: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 64: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	52, // 65: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	53, // 66: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3651,14 +3720,14 @@ func file_shard_proto_init() {
 		(*Step_SetLock)(nil),
 	}
 	file_shard_proto_msgTypes[21].OneofWrappers = []any{}
-	file_shard_proto_msgTypes[27].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

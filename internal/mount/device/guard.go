@@ -1,0 +1,96 @@
+package device
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// A notification that drops pages waits in the kernel for the requests that have those
+// pages locked, and no signal ends that wait. If the process is killed meanwhile, nobody
+// answers the requests, the waiting thread keeps the device open, and so the kernel never
+// ends the connection: the callers would hang for ever. The guard is a small process that
+// aborts the connection when this one begins to die.
+//
+// It is a shell because that is always there and takes little memory. The kernel sends it
+// SIGHUP when the thread that started it ends. Descriptor 3 is the connection's abort file.
+const guardScript = `trap 'echo 1 >&3; exit' HUP; trap '' INT TERM; echo; read line`
+
+// guard starts the guard of a new mount, and returns a function that ends it.
+func guard(dir string) (dismiss func(), err error) {
+	abort, err := openAbort(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer abort.Close()
+	command := exec.Command("/bin/sh", "-c", guardScript)
+	command.Dir, command.Env, command.ExtraFiles = "/", []string{}, []*os.File{abort}
+	// In a session of its own, it is spared a signal to the mount's process group.
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGHUP, Setsid: true}
+	input, err := command.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	output, err := command.StdoutPipe()
+	if err != nil {
+		return nil, errors.Join(err, input.Close())
+	}
+	started, ended := make(chan error), make(chan struct{})
+	go func() {
+		defer close(ended)
+		runtime.LockOSThread() // The thread must last for as long as the guard does.
+		defer runtime.UnlockOSThread()
+		started <- command.Start()
+		_ = command.Wait() // The shell's status says nothing.
+	}()
+	dismiss = func() {
+		_ = input.Close() // Wait may have closed it.
+		<-ended
+	}
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	if _, err := output.Read(make([]byte, 1)); err != nil {
+		dismiss()
+		return nil, fmt.Errorf("the shell did not start: %w", err)
+	}
+	return dismiss, nil
+}
+
+// openAbort opens the file in fusectl that aborts a mount's connection. Where fusectl is
+// not mounted, root makes an instance of it that appears in no directory.
+func openAbort(dir string) (*os.File, error) {
+	var stat unix.Statx_t
+	// With these arguments the kernel does not ask the mount, which is not serving yet.
+	if err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, 0, &stat); err != nil {
+		return nil, fmt.Errorf("statx: %w", err)
+	}
+	name := fmt.Sprint(stat.Dev_minor, "/abort")
+	file, err := os.OpenFile("/sys/fs/fuse/connections/"+name, os.O_WRONLY, 0)
+	if err == nil || os.Geteuid() != 0 {
+		return file, err
+	}
+	config, err := unix.Fsopen("fusectl", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("opening fusectl: %w", err)
+	}
+	defer unix.Close(config)
+	if err := unix.FsconfigCreate(config); err != nil {
+		return nil, fmt.Errorf("creating fusectl: %w", err)
+	}
+	top, err := unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("mounting fusectl: %w", err)
+	}
+	defer unix.Close(top)
+	fd, err := unix.Openat(top, name, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("opening %s in fusectl: %w", name, err)
+	}
+	return os.NewFile(uintptr(fd), name), nil
+}
