@@ -17,7 +17,7 @@ type daemonFlags struct {
 }
 
 func (f *daemonFlags) register(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.http, "http", "", "serve /metrics, /healthz and /readyz at `[HOST]:PORT`, and /debug/pprof/ to this machine")
+	cmd.Flags().StringVar(&f.http, "http", "", "serve /metrics, /healthz and /readyz at `[HOST]:PORT`, and /debug/pprof/ to root and this user on this machine")
 	f.logFlags.register(cmd)
 }
 

@@ -35,7 +35,10 @@ func newUp() *cobra.Command {
 
 It runs until Ctrl-C, or with --detach until 'realmfs down'. On a directory that
 already has a cluster, it starts the nodes that are not running, on the data that
-they have. The counts given the first time are remembered.`,
+they have. The counts given the first time are remembered.
+
+No other user may be able to change DIR, or the path to it. A new directory in
+/tmp is fine.`,
 		Example: `  realmfs up
   realmfs up --dir /var/tmp/big --metas 5 --stores 20 --detach`,
 		Args: cobra.NoArgs,

@@ -19,7 +19,7 @@ import (
 // them to a folder on the mount's Desk.
 
 const (
-	maxFolders = 64
+	maxFolders = 64 // For each user, so that none can keep another from working.
 	folderLife = time.Minute
 	chunkSize  = 11000 // So much fits, in base 64.
 )
@@ -114,7 +114,7 @@ func (d *Desk) open(key folderKey) (f *folder, offered *Source) {
 	maps.DeleteFunc(d.folders, func(_ folderKey, f *folder) bool { return !f.expires.IsZero() && time.Now().After(f.expires) })
 	if earlier := d.folders[key]; earlier != nil && !earlier.expires.IsZero() {
 		offered = earlier.source
-	} else if earlier != nil || len(d.folders) >= maxFolders {
+	} else if earlier != nil || d.foldersOf(key.uid) >= maxFolders {
 		return nil, nil
 	}
 	if d.folders == nil {
@@ -122,6 +122,16 @@ func (d *Desk) open(key folderKey) (f *folder, offered *Source) {
 	}
 	d.folders[key] = &folder{}
 	return d.folders[key], offered
+}
+
+// foldersOf needs mu held.
+func (d *Desk) foldersOf(uid uint32) (count int) {
+	for key := range d.folders {
+		if key.uid == uid {
+			count++
+		}
+	}
+	return count
 }
 
 func (d *Desk) read(key folderKey, in message, out *message) error {

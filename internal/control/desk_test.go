@@ -85,6 +85,9 @@ func TestDeskIsBounded(t *testing.T) {
 			t.Fatalf("offer %d gave %v", token, err)
 		}
 	}
+	if _, err := visitor(2).send(&desk, message{Operation: opDiff}); err != nil {
+		t.Errorf("another user's diff gave %v", err)
+	}
 }
 
 func FuzzDeskAnswersOrGivesAnErrno(f *testing.F) {

@@ -137,6 +137,9 @@ func Prepare(options Options) (*Cluster, error) {
 			c, err = Open(options.Dir)
 		}
 	}
+	if err == nil {
+		err = checkPrivate(options.Dir, false)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -183,7 +186,7 @@ func create(o Options) error {
 			return err
 		}
 	}
-	if err := os.MkdirAll(o.Dir, 0o755); err != nil {
+	if err := checkPrivate(o.Dir, true); err != nil {
 		return err
 	}
 	dir, err := resolve(o.Dir)

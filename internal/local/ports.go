@@ -41,7 +41,15 @@ func claimPorts(count int, owner string, save func(first int) error) error {
 			return err
 		}
 	}
-	unlock, err := lockDir(claims)
+	// All users share the directory, and one of them may own it. So it is opened once, not
+	// through a link, and then reached only by its descriptor.
+	dir, err := os.OpenFile(claims, os.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return fmt.Errorf("choosing ports: %w", err)
+	}
+	defer dir.Close()
+	opened := fmt.Sprint("/proc/self/fd/", dir.Fd())
+	unlock, err := lockDir(opened)
 	if err != nil {
 		return fmt.Errorf("choosing ports: %w", err)
 	}
@@ -54,7 +62,7 @@ search:
 		var links []string
 		for block := range blocks {
 			port := first + block*portBlock
-			link := filepath.Join(claims, strconv.Itoa(port))
+			link := filepath.Join(opened, strconv.Itoa(port))
 			if !vacate(link) || !blockIsFree(port) {
 				continue search
 			}

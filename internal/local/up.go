@@ -63,6 +63,9 @@ func (c *Cluster) Up(ctx context.Context) error {
 }
 
 func (c *Cluster) startMissing(kinds ...Kind) ([]Node, error) {
+	if err := checkPrivate(c.Dir, false); err != nil {
+		return nil, err
+	}
 	unlock, err := lockDir(c.Dir)
 	if err != nil {
 		return nil, err

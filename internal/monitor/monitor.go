@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"net/netip"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -69,21 +68,10 @@ func routes(release string, source Source) http.Handler {
 		}
 		fmt.Fprintln(w, "ready")
 	})
-	mux.HandleFunc("/debug/pprof/", locally(pprof.Index))
-	mux.HandleFunc("/debug/pprof/profile", locally(pprof.Profile))
-	mux.HandleFunc("/debug/pprof/trace", locally(pprof.Trace))
+	mux.HandleFunc("/debug/pprof/", privately(pprof.Index))
+	mux.HandleFunc("/debug/pprof/profile", privately(pprof.Profile))
+	mux.HandleFunc("/debug/pprof/trace", privately(pprof.Trace))
 	return mux
-}
-
-// locally keeps the network from slowing a node with traces.
-func locally(handler http.HandlerFunc) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if peer, err := netip.ParseAddrPort(r.RemoteAddr); err != nil || !peer.Addr().IsLoopback() {
-			http.Error(w, "profiles are served only through the loopback interface", http.StatusForbidden)
-			return
-		}
-		handler(w, r)
-	}
 }
 
 type collector struct {

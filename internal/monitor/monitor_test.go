@@ -22,7 +22,7 @@ func TestAMountThatWaitsForItsCluster(t *testing.T) {
 		{"10.0.0.7:1", "/metrics", http.StatusOK, `realmfs_build_info{version="1.2"} 1`},
 		{"10.0.0.7:1", "/debug/pprof/heap", http.StatusForbidden, "loopback"},
 		{"10.0.0.7:1", "/debug/pprof/trace", http.StatusForbidden, "loopback"},
-		{"[::1]:1", "/debug/pprof/", http.StatusOK, "goroutine"},
+		{"[::1]:1", "/debug/pprof/", http.StatusForbidden, "own user"},
 	} {
 		request, response := httptest.NewRequest(http.MethodGet, c.path, nil), httptest.NewRecorder()
 		request.RemoteAddr = c.from
