@@ -12,6 +12,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/lab/bench"
 	"github.com/realmfs/realmfs/internal/lab/bench/report"
+	"github.com/realmfs/realmfs/internal/lab/flood"
 	"github.com/realmfs/realmfs/internal/local"
 )
 
@@ -67,10 +68,31 @@ Scenarios, which change the defaults shown below (--json shows what was used):
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
 	flags.AddFlagSet(load)
 	cmd.AddCommand(
+		newBenchFlood(),
 		newBenchReport("table", "Compare results in Markdown: a column for each label, with medians and ranges", report.Table),
 		newBenchReport("plot-time", "Draw p99 save over time as SVG, with the snapshots marked (needs --series)", report.PlotTime),
 		newBenchReport("plot-snapshots", "Draw cost against live snapshots as SVG (needs many-snapshots)", report.PlotSnapshots),
 	)
+	return cmd
+}
+
+// newBenchFlood is the hostile process of the scenario "hostile".
+func newBenchFlood() *cobra.Command {
+	var config flood.Config
+	cmd := &cobra.Command{
+		Use: "flood WAY", Short: "Overload a test cluster until the standard input ends", Args: cobra.ExactArgs(1), Hidden: true,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			ctx, cancel := context.WithCancel(cmd.Context())
+			defer cancel()
+			go func() { _, _ = io.Copy(io.Discard, cmd.InOrStdin()); cancel() }()
+			config.Way = args[0]
+			return flood.Run(ctx, config, func() { fmt.Fprintln(cmd.OutOrStdout(), "flooding") })
+		},
+	}
+	registerCredential(cmd, &config.Credential)
+	cmd.Flags().StringSliceVar(&config.Metas, "metas", nil, "meta addresses")
+	cmd.Flags().Uint64Var(&config.Snapshotted, "snapshot", 0, "the `INODE` of the directory to take snapshots of")
+	cmd.Flags().Uint64Var(&config.Filled, "fill", 0, "the `INODE` of the directory to make names in")
 	return cmd
 }
 

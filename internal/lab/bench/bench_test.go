@@ -123,7 +123,7 @@ func tiny(t *testing.T, scenario string) Config {
 }
 
 func TestARightFileSystemPassesEveryScenario(t *testing.T) {
-	needsCluster := regexp.MustCompile("store-|leader-|paused-|floor")
+	needsCluster := regexp.MustCompile("store-|leader-|paused-|floor|hostile")
 	for _, s := range scenarios() {
 		if needsCluster.MatchString(s.name) {
 			continue

@@ -54,6 +54,7 @@ func scenarios() []scenario {
 		{"store-wiped", "the same with a store that loses its disk, beside --count frames, until it is repaired", save, 0, ballasted, storeWiped},
 		{"leader-killed", "the same with the leader of --group killed", save, 0, peak, fault(theLeader, kill)},
 		{"leader-paused", "the same with the leader of --group paused", save, 0, peak, fault(theLeader, pause)},
+		{"hostile", "saves beside each flood from a hostile credential, which is then revoked (needs TLS)", save, 0, func(c *Config) { c.Duration = 15 * time.Second }, hostile},
 		{"soak", "the main job for --count phases: do latency, memory and disk level off?", save, 0, func(c *Config) { c.Count, c.Duration = 10, 3*time.Minute }, soak},
 		{"floor", "what a save's FUSE calls, round trips and fsyncs cost alone, then saves one by one", save, oneSaver, floorDefaults, floor},
 	}
