@@ -36,7 +36,7 @@ type leader struct {
 	term  uint64
 	tasks sync.WaitGroup
 
-	position atomic.Uint64 // The shard has applied at least this.
+	position watermark // The shard has applied at least this.
 	warrants atomic.Pointer[warrant.Key]
 	tries    atomic.Uint64
 	drivers  turns[realm.Session]

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/replica"
@@ -118,17 +116,12 @@ func (l *leader) catchUp(ctx context.Context, position uint64) error {
 	if l.position.Load() >= position {
 		return nil
 	}
-	if !l.await(ctx, func(pebble.Reader) bool { return l.machine.totals.Position >= position }) {
+	ctx, done := l.poll(ctx)
+	defer done()
+	if !l.position.await(ctx, position) {
 		return wire.Unavailable("shard %d has not yet heard of position %d", l.machine.id, position)
 	}
 	return nil
-}
-
-// await waits for the state to satisfy a condition, for one long poll at most.
-func (l *leader) await(ctx context.Context, condition func(pebble.Reader) bool) bool {
-	ctx, done := l.poll(ctx)
-	defer done()
-	return l.group.Await(ctx, condition) == nil
 }
 
 // poll returns a context that ends after a long poll, or with the leadership.

@@ -29,7 +29,7 @@ func Forwards(method uint16) bool { return method == relayMethod || method == Ga
 // ServeRelay makes the router's node pass calls on to the other meta nodes.
 func (r *Router) ServeRelay() {
 	r.Node.handlers[relayMethod] = func(ctx context.Context, call Request) Reply {
-		inner, err := decodeWeighed[pb.Relayed](call, timelineWork+time.Duration(len(call.Message))*relayedByteWork)
+		inner, err := decodeWeighed[pb.Relayed](ctx, call, timelineWork+time.Duration(len(call.Message))*relayedByteWork)
 		if err != nil {
 			return Failed(err)
 		}

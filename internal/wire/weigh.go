@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -59,28 +60,28 @@ type Cost struct {
 
 // Meter is how a Network learns what a call costs beyond its bytes.
 type Meter interface {
-	// Charge fails if the caller's budget has no room for the memory.
-	Charge(Cost) error
+	// Charge may wait until the caller has earned the work. It fails if the caller's
+	// budget has no room for the memory.
+	Charge(context.Context, Cost) error
 }
 
 // charge does nothing on a Network that keeps no budgets.
-func (r Request) charge(cost Cost) error {
+func (r Request) charge(ctx context.Context, cost Cost) error {
 	if r.Meter == nil {
 		return nil
 	}
-	return r.Meter.Charge(cost)
+	return r.Meter.Charge(ctx, cost)
 }
 
 // decodeWeighed decodes a client's request if it is within the limits and the caller's
 // budget. The caller is also charged for the given work.
-func decodeWeighed[M any](call Request, work time.Duration) (*M, error) {
+func decodeWeighed[M any](ctx context.Context, call Request, work time.Duration) (*M, error) {
 	cost := Cost{Work: work}
 	descriptor := any((*M)(nil)).(proto.Message).ProtoReflect().Descriptor()
 	if err := cost.addMessage(descriptor, call.Message, 0); err != nil {
-		_ = call.charge(Cost{Work: cost.Work}) // It fails only for memory.
 		return nil, err
 	}
-	if err := call.charge(cost); err != nil {
+	if err := call.charge(ctx, cost); err != nil {
 		return nil, err
 	}
 	return decode[M](call.Message)

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"testing"
 
@@ -33,7 +34,7 @@ func TestNoEncodingGetsAListPastItsLimit(t *testing.T) {
 		"in merging messages": bytes.Repeat(nested(5, half), 2),
 		"lists within a list": bytes.Repeat(nested(1, bytes.Repeat(nested(4), maxList)), 8),
 	} {
-		if _, err := decodeWeighed[pb.Changes](Request{Message: changes}, 0); !Is(err, pb.Failure_MALFORMED) {
+		if _, err := decodeWeighed[pb.Changes](t.Context(), Request{Message: changes}, 0); !Is(err, pb.Failure_MALFORMED) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -43,7 +44,7 @@ type fullMeter struct{}
 
 var errFull = errors.New("full")
 
-func (fullMeter) Charge(Cost) error { return errFull }
+func (fullMeter) Charge(context.Context, Cost) error { return errFull }
 
 // largestCommit has more objects than our client puts in one.
 func largestCommit(t testing.TB) []byte {
@@ -62,12 +63,12 @@ func largestCommit(t testing.TB) []byte {
 
 func TestALargeCommitIsDecodedOnlyOnceItIsPaidFor(t *testing.T) {
 	call := Request{Message: largestCommit(t)}
-	if _, err := decodeWeighed[pb.CommitRequest](call, 0); err != nil {
+	if _, err := decodeWeighed[pb.CommitRequest](t.Context(), call, 0); err != nil {
 		t.Error(err)
 	}
 	call.Meter = fullMeter{}
 	if allocations := testing.AllocsPerRun(3, func() {
-		if _, err := decodeWeighed[pb.CommitRequest](call, 0); !errors.Is(err, errFull) {
+		if _, err := decodeWeighed[pb.CommitRequest](t.Context(), call, 0); !errors.Is(err, errFull) {
 			t.Errorf("without room, it got %v", err)
 		}
 	}); allocations > 100 {
@@ -79,13 +80,13 @@ func TestALargeCommitIsDecodedOnlyOnceItIsPaidFor(t *testing.T) {
 func FuzzWeighing(f *testing.F) {
 	f.Add(nested(3, nested(2, nested(5, nested(2, []byte{1, 2, 3})))))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = decodeWeighed[pb.CommitRequest](Request{Message: data}, 0)
+		_, _ = decodeWeighed[pb.CommitRequest](t.Context(), Request{Message: data}, 0)
 		request, err := decode[pb.CommitRequest](data)
 		if err != nil || len(data) > 16 {
 			return
 		}
 		encoded, _ := encode(request)
-		if _, err := decodeWeighed[pb.CommitRequest](Request{Message: encoded}, 0); err != nil {
+		if _, err := decodeWeighed[pb.CommitRequest](t.Context(), Request{Message: encoded}, 0); err != nil {
 			t.Error(err)
 		}
 	})

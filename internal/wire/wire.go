@@ -155,7 +155,7 @@ func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byt
 		if err := m.Who.Admit(Caller(ctx)); err != nil {
 			return Failed(err)
 		}
-		request, err := m.decodeRequest(call)
+		request, err := m.decodeRequest(ctx, call)
 		if err != nil {
 			return Failed(err)
 		}
@@ -176,11 +176,11 @@ func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byt
 }
 
 // decodeRequest trusts only the callers who could stop the cluster anyway.
-func (m Method[Q, R]) decodeRequest(call Request) (*Q, error) {
+func (m Method[Q, R]) decodeRequest(ctx context.Context, call Request) (*Q, error) {
 	if m.Who == Servers || m.Who == Administrators {
 		return decode[Q](call.Message)
 	}
-	return decodeWeighed[Q](call, m.Work)
+	return decodeWeighed[Q](ctx, call, m.Work)
 }
 
 // Memo is a kind of message that gets no reply, so its sender never learns of a

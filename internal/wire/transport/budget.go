@@ -71,8 +71,9 @@ const (
 const (
 	// An account earns one second of work in every workShare seconds.
 	workShare = 4
-	// refillTime is how long an empty bucket takes to fill.
-	refillTime = time.Second
+	// refillTime is how long an empty bucket takes to fill. It is short, since a client can
+	// spend a full bucket at once, and the saves behind that burst wait for all of it.
+	refillTime = 200 * time.Millisecond
 	// savingFor is how long a modest client counts as saving after a write or a commit.
 	savingFor = 10 * time.Second
 
@@ -80,9 +81,8 @@ const (
 	frameWork       = 50 * time.Microsecond
 	connectionWork  = time.Millisecond
 	messageByteWork = 20 * time.Nanosecond
-	bulkByteWork    = 2 * time.Nanosecond
-	// failureWork is added for a call that fails. It may have waited for seconds for what
-	// cannot come, and been woken by every commit meanwhile.
+	bulkByteWork    = 4 * time.Nanosecond
+	// failureWork is added for a call that fails, which may have waited for seconds first.
 	failureWork = time.Millisecond
 )
 
@@ -227,18 +227,19 @@ func (a *account) add(p pool, bytes int) {
 	a.held[p] += bytes
 }
 
-// spend takes work from a bucket, and returns how long the account has to wait for it.
-// It needs budget.mu held.
+// spend takes work from a bucket, or gives it back if it is negative. It returns how long the
+// account has to wait until its earlier work is paid for. It needs budget.mu held.
 func (a *account) spend(p pool, work time.Duration, now time.Time) (wait time.Duration) {
 	full := &a.full
 	if p == clientHeartbeats {
 		full = &a.heartbeatsFull
 	}
-	owed := max(full.Sub(now), 0) + work*workShare
-	if p < clientCalls || !a.othersSave(now) {
-		owed = min(owed, refillTime) // Work that was in nobody's way leaves no debt.
+	owed := max(full.Sub(now), 0)
+	if p < clientCalls || !a.othersSave(now) { // Work that is in nobody's way leaves no debt.
+		*full = now.Add(min(owed+work*workShare, refillTime))
+		return 0
 	}
-	*full = now.Add(owed)
+	*full = now.Add(owed + work*workShare)
 	return owed - refillTime
 }
 
@@ -299,20 +300,31 @@ func (a *account) admit(h header) *bill {
 
 var errOverloaded = wire.Unavailable("the server is overloaded, or this caller has used up its share of it")
 
-// Charge implements wire.Meter. Only clients pay for more than the bytes of a request.
-func (b *bill) Charge(cost wire.Cost) error {
+// Charge implements wire.Meter. It makes the call wait for its turn. Otherwise many small
+// frames that stand for much work would all be under way before the first was paid for.
+func (b *bill) Charge(ctx context.Context, cost wire.Cost) error {
+	wait, err := b.add(cost)
+	if err == nil && wait > 0 && wire.Sleep(ctx, wait) != nil {
+		// The caller will try again, and would never catch up if it paid for every try.
+		_, _ = b.add(wire.Cost{Work: -cost.Work})
+		return errOverloaded
+	}
+	return err
+}
+
+// add returns how long the call should wait. Only clients pay for more than a request's bytes.
+func (b *bill) add(cost wire.Cost) (wait time.Duration, err error) {
 	if b.pool < clientCalls {
-		return nil
+		return 0, nil
 	}
 	a := b.account
 	a.budget.mu.Lock()
 	defer a.budget.mu.Unlock()
-	a.spend(b.pool, cost.Work, time.Now()) // The next frame waits for it.
 	if cost.Memory > 0 && !a.take(b.pool, cost.Memory) {
-		return errOverloaded
+		return 0, errOverloaded
 	}
 	b.held += cost.Memory
-	return nil
+	return a.spend(b.pool, cost.Work, time.Now()), nil
 }
 
 // chargeReply returns the reply, or a failure if there is no room to keep it until the
@@ -322,11 +334,12 @@ func (b *bill) chargeReply(reply wire.Reply) wire.Reply {
 	if b.pool == clientBulk {
 		beyond -= bulkCallMemory
 	}
-	cost := wire.Cost{Memory: max(beyond, 0), Work: byteWork(len(reply.Message), len(reply.Bulk))}
+	work := byteWork(len(reply.Message), len(reply.Bulk))
 	if reply.Failed {
-		cost.Work += failureWork
+		work += failureWork
 	}
-	if err := b.Charge(cost); err != nil {
+	_, _ = b.add(wire.Cost{Work: work}) // The account's next frame waits for this.
+	if _, err := b.add(wire.Cost{Memory: max(beyond, 0)}); err != nil {
 		return wire.Failed(err)
 	}
 	return reply

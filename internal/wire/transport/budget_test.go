@@ -117,10 +117,10 @@ func TestDecodingAndRepliesCountAgainstTheBudget(t *testing.T) {
 	var b budget
 	a := b.open(render(1), machine(0))
 	first, second, room := a.admit(header{}), a.admit(header{}), poolSizes[clientCalls].account
-	if err := first.Charge(wire.Cost{Memory: room - 1<<20}); err != nil {
+	if err := first.Charge(t.Context(), wire.Cost{Memory: room - 1<<20}); err != nil {
 		t.Fatal(err)
 	}
-	if second.Charge(wire.Cost{Memory: 1 << 20}) == nil || !second.chargeReply(wire.Reply{Message: make([]byte, 1<<20)}).Failed {
+	if second.Charge(t.Context(), wire.Cost{Memory: 1 << 20}) == nil || !second.chargeReply(wire.Reply{Message: make([]byte, 1<<20)}).Failed {
 		t.Error("a call got more memory than its account has")
 	}
 	first.release()
@@ -146,7 +146,7 @@ func TestAGreedyClientIsPacedOnlyWhileOthersSave(t *testing.T) {
 			t.Errorf("alone, it waited for %v", d)
 		}
 		_ = sibling.pace(t.Context(), header{method: commit})
-		if d := took(greedy, commit); d != workShare*time.Second {
+		if d := took(greedy, commit); d < 3*time.Second || d > 4*time.Second {
 			t.Errorf("beside a save, it waited for %v", d)
 		}
 		began := time.Now()
@@ -157,7 +157,7 @@ func TestAGreedyClientIsPacedOnlyWhileOthersSave(t *testing.T) {
 			t.Error("a heartbeat, another machine or an administrator had to wait")
 		}
 		greedy.close()
-		if d := took(b.open(render(1), machine(0)), commit); d < workShare*time.Second {
+		if d := took(b.open(render(1), machine(0)), commit); d < 4*time.Second-refillTime/2 {
 			t.Errorf("on a new connection, it waited for only %v", d)
 		}
 		time.Sleep(savingFor)
@@ -168,6 +168,25 @@ func TestAGreedyClientIsPacedOnlyWhileOthersSave(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		if b.open(render(1), machine(1)); len(b.accounts) != 2 {
 			t.Errorf("%d accounts are kept for two clients", len(b.accounts))
+		}
+	})
+}
+
+func TestCallsThatStandForMuchWorkStartOneAfterAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b budget
+		_ = b.open(render(1), machine(0)).pace(t.Context(), header{method: wire.Commit.ID})
+		greedy, began, dear := b.open(render(2), machine(1)), time.Now(), wire.Cost{Work: time.Second}
+		if err := greedy.admit(header{}).Charge(t.Context(), dear); err != nil || time.Since(began) != 0 {
+			t.Errorf("the first call got %v after %v", err, time.Since(began))
+		}
+		impatient, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if greedy.admit(header{}).Charge(impatient, dear) == nil {
+			t.Error("the second call started before the first was paid for")
+		}
+		if err := greedy.admit(header{}).Charge(t.Context(), dear); err != nil || time.Since(began) > workShare*time.Second {
+			t.Errorf("its repeat got %v after %v", err, time.Since(began))
 		}
 	})
 }
