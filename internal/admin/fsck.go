@@ -136,6 +136,9 @@ func (f *fsck) firstPass(ctx context.Context) error {
 			return fmt.Errorf("auditing shard %d: %w", shard+1, err)
 		}
 	}
+	if err := f.checkNames(ctx, view.position); err != nil {
+		return err
+	}
 	// Asked first, so that a paused store costs seconds and not a scanLimit.
 	f.countCopies(ctx, view)
 	var groups errgroup.Group

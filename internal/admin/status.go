@@ -68,6 +68,8 @@ type Report struct {
 	// Recovery is the latest from a loss of metadata, or nil.
 	Recovery *RecoveryReport `json:"recovery,omitempty"`
 
+	Restores []RestoreReport `json:"restores"` // Rollbacks and clones that are under way.
+
 	Metas  []MetaReport  `json:"metas"`
 	Groups []GroupReport `json:"groups"` // The timeline, then the shards.
 	Stores []StoreReport `json:"stores"`
@@ -146,6 +148,7 @@ type survey struct {
 // make a cluster look healthy.
 func Status(ctx context.Context, network wire.Network, target Target) (*Report, error) {
 	s := &survey{Report: Report{Healthy: true, Troubles: []Trouble{}, Problems: []string{}}, target: target, node: wire.NewNode(network)}
+	s.Restores = []RestoreReport{}
 	if err := s.askMetas(ctx); err != nil {
 		return nil, err
 	}
@@ -371,6 +374,7 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 	}
 	s.settled = a.reply.Settled
 	s.noteRecovery(a.reply)
+	s.noteRestores(a.reply.Restores)
 	return cluster
 }
 

@@ -20,7 +20,9 @@ func newFsck() *cobra.Command {
 
 Every version that the live tree or a snapshot names must be on three stores with
 the right checksums, and the stores must hold nothing that nobody names. All the
-data is read. The exit code is 0 only if there is no problem.
+data is read. Directory entries must agree with their inodes, with the directory
+tree and with the table of snapshots.
+The exit code is 0 only if there is no problem.
 
 fsck changes nothing, but a store repairs a copy that it finds damaged, so a second
 run may be clean.`,

@@ -163,6 +163,10 @@ func explainRestoreError(err error) error {
 		return errors.New("that would remove a directory which has snapshots of its own")
 	case errors.Is(err, syscall.EEXIST):
 		return errors.New("the destination exists")
+	case errors.Is(err, syscall.ECANCELED):
+		return errors.New("an administrator aborted it, and it changed nothing")
+	case errors.Is(err, syscall.ENAMETOOLONG):
+		return fmt.Errorf("%w: a name may have %d bytes, and a directory may be %d levels deep", err, realm.MaxName, realm.MaxDepth)
 	case errors.Is(err, syscall.EXDEV):
 		return errors.New("the destination is in another mount")
 	case errors.Is(err, syscall.EPERM):

@@ -52,7 +52,7 @@ rmdir in its hidden .snap directory do the same.`,
 	}
 	asJSON := cmd.PersistentFlags().Bool("json", false, "print JSON")
 	cmd.AddCommand(newSnapshotCreate(asJSON), newSnapshotList(asJSON), newSnapshotDelete(asJSON))
-	cmd.AddCommand(newSnapshotDiff(asJSON), newSnapshotRollback(asJSON), newSnapshotClone(asJSON))
+	cmd.AddCommand(newSnapshotDiff(asJSON), newSnapshotRollback(asJSON), newSnapshotClone(asJSON), newSnapshotAbort(asJSON))
 	cmd.AddCommand(newSnapshotFrames(asJSON), newSnapshotHold(asJSON), newSnapshotRelease(asJSON), newSchedule(asJSON))
 	return cmd
 }

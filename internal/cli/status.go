@@ -118,7 +118,7 @@ func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all boo
 	say, flush := newTable(out)
 	limit := screenful
 	if all {
-		limit = len(r.Troubles) + len(r.Stores)
+		limit = len(r.Troubles) + len(r.Stores) + len(r.Restores)
 	}
 	printTroubles(say, r, limit)
 
@@ -137,6 +137,8 @@ func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all boo
 	say("Corrections\t%s%d clones made late by shards, and %d needless ones released", least, r.LateClones, r.NeedlessClones)
 	say("To trim\t%s%d", least, r.TrimBacklog)
 	say("Repair\t%s%d copies to go, %d done, %d found damaged", least, r.MissingCopies, r.Repaired, r.Damaged)
+
+	printRestores(say, r.Restores[:min(limit, len(r.Restores))])
 
 	say("\nMETA\tADDRESS\tSTATE\tCREW\tLEADS")
 	for _, meta := range r.Metas {

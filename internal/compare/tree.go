@@ -94,6 +94,7 @@ func (t *Tree) Find(ctx context.Context, dir uint64, name []byte) (Edge, error) 
 // Locate returns a directory's path, if it is at or below the top. The top's is "".
 func (t *Tree) Locate(ctx context.Context, dir uint64) (at string, inside bool, err error) {
 	// The live tree is not read at one instant, so it may seem to have a loop.
+	var names []string
 	for seen := map[uint64]bool{}; dir != t.top; {
 		if t.top == 0 || seen[dir] {
 			return "", false, nil
@@ -102,9 +103,10 @@ func (t *Tree) Locate(ctx context.Context, dir uint64) (at string, inside bool, 
 		if len(inode.GetParents()) == 0 {
 			return "", false, err
 		}
-		seen[dir], at, dir = true, path.Join(string(inode.Name), at), inode.Parents[0]
+		seen[dir], names, dir = true, append(names, string(inode.Name)), inode.Parents[0]
 	}
-	return at, true, nil
+	slices.Reverse(names)
+	return path.Join(names...), true, nil
 }
 
 // Holds reports whether a file, which may be nil, has a name inside.
@@ -117,30 +119,40 @@ func (t *Tree) Holds(ctx context.Context, file *pb.Inode) (bool, error) {
 	return false, nil
 }
 
-// list visits a directory's entries in order.
-func (t *Tree) list(ctx context.Context, dir uint64, at string, inodes bool, visit func(Edge) error) error {
-	shard, header := t.header(dir)
-	for request := (&pb.ListRequest{Header: header, Snapshot: t.snapshot, Dir: dir, Inodes: inodes}); ; {
-		page, err := wire.List.Ask(ctx, t.router, shard, request)
-		if errors.Is(err, syscall.ESTALE) && t.snapshot == 0 {
-			return nil // It has just been removed.
+// listing reads a directory's entries in order, a page at a time.
+type listing struct {
+	tree    *Tree
+	path    string
+	request *pb.ListRequest
+	page    *pb.ListReply // What is left of it.
+}
+
+func (t *Tree) list(dir uint64, at string, inodes bool) *listing {
+	_, header := t.header(dir)
+	return &listing{t, at, &pb.ListRequest{Header: header, Snapshot: t.snapshot, Dir: dir, Inodes: inodes}, &pb.ListReply{More: true}}
+}
+
+// next returns false at the end, and with an error.
+func (l *listing) next(ctx context.Context) (e Edge, ok bool, err error) {
+	for len(l.page.Entries) == 0 {
+		if !l.page.More {
+			return e, false, nil
+		}
+		page, err := wire.List.Ask(ctx, l.tree.router, realm.Shard(l.request.Header.Shard), l.request)
+		if errors.Is(err, syscall.ESTALE) && l.tree.snapshot == 0 {
+			return e, false, nil // It has just been removed.
 		} else if err != nil {
-			return err
+			return e, false, err
 		}
-		for _, entry := range page.Entries {
-			e := newEdge(dir, at, entry)
-			if len(page.Inodes) > 0 && page.Inodes[0].Ino == e.Ino {
-				e.inode, page.Inodes = page.Inodes[0], page.Inodes[1:]
-			}
-			if err := visit(e); err != nil {
-				return err
-			}
-			request.After = entry.Name
-		}
-		if !page.More {
-			return nil
-		}
+		l.page = page
 	}
+	entry := l.page.Entries[0]
+	l.page.Entries, l.request.After = l.page.Entries[1:], entry.Name
+	e = newEdge(l.request.Dir, l.path, entry)
+	if inodes := l.page.Inodes; len(inodes) > 0 && inodes[0].Ino == e.Ino {
+		e.inode, l.page.Inodes = inodes[0], inodes[1:]
+	}
+	return e, true, nil
 }
 
 func newEdge(dir uint64, at string, entry *pb.Entry) Edge {
@@ -150,15 +162,30 @@ func newEdge(dir uint64, at string, entry *pb.Entry) Edge {
 // Walk visits an edge and then all below it, parents first. It does not enter the
 // directories that are inside another tree, which may be nil.
 func (t *Tree) Walk(ctx context.Context, e Edge, other *Tree, visit func(Edge) error) error {
-	if err := visit(e); err != nil || !e.IsDir() {
-		return err
-	}
-	if other != nil {
-		if _, shared, err := other.Locate(ctx, e.Ino); shared || err != nil {
+	var open []*listing // One for each directory from the first edge down.
+	enter := func(e Edge) error {
+		if err := visit(e); err != nil || !e.IsDir() {
 			return err
 		}
+		if other != nil {
+			if _, shared, err := other.Locate(ctx, e.Ino); shared || err != nil {
+				return err
+			}
+		}
+		open = append(open, t.list(e.Ino, e.Path, other != nil))
+		return nil
 	}
-	return t.list(ctx, e.Ino, e.Path, other != nil, func(child Edge) error { return t.Walk(ctx, child, other, visit) })
+	err := enter(e)
+	for err == nil && len(open) > 0 {
+		var found bool
+		e, found, err = open[len(open)-1].next(ctx)
+		if found {
+			err = enter(e)
+		} else {
+			open = open[:len(open)-1]
+		}
+	}
+	return err
 }
 
 // sameObjects reports whether two files of one size name the same data.
@@ -188,7 +215,15 @@ func (t *Tree) sameObjects(ctx context.Context, file *pb.Inode, other *Tree, oth
 // name visits the edges in a directory that lead to some files, and maybe others.
 func (t *Tree) name(ctx context.Context, dir uint64, at string, files []*pb.Inode, visit func(Edge) error) error {
 	if slices.ContainsFunc(files, func(file *pb.Inode) bool { return len(file.Parents) > 1 || len(file.Name) == 0 }) {
-		return t.list(ctx, dir, at, false, visit)
+		for entries := t.list(dir, at, false); ; {
+			e, found, err := entries.next(ctx)
+			if !found {
+				return err
+			}
+			if err := visit(e); err != nil {
+				return err
+			}
+		}
 	}
 	for _, file := range files {
 		if err := visit(newEdge(dir, at, &pb.Entry{Name: file.Name, Ino: file.Ino, Type: file.Mode & syscall.S_IFMT})); err != nil {

@@ -68,6 +68,9 @@ const (
 	MaxFileSize = 1 << 50
 	// MaxName is the longest name in a directory.
 	MaxName = 255
+	// MaxDepth is how far below the root a directory may be. Every change looks at
+	// the directories above it, so this bounds its cost. No path that Linux accepts is deeper.
+	MaxDepth = 2048
 	// MaxSnapshotName leaves room for the form _NAME_INODE.
 	MaxSnapshotName = MaxName - len("__") - len("9223372036854775807")
 	// MaxTarget is the longest symbolic link that Linux follows.

@@ -22,3 +22,14 @@ func CopyIno(original Ino, restore, count uint64) Ino {
 
 // IsCopy reports whether a rollback or a clone made the inode.
 func (i Ino) IsCopy() bool { return i>>(shardBits+1) >= firstCopy }
+
+// Copies returns the range of numbers, [first, end), that only one restore's copies have.
+func Copies(restore uint64) (first, end Ino) {
+	return FileIno(0, firstCopy+restore<<countBits), FileIno(0, firstCopy+(restore+1)<<countBits)
+}
+
+// IsCopyOf reports whether an inode was made by the given restore.
+func (i Ino) IsCopyOf(restore uint64) bool {
+	first, end := Copies(restore)
+	return first <= i && i < end
+}

@@ -58,21 +58,74 @@ func (t *Table) Remove(sequence Position, dir Ino) {
 // Any reports whether some live snapshot, of any directory, falls in the span.
 func (t *Table) Any(span Span) bool { return len(during(t.all, span)) > 0 }
 
+// stretch is a directory during a span.
+type stretch struct {
+	dir  Ino
+	span Span
+}
+
+// lastParent returns the newest of a directory's parents in a span. If there is none, its
+// dir is 0 and its span is empty.
+func lastParent(tree Tree, of stretch) stretch {
+	for parent, part := range tree.Parents(of.dir, of.span) {
+		return stretch{parent, part}
+	}
+	return stretch{}
+}
+
 // Newest returns the newest live snapshot in the span that holds the directory,
 // or 0. It costs one search for each ancestor, however many snapshots there are.
 func (t *Table) Newest(tree Tree, dir Ino, span Span) Position {
-	var newest Position
-	if own := during(t.byDir[dir], span); len(own) > 0 {
-		newest = own[len(own)-1]
-		span.Born = newest
+	return t.newest(tree, stretch{dir, span}, nil)
+}
+
+// NewestOfAny is Newest for a file that has links in several directories. It searches
+// the ancestors that they share only once.
+func (t *Table) NewestOfAny(tree Tree, dirs []uint64, span Span) (newest Position) {
+	var searched map[stretch]bool
+	if len(dirs) > 1 {
+		searched = map[stretch]bool{}
 	}
-	if !t.Any(span) {
-		return newest
-	}
-	for parent, part := range tree.Parents(dir, span) {
-		if inherited := t.Newest(tree, parent, part); inherited != 0 {
-			return inherited
+	for _, dir := range dirs {
+		if holder := t.newest(tree, stretch{Ino(dir), span}, searched); holder != 0 {
+			newest, span.Born = holder, holder
 		}
+	}
+	return newest
+}
+
+// newest climbs along the latest parents, and comes back for the earlier ones. Each
+// snapshot that it finds narrows the rest of the search to newer ones. If searched is
+// not nil, it notes there what it has searched, and skips what it finds there.
+func (t *Table) newest(tree Tree, start stretch, searched map[stretch]bool) (newest Position) {
+	pending := append(make([]stretch, 0, 16), start)
+	for len(pending) > 0 {
+		next := pending[len(pending)-1]
+		pending = pending[:len(pending)-1]
+		next.span.Born = max(next.span.Born, newest)
+		live := during(t.all, next.span)
+		if len(live) == 0 {
+			continue
+		}
+		// Spans that have the same snapshots in them become equal.
+		next.span = Span{live[0] - 1, live[len(live)-1]}
+		if searched[next] {
+			continue
+		} else if searched != nil {
+			searched[next] = true
+		}
+		if own := during(t.byDir[next.dir], next.span); len(own) > 0 {
+			newest = own[len(own)-1]
+			next.span.Born = newest
+		}
+		if next.span.Empty() {
+			continue
+		}
+		parent := lastParent(tree, next)
+		if earlier := (Span{next.span.Born, parent.span.Born}); !earlier.Empty() {
+			pending = append(pending, stretch{next.dir, earlier})
+		}
+		pending = append(pending, parent)
 	}
 	return newest
 }
@@ -80,14 +133,10 @@ func (t *Table) Newest(tree Tree, dir Ino, span Span) Position {
 // Eldest returns the oldest live snapshot in the span of the directory, or of an
 // ancestor that it has been under from then until the span's end. It may be 0.
 func (t *Table) Eldest(tree Tree, dir Ino, span Span) (eldest Position) {
-	if own := during(t.byDir[dir], span); len(own) > 0 {
-		eldest = own[0]
-	}
-	for parent, part := range tree.Parents(dir, span) {
-		if part.Died == span.Died {
-			eldest = Older(eldest, t.Eldest(tree, parent, part))
+	for next := (stretch{dir, span}); next.dir != 0 && next.span.Died == span.Died; next = lastParent(tree, next) {
+		if own := during(t.byDir[next.dir], next.span); len(own) > 0 {
+			eldest = Older(eldest, own[0])
 		}
-		break
 	}
 	return eldest
 }
@@ -112,12 +161,16 @@ func (t *Table) Holders(tree Tree, dir Ino, span Span) (holders []Position) {
 // Ancestors visits a directory and those that it has been under, each with the part
 // of the span for which that was so. It may leave out a part that has no live snapshot.
 func (t *Table) Ancestors(tree Tree, dir Ino, span Span, visit func(Ino, Span)) {
-	if !t.Any(span) {
-		return
-	}
-	visit(dir, span)
-	for parent, part := range tree.Parents(dir, span) {
-		t.Ancestors(tree, parent, part, visit)
+	for pending := []stretch{{dir, span}}; len(pending) > 0; {
+		next := pending[len(pending)-1]
+		pending = pending[:len(pending)-1]
+		if !t.Any(next.span) {
+			continue
+		}
+		visit(next.dir, next.span)
+		for parent, part := range tree.Parents(next.dir, next.span) {
+			pending = append(pending, stretch{parent, part})
+		}
 	}
 }
 

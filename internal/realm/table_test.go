@@ -63,5 +63,12 @@ func TestHoldersAreThoseThatHadTheDirectoryBelowThem(t *testing.T) {
 		if got := table.Newest(past, dir, span); got != want[len(want)-1] {
 			t.Fatalf("seed %d: the newest holder of directory %d in %v is %d, want the last of %v", seed, dir, span, got, want)
 		}
+		dirs, newest := []uint64{uint64(pick()), uint64(pick()), uint64(dir), uint64(pick())}, Position(0)
+		for _, dir := range dirs {
+			newest = max(newest, table.Newest(past, Ino(dir), span))
+		}
+		if got := table.NewestOfAny(past, dirs, span); got != newest {
+			t.Fatalf("seed %d: the newest holder of directories %d in %v is %d, want %d", seed, dirs, span, got, newest)
+		}
 	}
 }

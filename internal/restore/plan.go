@@ -34,6 +34,7 @@ type plan struct {
 	job   *pb.Restore
 	names *atomic.Uint64
 	out   *sender
+	depth int // Of the target's directory, as the restore starts.
 
 	copies  map[uint64]uint64 // By original.
 	counts  map[realm.Shard]uint64
@@ -41,7 +42,7 @@ type plan struct {
 
 	edits   [phases][]shardEdit
 	moves   []move
-	removed []uint64
+	removed []move
 }
 
 type reach struct {
@@ -55,9 +56,12 @@ type shardEdit struct {
 }
 
 type move struct {
-	depth int // In the snapshot.
+	level int // How far below the target's directory it puts or removes a directory.
 	*pb.TreeEdit
 }
+
+// levelOf returns how far an edge leads below the target's directory.
+func levelOf(e compare.Edge) int { return strings.Count(e.Path, "/") + 1 }
 
 func (p *plan) later(when phase, ino uint64, edit *pb.Edit) {
 	p.edits[when] = append(p.edits[when], shardEdit{realm.Ino(ino).Shard(), edit})
@@ -92,7 +96,7 @@ func (p *plan) copy(ctx context.Context, e compare.Edge) error {
 	p.copies[e.Ino] = ino
 	if e.IsDir() {
 		made := &pb.TreeEdit{Kind: pb.TreeEdit_MAKE, Dir: ino, Parent: p.copies[e.Dir], Name: []byte(e.Name)}
-		if err := p.out.editTree(ctx, made); err != nil {
+		if err := p.out.editTree(ctx, made, levelOf(e)); err != nil {
 			return err
 		}
 	}
@@ -110,7 +114,7 @@ func (p *plan) relink(ctx context.Context, e compare.Edge, ino, from uint64) err
 	// Snapshots of the directory must wait for the file's shard (R2).
 	if to := (reach{dir, shard}); !e.IsDir() && shard != realm.Ino(dir).Shard() && !p.reached[to] {
 		p.reached[to] = true
-		if err := p.out.editTree(ctx, &pb.TreeEdit{Kind: pb.TreeEdit_REACH, Dir: dir, Shard: uint32(shard)}); err != nil {
+		if err := p.out.editTree(ctx, &pb.TreeEdit{Kind: pb.TreeEdit_REACH, Dir: dir, Shard: uint32(shard)}, p.depth+levelOf(e)); err != nil {
 			return err
 		}
 	}
@@ -126,20 +130,55 @@ func (p *plan) relink(ctx context.Context, e compare.Edge, ino, from uint64) err
 	p.later(naming, ino, link)
 	p.later(naming, dir, name)
 	if e.IsDir() {
-		p.moves = append(p.moves, move{strings.Count(e.Path, "/"), &pb.TreeEdit{Kind: pb.TreeEdit_MOVE, Dir: ino, Parent: dir, Name: []byte(e.Name)}})
+		p.moves = append(p.moves, move{levelOf(e), &pb.TreeEdit{Kind: pb.TreeEdit_MOVE, Dir: ino, Parent: dir, Name: []byte(e.Name)}})
 	}
 	return nil
 }
 
+// levels returns how many levels of directories there may be below the target's directory
+// because of the restore. The timeline must know all the copies by now.
+func (p *plan) levels(ctx context.Context) (levels int, err error) {
+	timeline := p.out.timeline
+	for _, move := range p.moves {
+		levels = max(levels, move.level+timeline.Height(move.Dir))
+	}
+	if p.job.Undo == nil || timeline.Depth(p.job.Target.Dir)+levels <= realm.MaxDepth {
+		return levels, nil
+	}
+	// That sum counts the directories that a rollback is about to remove. It would be
+	// refused because of them, so it is worth reading the whole tree for the true height.
+	old := compare.NewTree(p.out.router, timeline.Position(), p.job.Snapshot.Sequence)
+	top, err := p.source(ctx, old)
+	if err != nil {
+		return 0, err
+	}
+	levels = 0
+	err = old.Walk(ctx, top, nil, func(e compare.Edge) error {
+		if e.IsDir() && e.Path != "" {
+			levels = max(levels, levelOf(e))
+		}
+		return nil
+	})
+	return levels, err
+}
+
 // switchOver keeps every directory under the target, and so closed, for as long as
 // it has anything in it. They move from the top down, which can make no loop.
-func (p *plan) switchOver(ctx context.Context) error {
+func (p *plan) switchOver(ctx context.Context) (err error) {
+	if len(p.moves) > 0 {
+		if err := p.out.flushTree(ctx); err != nil {
+			return err
+		}
+		if p.out.levels, err = p.levels(ctx); err != nil {
+			return err
+		}
+	}
 	if err := p.out.flush(ctx, pb.Restore_SWITCHING); err != nil {
 		return err
 	}
-	slices.SortStableFunc(p.moves, func(a, b move) int { return cmp.Compare(a.depth, b.depth) })
+	slices.SortStableFunc(p.moves, func(a, b move) int { return cmp.Compare(a.level, b.level) })
 	for _, move := range p.moves {
-		if err := p.out.editTree(ctx, move.TreeEdit); err != nil {
+		if err := p.out.editTree(ctx, move.TreeEdit, p.depth+move.level); err != nil {
 			return err
 		}
 	}
@@ -154,8 +193,8 @@ func (p *plan) switchOver(ctx context.Context) error {
 	if err := p.out.flushShards(ctx); err != nil {
 		return err
 	}
-	for _, dir := range slices.Backward(p.removed) {
-		if err := p.out.editTree(ctx, &pb.TreeEdit{Kind: pb.TreeEdit_REMOVE, Dir: dir}); err != nil {
+	for _, removal := range slices.Backward(p.removed) {
+		if err := p.out.editTree(ctx, removal.TreeEdit, p.depth+removal.level); err != nil {
 			return err
 		}
 	}

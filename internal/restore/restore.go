@@ -7,8 +7,10 @@
 //     moved and names are changed.
 //  4. One more entry lets them in.
 //
-// A restore is refused, if at all, before anything is built, so there is nothing to
-// clean up. The package keeps no state. It works out a list of edits for each group
+// Most refusals come before anything is built. A restore that is aborted, or that turns
+// out to be too deep for its target, has its copies discarded instead of switching.
+//
+// The package keeps no state. It works out a list of edits for each group
 // from snapshots alone, so a new leader works out the same lists, and each group
 // counts how many it has applied.
 package restore
@@ -19,6 +21,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/realmfs/realmfs/internal/compare"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -31,6 +35,10 @@ type Timeline interface {
 	Step(context.Context, *pb.RestoreStep) error
 	Position() uint64
 	HasSnapshots(dir uint64) bool
+	// Depth is how many ancestors a directory has now.
+	Depth(dir uint64) int
+	// Height is how many levels of directories are below it now.
+	Height(dir uint64) int
 }
 
 // refused says why a restore cannot be done at all.
@@ -40,7 +48,7 @@ type refused struct{ syscall.Errno }
 // that it deals with. After an error it may be run again.
 func Run(ctx context.Context, router *wire.Router, timeline Timeline, job *pb.Restore, names *atomic.Uint64) error {
 	p := &plan{
-		job: job, names: names, out: newSender(router, timeline, job.Number),
+		job: job, names: names, out: newSender(router, timeline, job.Number), depth: timeline.Depth(job.Target.Dir),
 		copies: map[uint64]uint64{}, counts: map[realm.Shard]uint64{}, reached: map[reach]bool{},
 	}
 	build := p.clone
@@ -57,6 +65,25 @@ func Run(ctx context.Context, router *wire.Router, timeline Timeline, job *pb.Re
 		return err
 	}
 	return p.switchOver(ctx)
+}
+
+// Discard has the shards remove the copies of a restore that was aborted by the given position.
+func Discard(ctx context.Context, router *wire.Router, position, restore uint64, shards []uint32) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	for _, shard := range shards {
+		calls.Go(func() error {
+			request := &pb.DiscardRequest{Header: &pb.Header{Shard: shard, Position: position}, Restore: restore, From: &pb.Bookmark{}}
+			for request.From != nil {
+				reply, err := wire.Discard.Ask(ctx, router, realm.Shard(shard), request)
+				if err != nil {
+					return err
+				}
+				request.From = reply.Next
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
 }
 
 func (p *plan) checkHeld(ctx context.Context) error {
@@ -168,7 +195,7 @@ func (r *rollback) takeAway(ctx context.Context, e compare.Edge) error {
 		return refused{syscall.ENOTEMPTY}
 	default:
 		r.unlink(e)
-		r.removed = append(r.removed, e.Ino)
+		r.removed = append(r.removed, move{levelOf(e), &pb.TreeEdit{Kind: pb.TreeEdit_REMOVE, Dir: e.Ino}})
 	}
 	return nil
 }

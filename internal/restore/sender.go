@@ -15,6 +15,9 @@ import (
 const (
 	// batchEdits is about what a group applies in one command.
 	batchEdits = 128
+	// batchLevels bounds the sum of the depths of a batch's directories, since the
+	// timeline may have to change every ancestor of each.
+	batchLevels = 2 * realm.MaxDepth
 	// maxQueued is how many edits pile up before the shards get them, side by side.
 	maxQueued = 8192
 )
@@ -25,8 +28,10 @@ type sender struct {
 	timeline Timeline
 	restore  uint64
 
-	wide   bool // See pb.Restore.
+	wide   bool // See pb.Restore, for this and the next.
+	levels int
 	tree   *pb.RestoreStep
+	depths int // The sum for the edits in tree.
 	lists  map[realm.Shard]*list
 	queued int
 }
@@ -62,8 +67,9 @@ func (s *sender) edit(ctx context.Context, shard realm.Shard, edit *pb.Edit) err
 	return s.flushShards(ctx)
 }
 
-func (s *sender) editTree(ctx context.Context, edit *pb.TreeEdit) error {
-	if s.tree.Edits = append(s.tree.Edits, edit); len(s.tree.Edits) < batchEdits {
+func (s *sender) editTree(ctx context.Context, edit *pb.TreeEdit, depth int) error {
+	s.tree.Edits, s.depths = append(s.tree.Edits, edit), s.depths+depth
+	if len(s.tree.Edits) < batchEdits && s.depths < batchLevels {
 		return nil
 	}
 	return s.flushTree(ctx)
@@ -74,12 +80,13 @@ func (s *sender) flush(ctx context.Context, stage pb.Restore_Stage) error {
 	if err := s.flushShards(ctx); err != nil {
 		return err
 	}
-	s.tree.Stage, s.tree.Wide = stage, s.wide
+	s.tree.Stage, s.tree.Wide, s.tree.Levels = stage, s.wide, uint32(s.levels)
 	return s.flushTree(ctx)
 }
 
 func (s *sender) flushTree(ctx context.Context) error {
 	step := s.tree
+	s.depths = 0
 	s.tree = &pb.RestoreStep{Restore: s.restore, First: step.First + uint64(len(step.Edits))}
 	return s.timeline.Step(ctx, step)
 }

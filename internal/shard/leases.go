@@ -125,7 +125,7 @@ func (l *leader) flush(ctx context.Context, request *pb.FlushRequest) (*pb.Empty
 	l.group.View(func(state pebble.Reader) {
 		r := l.machine.records.Read(state)
 		for _, lease := range l.machine.leases {
-			if slices.ContainsFunc(lease.parents, func(dir uint64) bool { return r.Under(realm.Ino(dir), realm.Ino(request.Dir)) }) {
+			if r.AnyUnder(lease.parents, realm.Ino(request.Dir)) {
 				writers = append(writers, lease.session)
 			}
 		}

@@ -188,6 +188,8 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 		return u.acquire(realm.Session(what.Acquire.Session), realm.Ino(what.Acquire.Ino), what.Acquire.Claim)
 	case *pb.ShardCommand_Edits:
 		return u.applyEdits(what.Edits)
+	case *pb.ShardCommand_Discard:
+		return u.discard(what.Discard)
 	case *pb.ShardCommand_Reap_:
 		u.reap(what.Reap.Orphans)
 	case *pb.ShardCommand_Trim:

@@ -172,11 +172,16 @@ func (u *update) editLink(edit *pb.Part_LinkEdit, time int64) *pb.Inode {
 	}
 	if inode.Links == 0 {
 		inode.Ancestors = ancestorsOf(u.Reader, realm.Ino(edit.From))
-		kv.Put(u.state, u.keys.orphans.Uint(u.totals.Index).Uint(inode.Ino), &pb.Remains{})
-		u.totals.Orphans++
+		u.noteOrphan(inode)
 	}
 	u.putInode(inode)
 	return inode
+}
+
+// noteOrphan lists an inode that has lost its last link, for reap.
+func (u *update) noteOrphan(inode *pb.Inode) {
+	kv.Put(u.state, u.keys.orphans.Uint(u.totals.Index).Uint(inode.Ino), &pb.Remains{})
+	u.totals.Orphans++
 }
 
 func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) *pb.Inode {

@@ -289,18 +289,3 @@ func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *
 	status.Uninformed = l.uninformed(ctx, time.Second)
 	return status, nil
 }
-
-// audit reads a frozen state, so that commits go on meanwhile.
-func (l *leader) audit(ctx context.Context, _ *pb.AuditRequest) (*pb.AuditReply, error) {
-	if err := l.barrier(ctx); err != nil {
-		return nil, err
-	}
-	var frozen *kv.State
-	var position uint64
-	l.group.View(func(state pebble.Reader) {
-		frozen, position = state.(*kv.State).Freeze(), l.machine.totals.Position
-	})
-	reply := records.Audit(frozen, l.machine.keys.records, l.machine.id)
-	reply.Position = position
-	return reply, l.thaw(frozen)
-}

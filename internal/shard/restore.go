@@ -75,13 +75,17 @@ func (u *update) voidLeases(job *pb.Restore) {
 	}
 }
 
-// within reports whether an inode is what a restore replaces, or has a name below that.
+// within reports whether an inode is what a restore replaces, or has a name below that,
+// or is one of its copies. Those are out of sight, but their numbers are easy to guess.
 func within(r records.Reader, job *pb.Restore, ino realm.Ino, parents []uint64) bool {
+	if ino.IsCopyOf(job.Number) {
+		return true
+	}
 	top := realm.Ino(job.Occupant)
 	if ino.IsDir() {
 		return r.Under(ino, top) && top != 0
 	}
-	return ino == top || top.IsDir() && slices.ContainsFunc(parents, func(dir uint64) bool { return r.Under(realm.Ino(dir), top) })
+	return ino == top || top.IsDir() && r.AnyUnder(parents, top)
 }
 
 // frozen reports whether an inode, which may be nil, must not change.
@@ -168,6 +172,8 @@ func (u *update) applyEdits(request *pb.EditsRequest) any {
 	job := u.restores[request.Restore]
 	if job == nil {
 		return wire.Refused(syscall.ESRCH)
+	} else if job.Aborted {
+		return wire.Refused(syscall.ECANCELED)
 	} else if request.First > job.Applied {
 		return wire.Malformed("edit %d comes before edit %d", request.First, job.Applied)
 	}

@@ -54,7 +54,7 @@ func (s scope) hasDir(dir realm.Ino, at realm.Position) bool {
 			return true
 		}
 		if uint64(dir) == s.Snapshot(at).GetDir() {
-			return s.hasDir(dir, realm.Live)
+			at = realm.Live
 		}
 	}
 	return false
@@ -69,6 +69,8 @@ func (s scope) has(inode *pb.Inode, at realm.Position) bool {
 		return true
 	case ino.IsDir():
 		return s.hasDir(ino, at)
+	case at == realm.Live:
+		return s.AnyUnder(inode.GetParents(), s.Subtrees...)
 	}
 	return slices.ContainsFunc(inode.GetParents(), func(dir uint64) bool { return s.hasDir(realm.Ino(dir), at) })
 }

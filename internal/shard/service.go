@@ -63,7 +63,9 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.Audit, (*leader).audit)
 	handle(d, wire.Survey, (*leader).survey)
 	handle(d, wire.Standing, (*leader).standing)
+	handle(d, wire.Crossings, (*leader).crossings)
 	handle(d, wire.Edits, (*leader).edits)
+	handle(d, wire.Discard, (*leader).discard)
 	handle(d, wire.ChangedInodes, (*leader).changedInodes)
 	handle(d, wire.ChangedEntries, (*leader).changedEntries)
 	return d

@@ -68,7 +68,7 @@ func (w *world) restart() {
 
 func (w *world) audit() {
 	for id, m := range w.shards {
-		for _, problem := range records.Audit(w.db, m.keys.records, id).Problems {
+		for _, problem := range m.audit(w.db).Problems {
 			w.Errorf("shard %d: %s", id, problem)
 		}
 	}

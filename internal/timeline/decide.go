@@ -1,11 +1,8 @@
 package timeline
 
 import (
-	"iter"
 	"slices"
 	"syscall"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -43,8 +40,8 @@ func (u update) decide(decision *pb.Decision) *pb.Milestone {
 	return &pb.Milestone{Position: u.totals.Position}
 }
 
-// checkMoves refuses what no single shard can see: a loop, and the removal of a
-// directory that has snapshots.
+// checkMoves refuses what no single shard can see: a loop, a directory that would be
+// too deep, and the removal of a directory that has snapshots.
 func (u update) checkMoves(moves []*pb.Decision_Move) syscall.Errno {
 	for _, move := range moves {
 		if move.Dir != 0 && readDir(u.state, move.Dir) == nil || move.Parent != 0 && readDir(u.state, move.Parent) == nil {
@@ -53,10 +50,15 @@ func (u update) checkMoves(moves []*pb.Decision_Move) syscall.Errno {
 		if move.Parent == 0 && kv.Any(u.state, snapshotKeys.Uint(move.Dir)) {
 			return syscall.ENOTEMPTY
 		}
+		depth := 0
 		for ancestor := range u.upward(move.Parent) {
 			if ancestor == move.Dir {
 				return syscall.EINVAL
 			}
+			depth++
+		}
+		if move.Parent != 0 && depth+u.levelsBelow(move.Dir) > realm.MaxDepth {
+			return syscall.ENAMETOOLONG
 		}
 	}
 	return 0
@@ -77,21 +79,15 @@ func (u update) reshape(decision *pb.Decision) {
 		// The shards below check paths through this directory, so the client is
 		// not answered until they know of the move.
 		decision.Shards = union(decision.Shards, dir.Shards)
-		if dir.Parent, dir.Name = move.Parent, move.Name; dir.Parent == 0 {
+		if move.Parent == 0 {
 			u.removeDir(move.Dir)
-			continue
+		} else {
+			u.placeDir(move.Dir, dir, move.Parent, move.Name)
 		}
-		kv.Put(u.state, dirKeys.Uint(move.Dir), dir)
-		u.extend(move.Parent, dir.Shards)
 	}
 	for _, reach := range decision.Reaches {
 		u.extend(reach.Dir, []uint32{reach.Shard})
 	}
-}
-
-func (u update) removeDir(dir uint64) {
-	kv.Delete(u.state, dirKeys.Uint(dir))
-	u.dropQuota(dir)
 }
 
 func (u update) placeUnder(parent uint64) realm.Shard {
@@ -103,40 +99,6 @@ func (u update) placeUnder(parent uint64) realm.Shard {
 	}
 	u.totals.Spread++
 	return realm.Shard(u.totals.Spread%uint64(u.roster.Open) + 1)
-}
-
-// extend notes that these shards hold something under a directory, so that its
-// snapshots, and its ancestors', wait for them (R2).
-func (u update) extend(under uint64, shards []uint32) {
-	for ino, dir := range u.upward(under) {
-		wider := union(dir.Shards, shards)
-		if len(wider) == len(dir.Shards) {
-			return // An ancestor's shards include its children's.
-		}
-		dir.Shards = wider
-		kv.Put(u.state, dirKeys.Uint(ino), dir)
-	}
-}
-
-// upward yields a directory and then its ancestors.
-func (u update) upward(ino uint64) iter.Seq2[uint64, *pb.TimelineDir] {
-	return func(yield func(uint64, *pb.TimelineDir) bool) {
-		for ino != 0 {
-			dir := readDir(u.state, ino)
-			if dir == nil || !yield(ino, dir) {
-				return
-			}
-			ino = dir.Parent
-		}
-	}
-}
-
-func readDir(state pebble.Reader, ino uint64) *pb.TimelineDir {
-	dir := kv.Get[pb.TimelineDir](state, dirKeys.Uint(ino))
-	if dir == nil && realm.Ino(ino) == realm.Root {
-		return &pb.TimelineDir{Shards: []uint32{uint32(realm.Root.Shard())}}
-	}
-	return dir
 }
 
 func union(a, b []uint32) []uint32 {

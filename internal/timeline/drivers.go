@@ -2,6 +2,10 @@ package timeline
 
 import (
 	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -10,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/restore"
@@ -24,7 +29,9 @@ const progressEvery = 500 * time.Millisecond
 type drivers struct {
 	mu    sync.Mutex // May be taken inside a View.
 	names map[uint64]*atomic.Uint64
-	tasks sync.WaitGroup
+	// failures says why the last try at a restore failed, until one succeeds.
+	failures map[uint64]string
+	tasks    sync.WaitGroup
 }
 
 // wait is for when the leadership has ended, after which none is started.
@@ -55,7 +62,7 @@ func (l *leader) driveRestores() {
 				continue
 			}
 			if d.names == nil {
-				d.names = map[uint64]*atomic.Uint64{}
+				d.names, d.failures = map[uint64]*atomic.Uint64{}, map[uint64]string{}
 			}
 			job, names := proto.CloneOf(job), new(atomic.Uint64)
 			d.names[number] = names
@@ -66,12 +73,40 @@ func (l *leader) driveRestores() {
 
 // drive makes one try. After a failure, the next tick starts another.
 func (l *leader) drive(job *pb.Restore, names *atomic.Uint64) {
-	if err := restore.Run(l.ctx, l.router, restorer{l}, job, names); err != nil && l.ctx.Err() == nil {
+	var err error
+	if job.Aborted {
+		err = l.discard(job.Number)
+	} else {
+		err = restore.Run(l.ctx, l.router, restorer{l}, job, names)
+	}
+	d := &l.drivers
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.names, job.Number)
+	if err == nil || l.ctx.Err() != nil || errors.Is(err, syscall.ECANCELED) {
+		delete(d.failures, job.Number)
+	} else if failure := strings.ToValidUTF8(err.Error(), "?"); failure != d.failures[job.Number] {
+		d.failures[job.Number] = failure
 		l.log.Warn("a rollback or clone will be resumed", "restore", job.Number, "error", err)
 	}
+}
+
+// describeRestores is called in a View.
+func (l *leader) describeRestores(state pebble.Reader, caller credential.Holder) (all []*pb.TimelineStatus_Restore) {
 	l.drivers.mu.Lock()
 	defer l.drivers.mu.Unlock()
-	delete(l.drivers.names, job.Number)
+	for _, number := range slices.Sorted(maps.Keys(l.machine.restores)) {
+		job := l.machine.restores[number]
+		described := &pb.TimelineStatus_Restore{Number: number, Began: job.Time, Switching: job.Stage == pb.Restore_SWITCHING, Aborted: job.Aborted}
+		if !job.Aborted {
+			described.Clone, described.Failure = job.Undo == nil, l.drivers.failures[number]
+		}
+		if !job.Aborted && inside(state, caller, job.Target.Dir) {
+			described.Path = shortPath(state, job.Target.Dir, job.Target.Name)
+		}
+		all = append(all, described)
+	}
+	return all
 }
 
 // restorer implements restore.Timeline.
@@ -85,6 +120,20 @@ func (r restorer) Step(ctx context.Context, step *pb.RestoreStep) error {
 func (r restorer) Position() (position uint64) {
 	r.group.View(func(pebble.Reader) { position = r.machine.totals.Position })
 	return position
+}
+
+func (r restorer) Depth(dir uint64) (depth int) {
+	r.group.View(func(state pebble.Reader) {
+		for dir = readDir(state, dir).GetParent(); dir != 0; dir = readDir(state, dir).GetParent() {
+			depth++
+		}
+	})
+	return depth
+}
+
+func (r restorer) Height(dir uint64) (levels int) {
+	r.group.View(func(state pebble.Reader) { levels = height(readDir(state, dir)) })
+	return levels
 }
 
 func (r restorer) HasSnapshots(dir uint64) (has bool) {

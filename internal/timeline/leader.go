@@ -117,11 +117,11 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 	}
 	var status *pb.TimelineStatus
 	var cluster *placement.Map
-	l.group.View(func(pebble.Reader) {
+	l.group.View(func(state pebble.Reader) {
 		m := l.machine
 		cluster = m.cluster
 		status = &pb.TimelineStatus{Position: m.totals.Position, Snapshots: m.totals.Snapshots, Sessions: uint64(len(m.sessions))}
-		status.Restores, status.Recovery = uint64(len(m.restores)), m.totals.Recovery
+		status.Restores, status.Recovery = l.describeRestores(state, wire.Caller(ctx)), m.totals.Recovery
 	})
 	if awaits := l.recoveryAwaits.Load(); awaits != nil {
 		status.RecoveryAwaits = *awaits

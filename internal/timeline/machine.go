@@ -147,7 +147,11 @@ func (m *Machine) Apply(state *kv.State, _ uint64, encoded []byte) any {
 	case *pb.TimelineCommand_Restore:
 		return u.once(what.Restore.Ticket, func() *pb.SnapshotOutcome { return u.beginRestore(what.Restore) })
 	case *pb.TimelineCommand_RestoreStep:
-		u.stepRestore(what.RestoreStep)
+		return u.stepRestore(what.RestoreStep)
+	case *pb.TimelineCommand_AbortRestore:
+		return u.requestAbort(what.AbortRestore)
+	case *pb.TimelineCommand_DiscardRestore:
+		return u.discardDirs(what.DiscardRestore)
 	case *pb.TimelineCommand_Keep:
 		return u.once(what.Keep.Ticket, func() *pb.SnapshotOutcome { return u.keep(what.Keep) })
 	case *pb.TimelineCommand_Quota:

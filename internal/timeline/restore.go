@@ -12,6 +12,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -24,21 +25,25 @@ func (m *Machine) loadRestores(state pebble.Reader) {
 	}
 }
 
-// under reports whether a directory is at or below another.
-func (u update) under(dir, ancestor uint64) bool {
-	for ino := range u.upward(dir) {
-		if ino == ancestor {
+// delaysSnapshotOf keeps a snapshot from holding half of a restore, and from being
+// taken of a directory that one is about to remove or is still building.
+func (u update) delaysSnapshotOf(dir uint64) bool {
+	if u.isUnfinished(dir) {
+		return true
+	}
+	for _, job := range u.restores {
+		if u.under(dir, job.Occupant) && dir != job.Target.Dir || job.Stage == pb.Restore_SWITCHING && (job.Wide || u.under(job.Target.Dir, dir)) {
 			return true
 		}
 	}
 	return false
 }
 
-// delaysSnapshotOf keeps a snapshot from holding half of a restore, and from being
-// taken of a directory that one is about to remove.
-func (u update) delaysSnapshotOf(dir uint64) bool {
-	for _, job := range u.restores {
-		if u.under(dir, job.Occupant) && dir != job.Target.Dir || job.Stage == pb.Restore_SWITCHING && (job.Wide || u.under(job.Target.Dir, dir)) {
+// isUnfinished reports whether a directory is a copy whose restore is not over. Its
+// number is easy to guess, so being out of sight does not keep clients away from it.
+func (m *Machine) isUnfinished(dir uint64) bool {
+	for number := range m.restores {
+		if realm.Ino(dir).IsCopyOf(number) {
 			return true
 		}
 	}
@@ -82,6 +87,8 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 		return refusal(syscall.ENOENT)
 	case u.totals.Restores >= realm.MaxRestores:
 		return refusal(syscall.ENOSPC)
+	case u.isUnfinished(job.Target.Dir):
+		return refusal(syscall.EAGAIN)
 	case slices.ContainsFunc(slices.Collect(maps.Values(u.restores)), func(other *pb.Restore) bool { return u.overlap(job, other) }):
 		return refusal(syscall.EAGAIN)
 	}
@@ -108,14 +115,22 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 	}
 	u.restores[job.Number] = job
 	kv.Put(u.state, restoreKeys.Uint(job.Number), job)
-	return &pb.SnapshotOutcome{} // Until endRestore.
+	return &pb.SnapshotOutcome{} // Until answerRestore.
 }
 
-// stepRestore skips what an earlier leader has done already.
-func (u update) stepRestore(step *pb.RestoreStep) {
+// stepRestore skips what an earlier leader has done already. It fails once the restore
+// has been aborted, which stops whoever drives it.
+func (u update) stepRestore(step *pb.RestoreStep) any {
 	job := u.restores[step.Restore]
-	if job == nil {
-		return
+	if job == nil || job.Aborted {
+		return wire.Refused(syscall.ECANCELED)
+	}
+	if step.Stage == pb.Restore_SWITCHING && job.Stage == pb.Restore_BUILDING {
+		depth, _ := u.distance(job.Target.Dir, uint64(realm.Root))
+		if depth+int(step.Levels) > realm.MaxDepth {
+			u.abortRestore(job, syscall.ENAMETOOLONG)
+			return wire.Refused(syscall.ECANCELED)
+		}
 	}
 	news := &pb.Restoring{}
 	for ; job.Applied-step.First < uint64(len(step.Edits)); job.Applied++ {
@@ -124,14 +139,16 @@ func (u update) stepRestore(step *pb.RestoreStep) {
 		}
 	}
 	if step.Stage > job.Stage {
-		job.Stage, job.Wide, news.Restore = step.Stage, step.Wide, job
+		job.Stage, job.Wide, job.Levels, news.Restore = step.Stage, step.Wide, step.Levels, job
 	}
 	if proto.Size(news) > 0 {
 		u.emit(&pb.Event{What: &pb.Event_Restoring{Restoring: news}})
 	}
 	if kv.Put(u.state, restoreKeys.Uint(job.Number), job); job.Stage == pb.Restore_OVER {
-		u.endRestore(job, step.Errno)
+		u.forgetRestore(job)
+		u.answerRestore(job, step.Errno)
 	}
+	return &pb.Empty{}
 }
 
 // editTree returns what the shards must know, or nil.
@@ -148,18 +165,20 @@ func (u update) editTree(edit *pb.TreeEdit) *pb.Decision_Move {
 		dir = cmp.Or(readDir(u.state, edit.Dir), dir)
 	case pb.TreeEdit_MAKE:
 	}
-	dir.Parent, dir.Name = edit.Parent, edit.Name
-	if kv.Put(u.state, dirKeys.Uint(edit.Dir), dir); edit.Parent == 0 {
+	u.placeDir(edit.Dir, dir, edit.Parent, edit.Name)
+	if edit.Parent == 0 {
 		return nil
 	}
-	u.extend(edit.Parent, dir.Shards)
 	return &pb.Decision_Move{Dir: edit.Dir, Parent: edit.Parent, Name: edit.Name}
 }
 
-// endRestore leaves the answer for the client, if that still wants it.
-func (u update) endRestore(job *pb.Restore, errno uint32) {
+func (u update) forgetRestore(job *pb.Restore) {
 	delete(u.restores, job.Number)
 	kv.Delete(u.state, restoreKeys.Uint(job.Number))
+}
+
+// answerRestore leaves the answer for the client, if that still wants it.
+func (u update) answerRestore(job *pb.Restore, errno uint32) {
 	if errno != 0 {
 		u.recordRefusal(job, errno)
 	}

@@ -65,6 +65,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.Arrange, (*leader).arrange)
 	handle(s, wire.ArrangeStores, (*leader).arrangeStores)
 	handle(s, wire.Restore, (*leader).restore)
+	handle(s, wire.AbortRestore, (*leader).abortRestore)
 	handle(s, wire.Keep, (*leader).keep)
 	handle(s, wire.SetQuota, (*leader).setQuota)
 	handle(s, wire.Schedules, (*leader).schedules)

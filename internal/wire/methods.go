@@ -81,6 +81,8 @@ var (
 	Spread = Method[pb.Place, pb.Milestone]{ID: 55, Who: Everyone}
 	// Restore asks the timeline for a rollback or a clone.
 	Restore = Method[pb.RestoreRequest, pb.SnapshotReply]{ID: 56, Who: Supervisors, Work: timelineWork}
+	// AbortRestore gives up a rollback or a clone that has not begun to switch names.
+	AbortRestore = Method[pb.AbortRestoreRequest, pb.Empty]{ID: 120, Who: Administrators}
 
 	// Shards make these.
 	Follow = Method[pb.FollowRequest, pb.Events]{ID: 60, Who: Servers}
@@ -112,6 +114,7 @@ var (
 	Named          = Method[pb.NamedRequest, pb.NamedReply]{ID: 48, Who: Inspectors}
 	ShardStatus    = Method[pb.ShardStatusRequest, pb.ShardStatus]{ID: 49, Who: Everyone, Work: searchWork}
 	Audit          = Method[pb.AuditRequest, pb.AuditReply]{ID: 50, Who: Inspectors}
+	Crossings      = Method[pb.CrossingsRequest, pb.CrossingsReply]{ID: 122, Who: Inspectors}
 	Finished       = Method[pb.FinishedRequest, pb.Empty]{ID: 51, Who: Writers}
 	Quotas         = Method[pb.QuotasRequest, pb.QuotasReply]{ID: 52, Who: Everyone, Work: searchWork}
 	Usage          = Method[pb.UsageRequest, pb.UsageReply]{ID: 53, Who: Servers, Patient: true}
@@ -123,6 +126,7 @@ var (
 	Prepare = Method[pb.PrepareRequest, pb.PrepareReply]{ID: 70, Who: Servers}
 	Flush   = Method[pb.FlushRequest, pb.Empty]{ID: 71, Who: Servers}
 	Edits   = Method[pb.EditsRequest, pb.EditsReply]{ID: 75, Who: Servers}
+	Discard = Method[pb.DiscardRequest, pb.DiscardReply]{ID: 121, Who: Servers}
 
 	// The timeline makes these in a recovery.
 	Standing = Method[pb.StandingRequest, pb.ShardStanding]{ID: 141, Who: Servers}

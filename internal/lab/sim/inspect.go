@@ -115,8 +115,8 @@ func present(timeline *pb.TimelineStatus) []*pb.Store {
 // NoRestores passes if no rollback or clone is under way. They outlive their clients.
 func (c *Cluster) NoRestores(ctx context.Context) error {
 	timeline, err := wire.TimelineStatus.Ask(ctx, c.Router, realm.Timeline, &pb.Empty{})
-	if timeline.GetRestores() > 0 {
-		return fmt.Errorf("%d rollbacks or clones are under way", timeline.Restores)
+	if len(timeline.GetRestores()) > 0 {
+		return fmt.Errorf("%d rollbacks or clones are under way", len(timeline.Restores))
 	}
 	return err
 }

@@ -45,6 +45,8 @@ func Of(inode *pb.Inode) Usage {
 type Tree interface {
 	// Parent returns 0 for the root, and for a directory that is in no tree.
 	Parent(dir realm.Ino, at realm.Position) realm.Ino
+	// Above yields some directories and their ancestors, each once and from the bottom up.
+	Above(at realm.Position, dirs ...uint64) iter.Seq[realm.Ino]
 }
 
 // Limits holds the quotas, by directory. They never change in place.
@@ -52,11 +54,9 @@ type Limits map[uint64]*pb.Quota
 
 // Over returns the quotas that count what is in any of some directories, innermost first.
 func (l Limits) Over(tree Tree, dirs ...uint64) (over []uint64) {
-	for _, dir := range dirs {
-		for ; dir != 0 && !slices.Contains(over, dir); dir = uint64(tree.Parent(realm.Ino(dir), realm.Live)) {
-			if l[dir] != nil {
-				over = append(over, dir)
-			}
+	for dir := range tree.Above(realm.Live, dirs...) {
+		if l[uint64(dir)] != nil {
+			over = append(over, uint64(dir))
 		}
 	}
 	return over

@@ -19,15 +19,19 @@ const maxProblems = 100
 type audit struct {
 	Reader
 	*pb.AuditReply
+	restoring Restoring
 }
 
 // Audit checks the package's invariants against the keys alone, so the state may
 // be a frozen one that the shard has since moved on from.
-func Audit(state pebble.Reader, prefix kv.Key, shard realm.Shard) *pb.AuditReply {
-	a := audit{Load(state, prefix, shard).Read(state), &pb.AuditReply{}}
+func Audit(state pebble.Reader, prefix kv.Key, shard realm.Shard, restoring Restoring) *pb.AuditReply {
+	a := audit{Load(state, prefix, shard).Read(state), &pb.AuditReply{}, restoring}
 	a.checkFiling()
 	a.checkVersions()
 	a.checkEntries()
+	a.checkTree()
+	a.checkInodes()
+	a.checkSnapshots()
 	a.checkAdded()
 	return a.AuditReply
 }
@@ -88,16 +92,5 @@ func (a audit) checkVersions() {
 	}
 	for key := range names {
 		a.problem("version %x is named, but not counted", key)
-	}
-}
-
-// checkEntries covers the entries whose inodes live on this shard.
-func (a audit) checkEntries() {
-	for key, v := range kv.Under(a.state, a.liveKey(entryKind, nil)) {
-		a.AuditReply.Records++
-		dir, ino := key.UintAt(len(a.prefix)+1), realm.Ino(decode[pb.Entry](v).Ino)
-		if ino.Shard() == a.shard && !slices.Contains(a.Inode(ino, realm.Live).GetParents(), dir) {
-			a.problem("directory %d names inode %d, which is gone or does not know of it", dir, ino)
-		}
 	}
 }

@@ -79,10 +79,17 @@ type subtree struct {
 }
 
 func (t subtree) has(dir realm.Ino) bool {
-	within, known := t.known[dir]
-	if !known {
-		l := decode[pb.TreeLink](t.Reader.at(linkKind, idOf(dir), t.at))
-		within = l != nil && t.has(realm.Ino(l.Parent))
+	var climbed []realm.Ino
+	within := false
+	for ; dir != 0; dir = realm.Ino(decode[pb.TreeLink](t.Reader.at(linkKind, idOf(dir), t.at)).GetParent()) {
+		var known bool
+		within, known = t.known[dir]
+		if known {
+			break
+		}
+		t.known[dir], climbed = false, append(climbed, dir) // A damaged tree may have a loop.
+	}
+	for _, dir := range climbed {
 		t.known[dir] = within
 	}
 	return within

@@ -13,6 +13,9 @@ import (
 // maxLinks bounds the cache of the tree, which is simply emptied when full.
 const maxLinks = 1 << 17
 
+// fewLinks is how many links of a file are worth a search of the tree each.
+const fewLinks = 16
+
 // link is a directory's present place in the tree. TreeLink is nil if it has none.
 type link struct {
 	*pb.TreeLink
@@ -85,6 +88,37 @@ func (r Reader) Under(dir, ancestor realm.Ino) bool {
 	return dir != 0
 }
 
+// Above yields some directories and all that are above them, now or in a snapshot.
+// It yields none twice.
+func (r Reader) Above(at realm.Position, dirs ...uint64) iter.Seq[realm.Ino] {
+	return func(yield func(realm.Ino) bool) {
+		var seen map[realm.Ino]bool
+		if len(dirs) > 1 {
+			seen = map[realm.Ino]bool{}
+		}
+		for _, start := range dirs {
+			for dir := realm.Ino(start); dir != 0 && !seen[dir]; dir = r.Parent(dir, at) {
+				if !yield(dir) {
+					return
+				}
+				if seen != nil {
+					seen[dir] = true
+				}
+			}
+		}
+	}
+}
+
+// AnyUnder reports whether one of some directories is now at or below one of some others.
+func (r Reader) AnyUnder(dirs []uint64, ancestors ...realm.Ino) bool {
+	for dir := range r.Above(realm.Live, dirs...) {
+		if slices.Contains(ancestors, dir) {
+			return true
+		}
+	}
+	return false
+}
+
 // Path returns where a directory is now.
 func (r Reader) Path(dir realm.Ino) []byte {
 	var names [][]byte
@@ -127,16 +161,11 @@ func (r *Records) Context(sequence realm.Position) *pb.Context {
 }
 
 // inodeHolder is for one state of an inode. Any of its links will do.
-func (r Reader) inodeHolder(inode *pb.Inode, span realm.Span) (newest realm.Position) {
+func (r Reader) inodeHolder(inode *pb.Inode, span realm.Span) realm.Position {
 	if ino := realm.Ino(inode.Ino); ino.IsDir() {
 		return r.DirHolder(ino, span)
 	}
-	for _, parent := range inode.Parents {
-		if holder := r.DirHolder(realm.Ino(parent), span); holder != 0 {
-			newest, span.Born = holder, holder
-		}
-	}
-	return newest
+	return r.table.NewestOfAny(r, inode.Parents, span)
 }
 
 // objectHolder follows the file through the span, during which it may have been
@@ -196,6 +225,9 @@ func (r Reader) eldest(k kind, id kv.Key, v value, span realm.Span) realm.Positi
 func (r Reader) inodeEldest(inode *pb.Inode, span realm.Span) (eldest realm.Position) {
 	if ino := realm.Ino(inode.Ino); ino.IsDir() {
 		return r.dirEldest(ino, span)
+	}
+	if len(inode.Parents) > fewLinks {
+		return r.inodeHolder(inode, span) // Any holder is correct, and this one takes one search.
 	}
 	for _, parent := range inode.Parents {
 		eldest = realm.Older(eldest, r.dirEldest(realm.Ino(parent), span))

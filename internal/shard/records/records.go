@@ -28,6 +28,7 @@ package records
 import (
 	"bytes"
 	"iter"
+	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -277,10 +278,27 @@ func (r Reader) Inode(ino realm.Ino, at realm.Position) *pb.Inode {
 }
 
 // Inodes yields all live inodes.
-func (r Reader) Inodes() iter.Seq[*pb.Inode] {
+func (r Reader) Inodes() iter.Seq[*pb.Inode] { return r.InodesFrom(0, math.MaxUint64) }
+
+// InodesFrom yields the live inodes with numbers in [first, end).
+func (r Reader) InodesFrom(first, end realm.Ino) iter.Seq[*pb.Inode] {
 	return func(yield func(*pb.Inode) bool) {
-		for _, v := range kv.Under(r.state, r.liveKey(inodeKind, nil)) {
+		for _, v := range r.scan(inodeKind, idOf(first), idOf(end), realm.Live) {
 			if !yield(decode[pb.Inode](v)) {
+				return
+			}
+		}
+	}
+}
+
+// EntriesFrom yields the live entries of the directories with numbers in [first, end),
+// each with its directory. In the first directory it starts at the given name.
+func (r Reader) EntriesFrom(first realm.Ino, name []byte, end realm.Ino) iter.Seq2[realm.Ino, *pb.Entry] {
+	return func(yield func(realm.Ino, *pb.Entry) bool) {
+		for id, v := range r.scan(entryKind, idOf(first).Bytes(name), idOf(end), realm.Live) {
+			entry := decode[pb.Entry](v)
+			entry.Name = bytes.Clone(id[8:])
+			if !yield(realm.Ino(id.UintAt(0)), entry) {
 				return
 			}
 		}

@@ -1182,6 +1182,8 @@ type TimelineCommand struct {
 	//	*TimelineCommand_Secret
 	//	*TimelineCommand_Quota
 	//	*TimelineCommand_Recovery
+	//	*TimelineCommand_AbortRestore
+	//	*TimelineCommand_DiscardRestore
 	//	*TimelineCommand_Roster
 	What          isTimelineCommand_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
@@ -1374,6 +1376,24 @@ func (x *TimelineCommand) GetRecovery() *RecoveryStep {
 	return nil
 }
 
+func (x *TimelineCommand) GetAbortRestore() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_AbortRestore); ok {
+			return x.AbortRestore
+		}
+	}
+	return 0
+}
+
+func (x *TimelineCommand) GetDiscardRestore() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_DiscardRestore); ok {
+			return x.DiscardRestore
+		}
+	}
+	return 0
+}
+
 func (x *TimelineCommand) GetRoster() *Cluster {
 	if x != nil {
 		if x, ok := x.What.(*TimelineCommand_Roster); ok {
@@ -1447,6 +1467,14 @@ type TimelineCommand_Recovery struct {
 	Recovery *RecoveryStep `protobuf:"bytes,140,opt,name=recovery,proto3,oneof"`
 }
 
+type TimelineCommand_AbortRestore struct {
+	AbortRestore uint64 `protobuf:"varint,120,opt,name=abort_restore,json=abortRestore,proto3,oneof"`
+}
+
+type TimelineCommand_DiscardRestore struct {
+	DiscardRestore uint64 `protobuf:"varint,121,opt,name=discard_restore,json=discardRestore,proto3,oneof"` // Remove some directories of an aborted restore, or end it.
+}
+
 type TimelineCommand_Roster struct {
 	Roster *Cluster `protobuf:"bytes,30,opt,name=roster,proto3,oneof"` // Ignored unless its version is higher.
 }
@@ -1480,6 +1508,10 @@ func (*TimelineCommand_Secret) isTimelineCommand_What() {}
 func (*TimelineCommand_Quota) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Recovery) isTimelineCommand_What() {}
+
+func (*TimelineCommand_AbortRestore) isTimelineCommand_What() {}
+
+func (*TimelineCommand_DiscardRestore) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Roster) isTimelineCommand_What() {}
 
@@ -1684,10 +1716,11 @@ func (x *TimelineSession) GetOldestTicket() uint64 {
 }
 
 type TimelineDir struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parent        uint64                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
-	Shards        []uint32               `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"` // All that may hold something below it. Sorted.
-	Name          []byte                 `protobuf:"bytes,10,opt,name=name,proto3" json:"name,omitempty"`
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Parent        uint64                  `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Shards        []uint32                `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"` // All that may hold something below it. Sorted.
+	Name          []byte                  `protobuf:"bytes,10,opt,name=name,proto3" json:"name,omitempty"`
+	Branches      []*TimelineDir_Branches `protobuf:"bytes,120,rep,name=branches,proto3" json:"branches,omitempty"` // By rising height. None has the count 0.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1739,6 +1772,13 @@ func (x *TimelineDir) GetShards() []uint32 {
 func (x *TimelineDir) GetName() []byte {
 	if x != nil {
 		return x.Name
+	}
+	return nil
+}
+
+func (x *TimelineDir) GetBranches() []*TimelineDir_Branches {
+	if x != nil {
+		return x.Branches
 	}
 	return nil
 }
@@ -1827,6 +1867,7 @@ type ShardCommand struct {
 	//	*ShardCommand_Edits
 	//	*ShardCommand_Forced
 	//	*ShardCommand_Diverged
+	//	*ShardCommand_Discard
 	What          isShardCommand_What `protobuf_oneof:"what"`
 	Finished      []*Mark             `protobuf:"bytes,70,rep,name=finished,proto3" json:"finished,omitempty"` // These go first.
 	unknownFields protoimpl.UnknownFields
@@ -1967,6 +2008,15 @@ func (x *ShardCommand) GetDiverged() uint64 {
 	return 0
 }
 
+func (x *ShardCommand) GetDiscard() *DiscardRequest {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_Discard); ok {
+			return x.Discard
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetFinished() []*Mark {
 	if x != nil {
 		return x.Finished
@@ -2018,6 +2068,10 @@ type ShardCommand_Diverged struct {
 	Diverged uint64 `protobuf:"varint,141,opt,name=diverged,proto3,oneof"` // Ignored unless the shard is still at this position.
 }
 
+type ShardCommand_Discard struct {
+	Discard *DiscardRequest `protobuf:"bytes,120,opt,name=discard,proto3,oneof"`
+}
+
 func (*ShardCommand_Advance) isShardCommand_What() {}
 
 func (*ShardCommand_Commit) isShardCommand_What() {}
@@ -2037,6 +2091,8 @@ func (*ShardCommand_Edits) isShardCommand_What() {}
 func (*ShardCommand_Forced) isShardCommand_What() {}
 
 func (*ShardCommand_Diverged) isShardCommand_What() {}
+
+func (*ShardCommand_Discard) isShardCommand_What() {}
 
 type ShardTotals struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -3713,6 +3769,60 @@ func (x *TimelineCommand_Replan) GetChange() *MapChange {
 	return nil
 }
 
+// Branches counts its subdirectories of one height, which is how many levels
+// of directories are below them.
+type TimelineDir_Branches struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint32                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimelineDir_Branches) Reset() {
+	*x = TimelineDir_Branches{}
+	mi := &file_meta_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimelineDir_Branches) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimelineDir_Branches) ProtoMessage() {}
+
+func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimelineDir_Branches.ProtoReflect.Descriptor instead.
+func (*TimelineDir_Branches) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{16, 0}
+}
+
+func (x *TimelineDir_Branches) GetHeight() uint32 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *TimelineDir_Branches) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type ShardCommand_Acquire struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -3725,7 +3835,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3847,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3791,7 +3901,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3803,7 +3913,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +3952,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +3964,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3886,7 +3996,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3898,7 +4008,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3933,7 +4043,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4055,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4000,7 +4110,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4012,7 +4122,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4152,7 +4262,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
 	"\fFlushRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\x97\a\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xe9\a\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
 	"\x06caller\x18F \x01(\v2\x0f.realmfs.HolderR\x06caller\x121\n" +
@@ -4170,7 +4280,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x05chore\x183 \x01(\v2\x0e.realmfs.ChoreH\x00R\x05chore\x12\x18\n" +
 	"\x06secret\x18G \x01(\fH\x00R\x06secret\x120\n" +
 	"\x05quota\x18P \x01(\v2\x18.realmfs.SetQuotaRequestH\x00R\x05quota\x124\n" +
-	"\brecovery\x18\x8c\x01 \x01(\v2\x15.realmfs.RecoveryStepH\x00R\brecovery\x12*\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2\x15.realmfs.RecoveryStepH\x00R\brecovery\x12%\n" +
+	"\rabort_restore\x18x \x01(\x04H\x00R\fabortRestore\x12)\n" +
+	"\x0fdiscard_restore\x18y \x01(\x04H\x00R\x0ediscardRestore\x12*\n" +
 	"\x06roster\x18\x1e \x01(\v2\x10.realmfs.ClusterH\x00R\x06roster\x1aH\n" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
@@ -4195,17 +4307,21 @@ const file_meta_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
 	"\adecided\x18\x03 \x01(\v2\x10.realmfs.AttemptR\adecided\x12#\n" +
-	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"Q\n" +
+	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\xc6\x01\n" +
 	"\vTimelineDir\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +
 	"\x04name\x18\n" +
-	" \x01(\fR\x04name\"\xb7\x01\n" +
+	" \x01(\fR\x04name\x129\n" +
+	"\bbranches\x18x \x03(\v2\x1d.realmfs.TimelineDir.BranchesR\bbranches\x1a8\n" +
+	"\bBranches\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\rR\x06height\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xb7\x01\n" +
 	"\x0fSnapshotOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
-	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xc2\a\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xf7\a\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -4217,7 +4333,8 @@ const file_meta_proto_rawDesc = "" +
 	"\tdelivered\x18\a \x01(\v2\x1f.realmfs.ShardCommand.DeliveredH\x00R\tdelivered\x12-\n" +
 	"\x05edits\x18( \x01(\v2\x15.realmfs.EditsRequestH\x00R\x05edits\x12\x19\n" +
 	"\x06forced\x18\x8c\x01 \x01(\x04H\x00R\x06forced\x12\x1d\n" +
-	"\bdiverged\x18\x8d\x01 \x01(\x04H\x00R\bdiverged\x12)\n" +
+	"\bdiverged\x18\x8d\x01 \x01(\x04H\x00R\bdiverged\x123\n" +
+	"\adiscard\x18x \x01(\v2\x17.realmfs.DiscardRequestH\x00R\adiscard\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x1ag\n" +
 	"\aAcquire\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
@@ -4360,7 +4477,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -4406,149 +4523,153 @@ var file_meta_proto_goTypes = []any{
 	(*Seed_Mark)(nil),                      // 41: realmfs.Seed.Mark
 	(*Seed_Session)(nil),                   // 42: realmfs.Seed.Session
 	(*TimelineCommand_Replan)(nil),         // 43: realmfs.TimelineCommand.Replan
-	(*ShardCommand_Acquire)(nil),           // 44: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 45: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 46: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 47: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Delivered_Stretch)(nil), // 48: realmfs.ShardCommand.Delivered.Stretch
-	(*RecoveryStep_Begin)(nil),             // 49: realmfs.RecoveryStep.Begin
-	(*Snapshot)(nil),                       // 50: realmfs.Snapshot
-	(*Empty)(nil),                          // 51: realmfs.Empty
-	(*MapChange)(nil),                      // 52: realmfs.MapChange
-	(*Quota)(nil),                          // 53: realmfs.Quota
-	(*Restore)(nil),                        // 54: realmfs.Restore
-	(*Inode)(nil),                          // 55: realmfs.Inode
-	(*Changes)(nil),                        // 56: realmfs.Changes
-	(*Header)(nil),                         // 57: realmfs.Header
-	(*Holder)(nil),                         // 58: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 59: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 60: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 61: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 62: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 63: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 64: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 65: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 66: realmfs.KeepRequest
-	(*Chore)(nil),                          // 67: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 68: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 69: realmfs.Cluster
-	(*Recovery)(nil),                       // 70: realmfs.Recovery
-	(*Session)(nil),                        // 71: realmfs.Session
-	(*Schedule)(nil),                       // 72: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 73: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 74: realmfs.EditsRequest
-	(*Mark)(nil),                           // 75: realmfs.Mark
-	(*Outcome)(nil),                        // 76: realmfs.Outcome
-	(*Claims)(nil),                         // 77: realmfs.Claims
-	(*TreeEdit)(nil),                       // 78: realmfs.TreeEdit
-	(*Lock)(nil),                           // 79: realmfs.Lock
-	(*Entry)(nil),                          // 80: realmfs.Entry
+	(*TimelineDir_Branches)(nil),           // 44: realmfs.TimelineDir.Branches
+	(*ShardCommand_Acquire)(nil),           // 45: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 46: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 47: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 48: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Delivered_Stretch)(nil), // 49: realmfs.ShardCommand.Delivered.Stretch
+	(*RecoveryStep_Begin)(nil),             // 50: realmfs.RecoveryStep.Begin
+	(*Snapshot)(nil),                       // 51: realmfs.Snapshot
+	(*Empty)(nil),                          // 52: realmfs.Empty
+	(*MapChange)(nil),                      // 53: realmfs.MapChange
+	(*Quota)(nil),                          // 54: realmfs.Quota
+	(*Restore)(nil),                        // 55: realmfs.Restore
+	(*Inode)(nil),                          // 56: realmfs.Inode
+	(*Changes)(nil),                        // 57: realmfs.Changes
+	(*Header)(nil),                         // 58: realmfs.Header
+	(*Holder)(nil),                         // 59: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 60: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 61: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 62: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 63: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 64: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 65: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 66: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 67: realmfs.KeepRequest
+	(*Chore)(nil),                          // 68: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 69: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 70: realmfs.Cluster
+	(*Recovery)(nil),                       // 71: realmfs.Recovery
+	(*Session)(nil),                        // 72: realmfs.Session
+	(*Schedule)(nil),                       // 73: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 74: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 75: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 76: realmfs.DiscardRequest
+	(*Mark)(nil),                           // 77: realmfs.Mark
+	(*Outcome)(nil),                        // 78: realmfs.Outcome
+	(*Claims)(nil),                         // 79: realmfs.Claims
+	(*TreeEdit)(nil),                       // 80: realmfs.TreeEdit
+	(*Lock)(nil),                           // 81: realmfs.Lock
+	(*Entry)(nil),                          // 82: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	50, // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	51, // 1: realmfs.Event.opened:type_name -> realmfs.Empty
-	4,  // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	52, // 3: realmfs.Event.map:type_name -> realmfs.MapChange
-	2,  // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	53, // 5: realmfs.Event.quota:type_name -> realmfs.Quota
-	25, // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
-	51, // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
-	50, // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	54, // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	37, // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	3,  // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	37, // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	55, // 13: realmfs.Decision.made:type_name -> realmfs.Inode
-	38, // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	39, // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	40, // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	56, // 17: realmfs.Part.changes:type_name -> realmfs.Changes
-	3,  // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	5,  // 19: realmfs.Prepared.part:type_name -> realmfs.Part
-	57, // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	6,  // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	41, // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	1,  // 23: realmfs.Events.events:type_name -> realmfs.Event
-	11, // 24: realmfs.Events.seed:type_name -> realmfs.Seed
-	23, // 25: realmfs.Events.era:type_name -> realmfs.EraStart
-	41, // 26: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	41, // 27: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	37, // 28: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	50, // 29: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	42, // 30: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	52, // 31: realmfs.Seed.map:type_name -> realmfs.MapChange
-	53, // 32: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	57, // 33: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	58, // 34: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	59, // 35: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	60, // 36: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	61, // 37: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	62, // 38: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	4,  // 39: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	63, // 40: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	43, // 41: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	64, // 42: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	65, // 43: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	66, // 44: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	67, // 45: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	68, // 46: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	22, // 47: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	69, // 48: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	70, // 49: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	71, // 50: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	3,  // 51: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	50, // 52: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	12, // 53: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	72, // 54: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	58, // 55: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	10, // 56: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	73, // 57: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	6,  // 58: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	44, // 59: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	46, // 60: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	47, // 61: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	74, // 62: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	75, // 63: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	41, // 64: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	76, // 65: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	12, // 66: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	3,  // 67: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	77, // 68: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	49, // 69: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	24, // 70: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	51, // 71: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	52, // 72: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	53, // 73: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	78, // 74: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	50, // 75: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	25, // 76: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	37, // 77: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	5,  // 78: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	50, // 79: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	57, // 80: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	52, // 81: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	57, // 82: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,  // 83: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	39, // 84: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	55, // 85: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	37, // 86: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	50, // 87: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	79, // 88: realmfs.Locks.locks:type_name -> realmfs.Lock
-	55, // 89: realmfs.Remains.inode:type_name -> realmfs.Inode
-	58, // 90: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	33, // 91: realmfs.Batch.calls:type_name -> realmfs.Relayed
-	35, // 92: realmfs.Answers.answers:type_name -> realmfs.Answer
-	80, // 93: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	3,  // 94: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	52, // 95: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	45, // 96: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	48, // 97: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	52, // 98: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	99, // [99:99] is the sub-list for method output_type
-	99, // [99:99] is the sub-list for method input_type
-	99, // [99:99] is the sub-list for extension type_name
-	99, // [99:99] is the sub-list for extension extendee
-	0,  // [0:99] is the sub-list for field type_name
+	51,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	52,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	4,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
+	53,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	2,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
+	54,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	25,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
+	52,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
+	51,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	55,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	37,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	3,   // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
+	37,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	56,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
+	38,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	39,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	40,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	57,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
+	3,   // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	5,   // 19: realmfs.Prepared.part:type_name -> realmfs.Part
+	58,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	6,   // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	41,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	1,   // 23: realmfs.Events.events:type_name -> realmfs.Event
+	11,  // 24: realmfs.Events.seed:type_name -> realmfs.Seed
+	23,  // 25: realmfs.Events.era:type_name -> realmfs.EraStart
+	41,  // 26: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	41,  // 27: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	37,  // 28: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	51,  // 29: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	42,  // 30: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	53,  // 31: realmfs.Seed.map:type_name -> realmfs.MapChange
+	54,  // 32: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	58,  // 33: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	59,  // 34: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	60,  // 35: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	61,  // 36: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	62,  // 37: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	63,  // 38: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	4,   // 39: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	64,  // 40: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	43,  // 41: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	65,  // 42: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	66,  // 43: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	67,  // 44: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	68,  // 45: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	69,  // 46: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	22,  // 47: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	70,  // 48: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	71,  // 49: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	72,  // 50: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	3,   // 51: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	44,  // 52: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	51,  // 53: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	12,  // 54: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	73,  // 55: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	59,  // 56: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	10,  // 57: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	74,  // 58: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	6,   // 59: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	45,  // 60: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	47,  // 61: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	48,  // 62: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	75,  // 63: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	76,  // 64: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	77,  // 65: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	41,  // 66: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	78,  // 67: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	12,  // 68: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	3,   // 69: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	79,  // 70: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	50,  // 71: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	24,  // 72: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	52,  // 73: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	53,  // 74: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	54,  // 75: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	80,  // 76: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	51,  // 77: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	25,  // 78: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	37,  // 79: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	5,   // 80: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	51,  // 81: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	58,  // 82: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	53,  // 83: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	58,  // 84: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 85: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	39,  // 86: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	56,  // 87: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	37,  // 88: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	51,  // 89: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	81,  // 90: realmfs.Locks.locks:type_name -> realmfs.Lock
+	56,  // 91: realmfs.Remains.inode:type_name -> realmfs.Inode
+	59,  // 92: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	33,  // 93: realmfs.Batch.calls:type_name -> realmfs.Relayed
+	35,  // 94: realmfs.Answers.answers:type_name -> realmfs.Answer
+	82,  // 95: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	3,   // 96: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	53,  // 97: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	46,  // 98: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	49,  // 99: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	53,  // 100: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	101, // [101:101] is the sub-list for method output_type
+	101, // [101:101] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -4591,6 +4712,8 @@ func file_meta_proto_init() {
 		(*TimelineCommand_Secret)(nil),
 		(*TimelineCommand_Quota)(nil),
 		(*TimelineCommand_Recovery)(nil),
+		(*TimelineCommand_AbortRestore)(nil),
+		(*TimelineCommand_DiscardRestore)(nil),
 		(*TimelineCommand_Roster)(nil),
 	}
 	file_meta_proto_msgTypes[18].OneofWrappers = []any{
@@ -4604,6 +4727,7 @@ func file_meta_proto_init() {
 		(*ShardCommand_Edits)(nil),
 		(*ShardCommand_Forced)(nil),
 		(*ShardCommand_Diverged)(nil),
+		(*ShardCommand_Discard)(nil),
 	}
 	file_meta_proto_msgTypes[19].OneofWrappers = []any{}
 	file_meta_proto_msgTypes[21].OneofWrappers = []any{
@@ -4620,7 +4744,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

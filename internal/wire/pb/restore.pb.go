@@ -345,8 +345,14 @@ type Restore struct {
 	NextObject uint64 `protobuf:"varint,11,opt,name=next_object,json=nextObject,proto3" json:"next_object,omitempty"`
 	// It changes the link count of a file that has a name elsewhere, so during the
 	// switch snapshots of every directory wait.
-	Wide          bool   `protobuf:"varint,12,opt,name=wide,proto3" json:"wide,omitempty"`
-	Deed          uint64 `protobuf:"varint,13,opt,name=deed,proto3" json:"deed,omitempty"` // Its number in the record.
+	Wide bool   `protobuf:"varint,12,opt,name=wide,proto3" json:"wide,omitempty"`
+	Deed uint64 `protobuf:"varint,13,opt,name=deed,proto3" json:"deed,omitempty"` // Its number in the record.
+	// While it switches: how many levels of directories it may put below the target's directory.
+	Levels uint32 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"`
+	// An aborted restore has no source, target or ticket any more, and so holds up
+	// nothing. It stays until its copies have been discarded.
+	Aborted       bool   `protobuf:"varint,121,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	Discarded     uint64 `protobuf:"varint,122,opt,name=discarded,proto3" json:"discarded,omitempty"` // The last of its directories that the timeline has removed.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +474,27 @@ func (x *Restore) GetWide() bool {
 func (x *Restore) GetDeed() uint64 {
 	if x != nil {
 		return x.Deed
+	}
+	return 0
+}
+
+func (x *Restore) GetLevels() uint32 {
+	if x != nil {
+		return x.Levels
+	}
+	return 0
+}
+
+func (x *Restore) GetAborted() bool {
+	if x != nil {
+		return x.Aborted
+	}
+	return false
+}
+
+func (x *Restore) GetDiscarded() uint64 {
+	if x != nil {
+		return x.Discarded
 	}
 	return 0
 }
@@ -841,6 +868,7 @@ type RestoreStep struct {
 	Stage         Restore_Stage          `protobuf:"varint,4,opt,name=stage,proto3,enum=realmfs.Restore_Stage" json:"stage,omitempty"` // Afterwards, unless it is further already.
 	Errno         uint32                 `protobuf:"varint,5,opt,name=errno,proto3" json:"errno,omitempty"`                            // With OVER: it is refused, and nothing has been built.
 	Wide          bool                   `protobuf:"varint,6,opt,name=wide,proto3" json:"wide,omitempty"`
+	Levels        uint32                 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"` // With SWITCHING: see Restore.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +945,224 @@ func (x *RestoreStep) GetWide() bool {
 	return false
 }
 
+func (x *RestoreStep) GetLevels() uint32 {
+	if x != nil {
+		return x.Levels
+	}
+	return 0
+}
+
+type AbortRestoreRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Restore       uint64                 `protobuf:"varint,1,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbortRestoreRequest) Reset() {
+	*x = AbortRestoreRequest{}
+	mi := &file_restore_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbortRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbortRestoreRequest) ProtoMessage() {}
+
+func (x *AbortRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbortRestoreRequest.ProtoReflect.Descriptor instead.
+func (*AbortRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AbortRestoreRequest) GetRestore() uint64 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
+}
+
+// Discard has a shard remove some of the copies that an aborted restore has made:
+// first the entries of the directories, and then the inodes.
+type DiscardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Restore       uint64                 `protobuf:"varint,2,opt,name=restore,proto3" json:"restore,omitempty"`
+	From          *Bookmark              `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"` // From the last reply.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardRequest) Reset() {
+	*x = DiscardRequest{}
+	mi := &file_restore_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardRequest) ProtoMessage() {}
+
+func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardRequest.ProtoReflect.Descriptor instead.
+func (*DiscardRequest) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DiscardRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *DiscardRequest) GetRestore() uint64 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
+}
+
+func (x *DiscardRequest) GetFrom() *Bookmark {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+type DiscardReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Next          *Bookmark              `protobuf:"bytes,1,opt,name=next,proto3" json:"next,omitempty"` // Unset at the end.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardReply) Reset() {
+	*x = DiscardReply{}
+	mi := &file_restore_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardReply) ProtoMessage() {}
+
+func (x *DiscardReply) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardReply.ProtoReflect.Descriptor instead.
+func (*DiscardReply) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DiscardReply) GetNext() *Bookmark {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+// Bookmark is a place in a pass over a shard's entries and then its inodes.
+type Bookmark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Inodes        bool                   `protobuf:"varint,1,opt,name=inodes,proto3" json:"inodes,omitempty"` // The entries are done.
+	Ino           uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`       // The next inode, or the directory of the next entry,
+	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`      // and that entry's name.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bookmark) Reset() {
+	*x = Bookmark{}
+	mi := &file_restore_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bookmark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bookmark) ProtoMessage() {}
+
+func (x *Bookmark) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bookmark.ProtoReflect.Descriptor instead.
+func (*Bookmark) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Bookmark) GetInodes() bool {
+	if x != nil {
+		return x.Inodes
+	}
+	return false
+}
+
+func (x *Bookmark) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *Bookmark) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
 type ChangedInodes_Pair struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Was           *Inode                 `protobuf:"bytes,1,opt,name=was,proto3" json:"was,omitempty"`
@@ -927,7 +1173,7 @@ type ChangedInodes_Pair struct {
 
 func (x *ChangedInodes_Pair) Reset() {
 	*x = ChangedInodes_Pair{}
-	mi := &file_restore_proto_msgTypes[10]
+	mi := &file_restore_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1185,7 @@ func (x *ChangedInodes_Pair) String() string {
 func (*ChangedInodes_Pair) ProtoMessage() {}
 
 func (x *ChangedInodes_Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[10]
+	mi := &file_restore_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1226,7 @@ type ChangedEntries_Pair struct {
 
 func (x *ChangedEntries_Pair) Reset() {
 	*x = ChangedEntries_Pair{}
-	mi := &file_restore_proto_msgTypes[11]
+	mi := &file_restore_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1238,7 @@ func (x *ChangedEntries_Pair) String() string {
 func (*ChangedEntries_Pair) ProtoMessage() {}
 
 func (x *ChangedEntries_Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[11]
+	mi := &file_restore_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1286,7 @@ type Edit_Copy struct {
 
 func (x *Edit_Copy) Reset() {
 	*x = Edit_Copy{}
-	mi := &file_restore_proto_msgTypes[12]
+	mi := &file_restore_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1298,7 @@ func (x *Edit_Copy) String() string {
 func (*Edit_Copy) ProtoMessage() {}
 
 func (x *Edit_Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[12]
+	mi := &file_restore_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1339,7 @@ type Edit_Name struct {
 
 func (x *Edit_Name) Reset() {
 	*x = Edit_Name{}
-	mi := &file_restore_proto_msgTypes[13]
+	mi := &file_restore_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1351,7 @@ func (x *Edit_Name) String() string {
 func (*Edit_Name) ProtoMessage() {}
 
 func (x *Edit_Name) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[13]
+	mi := &file_restore_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1400,7 @@ type Edit_Link struct {
 
 func (x *Edit_Link) Reset() {
 	*x = Edit_Link{}
-	mi := &file_restore_proto_msgTypes[14]
+	mi := &file_restore_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1412,7 @@ func (x *Edit_Link) String() string {
 func (*Edit_Link) ProtoMessage() {}
 
 func (x *Edit_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[14]
+	mi := &file_restore_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1481,7 @@ const file_restore_proto_rawDesc = "" +
 	"\x04Pair\x12 \n" +
 	"\x03was\x18\x01 \x01(\v2\x0e.realmfs.EntryR\x03was\x12 \n" +
 	"\x03now\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x03now\x12\x14\n" +
-	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xe1\x03\n" +
+	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xb1\x04\n" +
 	"\aRestore\x12-\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12&\n" +
 	"\x06source\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x06source\x12&\n" +
@@ -1251,7 +1497,10 @@ const file_restore_proto_rawDesc = "" +
 	"\vnext_object\x18\v \x01(\x04R\n" +
 	"nextObject\x12\x12\n" +
 	"\x04wide\x18\f \x01(\bR\x04wide\x12\x12\n" +
-	"\x04deed\x18\r \x01(\x04R\x04deed\".\n" +
+	"\x04deed\x18\r \x01(\x04R\x04deed\x12\x16\n" +
+	"\x06levels\x18x \x01(\rR\x06levels\x12\x18\n" +
+	"\aaborted\x18y \x01(\bR\aaborted\x12\x1c\n" +
+	"\tdiscarded\x18z \x01(\x04R\tdiscarded\".\n" +
 	"\x05Stage\x12\f\n" +
 	"\bBUILDING\x10\x00\x12\r\n" +
 	"\tSWITCHING\x10\x01\x12\b\n" +
@@ -1298,14 +1547,27 @@ const file_restore_proto_rawDesc = "" +
 	"\x04MOVE\x10\x01\x12\n" +
 	"\n" +
 	"\x06REMOVE\x10\x02\x12\t\n" +
-	"\x05REACH\x10\x03\"\xbe\x01\n" +
+	"\x05REACH\x10\x03\"\xd6\x01\n" +
 	"\vRestoreStep\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12'\n" +
 	"\x05edits\x18\x03 \x03(\v2\x11.realmfs.TreeEditR\x05edits\x12,\n" +
 	"\x05stage\x18\x04 \x01(\x0e2\x16.realmfs.Restore.StageR\x05stage\x12\x14\n" +
 	"\x05errno\x18\x05 \x01(\rR\x05errno\x12\x12\n" +
-	"\x04wide\x18\x06 \x01(\bR\x04wideB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x04wide\x18\x06 \x01(\bR\x04wide\x12\x16\n" +
+	"\x06levels\x18x \x01(\rR\x06levels\"/\n" +
+	"\x13AbortRestoreRequest\x12\x18\n" +
+	"\arestore\x18\x01 \x01(\x04R\arestore\"z\n" +
+	"\x0eDiscardRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x18\n" +
+	"\arestore\x18\x02 \x01(\x04R\arestore\x12%\n" +
+	"\x04from\x18\x03 \x01(\v2\x11.realmfs.BookmarkR\x04from\"5\n" +
+	"\fDiscardReply\x12%\n" +
+	"\x04next\x18\x01 \x01(\v2\x11.realmfs.BookmarkR\x04next\"H\n" +
+	"\bBookmark\x12\x16\n" +
+	"\x06inodes\x18\x01 \x01(\bR\x06inodes\x12\x10\n" +
+	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\fR\x04nameB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_restore_proto_rawDescOnce sync.Once
@@ -1320,7 +1582,7 @@ func file_restore_proto_rawDescGZIP() []byte {
 }
 
 var file_restore_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_restore_proto_goTypes = []any{
 	(Restore_Stage)(0),          // 0: realmfs.Restore.Stage
 	(TreeEdit_Kind)(0),          // 1: realmfs.TreeEdit.Kind
@@ -1334,48 +1596,55 @@ var file_restore_proto_goTypes = []any{
 	(*EditsReply)(nil),          // 9: realmfs.EditsReply
 	(*TreeEdit)(nil),            // 10: realmfs.TreeEdit
 	(*RestoreStep)(nil),         // 11: realmfs.RestoreStep
-	(*ChangedInodes_Pair)(nil),  // 12: realmfs.ChangedInodes.Pair
-	(*ChangedEntries_Pair)(nil), // 13: realmfs.ChangedEntries.Pair
-	(*Edit_Copy)(nil),           // 14: realmfs.Edit.Copy
-	(*Edit_Name)(nil),           // 15: realmfs.Edit.Name
-	(*Edit_Link)(nil),           // 16: realmfs.Edit.Link
-	(*Header)(nil),              // 17: realmfs.Header
-	(*Snapshot)(nil),            // 18: realmfs.Snapshot
-	(*Place)(nil),               // 19: realmfs.Place
-	(*Ticket)(nil),              // 20: realmfs.Ticket
-	(*Inode)(nil),               // 21: realmfs.Inode
-	(*Entry)(nil),               // 22: realmfs.Entry
+	(*AbortRestoreRequest)(nil), // 12: realmfs.AbortRestoreRequest
+	(*DiscardRequest)(nil),      // 13: realmfs.DiscardRequest
+	(*DiscardReply)(nil),        // 14: realmfs.DiscardReply
+	(*Bookmark)(nil),            // 15: realmfs.Bookmark
+	(*ChangedInodes_Pair)(nil),  // 16: realmfs.ChangedInodes.Pair
+	(*ChangedEntries_Pair)(nil), // 17: realmfs.ChangedEntries.Pair
+	(*Edit_Copy)(nil),           // 18: realmfs.Edit.Copy
+	(*Edit_Name)(nil),           // 19: realmfs.Edit.Name
+	(*Edit_Link)(nil),           // 20: realmfs.Edit.Link
+	(*Header)(nil),              // 21: realmfs.Header
+	(*Snapshot)(nil),            // 22: realmfs.Snapshot
+	(*Place)(nil),               // 23: realmfs.Place
+	(*Ticket)(nil),              // 24: realmfs.Ticket
+	(*Inode)(nil),               // 25: realmfs.Inode
+	(*Entry)(nil),               // 26: realmfs.Entry
 }
 var file_restore_proto_depIdxs = []int32{
-	17, // 0: realmfs.ChangesRequest.header:type_name -> realmfs.Header
-	12, // 1: realmfs.ChangedInodes.pairs:type_name -> realmfs.ChangedInodes.Pair
-	13, // 2: realmfs.ChangedEntries.pairs:type_name -> realmfs.ChangedEntries.Pair
-	18, // 3: realmfs.Restore.snapshot:type_name -> realmfs.Snapshot
-	19, // 4: realmfs.Restore.source:type_name -> realmfs.Place
-	19, // 5: realmfs.Restore.target:type_name -> realmfs.Place
-	18, // 6: realmfs.Restore.undo:type_name -> realmfs.Snapshot
+	21, // 0: realmfs.ChangesRequest.header:type_name -> realmfs.Header
+	16, // 1: realmfs.ChangedInodes.pairs:type_name -> realmfs.ChangedInodes.Pair
+	17, // 2: realmfs.ChangedEntries.pairs:type_name -> realmfs.ChangedEntries.Pair
+	22, // 3: realmfs.Restore.snapshot:type_name -> realmfs.Snapshot
+	23, // 4: realmfs.Restore.source:type_name -> realmfs.Place
+	23, // 5: realmfs.Restore.target:type_name -> realmfs.Place
+	22, // 6: realmfs.Restore.undo:type_name -> realmfs.Snapshot
 	0,  // 7: realmfs.Restore.stage:type_name -> realmfs.Restore.Stage
-	20, // 8: realmfs.Restore.ticket:type_name -> realmfs.Ticket
-	20, // 9: realmfs.RestoreRequest.ticket:type_name -> realmfs.Ticket
+	24, // 8: realmfs.Restore.ticket:type_name -> realmfs.Ticket
+	24, // 9: realmfs.RestoreRequest.ticket:type_name -> realmfs.Ticket
 	5,  // 10: realmfs.RestoreRequest.restore:type_name -> realmfs.Restore
-	14, // 11: realmfs.Edit.copy:type_name -> realmfs.Edit.Copy
-	15, // 12: realmfs.Edit.name:type_name -> realmfs.Edit.Name
-	16, // 13: realmfs.Edit.link:type_name -> realmfs.Edit.Link
-	17, // 14: realmfs.EditsRequest.header:type_name -> realmfs.Header
+	18, // 11: realmfs.Edit.copy:type_name -> realmfs.Edit.Copy
+	19, // 12: realmfs.Edit.name:type_name -> realmfs.Edit.Name
+	20, // 13: realmfs.Edit.link:type_name -> realmfs.Edit.Link
+	21, // 14: realmfs.EditsRequest.header:type_name -> realmfs.Header
 	7,  // 15: realmfs.EditsRequest.edits:type_name -> realmfs.Edit
 	1,  // 16: realmfs.TreeEdit.kind:type_name -> realmfs.TreeEdit.Kind
 	10, // 17: realmfs.RestoreStep.edits:type_name -> realmfs.TreeEdit
 	0,  // 18: realmfs.RestoreStep.stage:type_name -> realmfs.Restore.Stage
-	21, // 19: realmfs.ChangedInodes.Pair.was:type_name -> realmfs.Inode
-	21, // 20: realmfs.ChangedInodes.Pair.now:type_name -> realmfs.Inode
-	22, // 21: realmfs.ChangedEntries.Pair.was:type_name -> realmfs.Entry
-	22, // 22: realmfs.ChangedEntries.Pair.now:type_name -> realmfs.Entry
-	22, // 23: realmfs.Edit.Name.entry:type_name -> realmfs.Entry
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	21, // 19: realmfs.DiscardRequest.header:type_name -> realmfs.Header
+	15, // 20: realmfs.DiscardRequest.from:type_name -> realmfs.Bookmark
+	15, // 21: realmfs.DiscardReply.next:type_name -> realmfs.Bookmark
+	25, // 22: realmfs.ChangedInodes.Pair.was:type_name -> realmfs.Inode
+	25, // 23: realmfs.ChangedInodes.Pair.now:type_name -> realmfs.Inode
+	26, // 24: realmfs.ChangedEntries.Pair.was:type_name -> realmfs.Entry
+	26, // 25: realmfs.ChangedEntries.Pair.now:type_name -> realmfs.Entry
+	26, // 26: realmfs.Edit.Name.entry:type_name -> realmfs.Entry
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_restore_proto_init() }
@@ -1398,7 +1667,7 @@ func file_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restore_proto_rawDesc), len(file_restore_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

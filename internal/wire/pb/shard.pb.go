@@ -3020,7 +3020,8 @@ func (x *ShardStatus) GetUndecided() uint64 {
 }
 
 // Audit makes a shard check its own records: that the count of names of each
-// version is right, and that each old record is filed under a snapshot.
+// version is right, that each old record is filed under a snapshot, and that its
+// entries agree with the directory tree and with the table of snapshots.
 type AuditRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -3125,6 +3126,120 @@ func (x *AuditReply) GetProblems() []string {
 	return nil
 }
 
+// Crossings lists a page of the shard's entries whose inodes live on other shards,
+// which its own audit cannot check.
+type CrossingsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Resume        []byte                 `protobuf:"bytes,2,opt,name=resume,proto3" json:"resume,omitempty"` // From the last reply.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CrossingsRequest) Reset() {
+	*x = CrossingsRequest{}
+	mi := &file_shard_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CrossingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CrossingsRequest) ProtoMessage() {}
+
+func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CrossingsRequest.ProtoReflect.Descriptor instead.
+func (*CrossingsRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *CrossingsRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *CrossingsRequest) GetResume() []byte {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
+type CrossingsReply struct {
+	state         protoimpl.MessageState     `protogen:"open.v1"`
+	Position      uint64                     `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Crossings     []*CrossingsReply_Crossing `protobuf:"bytes,2,rep,name=crossings,proto3" json:"crossings,omitempty"`
+	Resume        []byte                     `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"` // Empty at the end.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CrossingsReply) Reset() {
+	*x = CrossingsReply{}
+	mi := &file_shard_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CrossingsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CrossingsReply) ProtoMessage() {}
+
+func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CrossingsReply.ProtoReflect.Descriptor instead.
+func (*CrossingsReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *CrossingsReply) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *CrossingsReply) GetCrossings() []*CrossingsReply_Crossing {
+	if x != nil {
+		return x.Crossings
+	}
+	return nil
+}
+
+func (x *CrossingsReply) GetResume() []byte {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
 type AttendReply_NewContext struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
@@ -3135,7 +3250,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3262,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3302,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3314,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3355,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3367,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,6 +3402,66 @@ func (x *Staged_Holder) GetReceipt() []byte {
 		return x.Receipt
 	}
 	return nil
+}
+
+type CrossingsReply_Crossing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
+	Entry         *Entry                 `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	Snapshot      uint64                 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // One that holds the entry, or 0 for the live tree.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CrossingsReply_Crossing) Reset() {
+	*x = CrossingsReply_Crossing{}
+	mi := &file_shard_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CrossingsReply_Crossing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CrossingsReply_Crossing) ProtoMessage() {}
+
+func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CrossingsReply_Crossing.ProtoReflect.Descriptor instead.
+func (*CrossingsReply_Crossing) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{41, 0}
+}
+
+func (x *CrossingsReply_Crossing) GetDir() uint64 {
+	if x != nil {
+		return x.Dir
+	}
+	return 0
+}
+
+func (x *CrossingsReply_Crossing) GetEntry() *Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *CrossingsReply_Crossing) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
 }
 
 var File_shard_proto protoreflect.FileDescriptor
@@ -3554,7 +3729,18 @@ const file_shard_proto_rawDesc = "" +
 	"AuditReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x1a\n" +
-	"\bproblems\x18\x03 \x03(\tR\bproblemsB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\bproblems\x18\x03 \x03(\tR\bproblems\"S\n" +
+	"\x10CrossingsRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x16\n" +
+	"\x06resume\x18\x02 \x01(\fR\x06resume\"\xe4\x01\n" +
+	"\x0eCrossingsReply\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12>\n" +
+	"\tcrossings\x18\x02 \x03(\v2 .realmfs.CrossingsReply.CrossingR\tcrossings\x12\x16\n" +
+	"\x06resume\x18\x03 \x01(\fR\x06resume\x1a^\n" +
+	"\bCrossing\x12\x10\n" +
+	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12$\n" +
+	"\x05entry\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x05entry\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshotB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_shard_proto_rawDescOnce sync.Once
@@ -3569,97 +3755,100 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_shard_proto_goTypes = []any{
-	(Lock_Kind)(0),                 // 0: realmfs.Lock.Kind
-	(JudgeReply_Verdict)(0),        // 1: realmfs.JudgeReply.Verdict
-	(*Header)(nil),                 // 2: realmfs.Header
-	(*LookupRequest)(nil),          // 3: realmfs.LookupRequest
-	(*LookupReply)(nil),            // 4: realmfs.LookupReply
-	(*StatRequest)(nil),            // 5: realmfs.StatRequest
-	(*StatReply)(nil),              // 6: realmfs.StatReply
-	(*ListRequest)(nil),            // 7: realmfs.ListRequest
-	(*ListReply)(nil),              // 8: realmfs.ListReply
-	(*SnapshotsRequest)(nil),       // 9: realmfs.SnapshotsRequest
-	(*SnapshotsReply)(nil),         // 10: realmfs.SnapshotsReply
-	(*AcquireRequest)(nil),         // 11: realmfs.AcquireRequest
-	(*Claims)(nil),                 // 12: realmfs.Claims
-	(*AcquireReply)(nil),           // 13: realmfs.AcquireReply
-	(*AttendRequest)(nil),          // 14: realmfs.AttendRequest
-	(*Mark)(nil),                   // 15: realmfs.Mark
-	(*FinishedRequest)(nil),        // 16: realmfs.FinishedRequest
-	(*AttendReply)(nil),            // 17: realmfs.AttendReply
-	(*CommitRequest)(nil),          // 18: realmfs.CommitRequest
-	(*CommitReply)(nil),            // 19: realmfs.CommitReply
-	(*Step)(nil),                   // 20: realmfs.Step
-	(*Outcome)(nil),                // 21: realmfs.Outcome
-	(*Changes)(nil),                // 22: realmfs.Changes
-	(*FileChange)(nil),             // 23: realmfs.FileChange
-	(*DropPrivileges)(nil),         // 24: realmfs.DropPrivileges
-	(*Staged)(nil),                 // 25: realmfs.Staged
-	(*Make)(nil),                   // 26: realmfs.Make
-	(*Link)(nil),                   // 27: realmfs.Link
-	(*Remove)(nil),                 // 28: realmfs.Remove
-	(*Rename)(nil),                 // 29: realmfs.Rename
-	(*SetAttr)(nil),                // 30: realmfs.SetAttr
-	(*SetXattr)(nil),               // 31: realmfs.SetXattr
-	(*Lock)(nil),                   // 32: realmfs.Lock
-	(*SetLock)(nil),                // 33: realmfs.SetLock
-	(*JudgeRequest)(nil),           // 34: realmfs.JudgeRequest
-	(*JudgeReply)(nil),             // 35: realmfs.JudgeReply
-	(*NamedRequest)(nil),           // 36: realmfs.NamedRequest
-	(*NamedReply)(nil),             // 37: realmfs.NamedReply
-	(*ShardStatusRequest)(nil),     // 38: realmfs.ShardStatusRequest
-	(*ShardStatus)(nil),            // 39: realmfs.ShardStatus
-	(*AuditRequest)(nil),           // 40: realmfs.AuditRequest
-	(*AuditReply)(nil),             // 41: realmfs.AuditReply
-	(*AttendReply_NewContext)(nil), // 42: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),     // 43: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),          // 44: realmfs.Staged.Holder
-	(*Place)(nil),                  // 45: realmfs.Place
-	(*Entry)(nil),                  // 46: realmfs.Entry
-	(*Inode)(nil),                  // 47: realmfs.Inode
-	(*Object)(nil),                 // 48: realmfs.Object
-	(*Edge)(nil),                   // 49: realmfs.Edge
-	(*Holder)(nil),                 // 50: realmfs.Holder
-	(*Snapshot)(nil),               // 51: realmfs.Snapshot
-	(*Context)(nil),                // 52: realmfs.Context
-	(*Quota)(nil),                  // 53: realmfs.Quota
-	(*Xattr)(nil),                  // 54: realmfs.Xattr
-	(*Version)(nil),                // 55: realmfs.Version
+	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
+	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
+	(*Header)(nil),                  // 2: realmfs.Header
+	(*LookupRequest)(nil),           // 3: realmfs.LookupRequest
+	(*LookupReply)(nil),             // 4: realmfs.LookupReply
+	(*StatRequest)(nil),             // 5: realmfs.StatRequest
+	(*StatReply)(nil),               // 6: realmfs.StatReply
+	(*ListRequest)(nil),             // 7: realmfs.ListRequest
+	(*ListReply)(nil),               // 8: realmfs.ListReply
+	(*SnapshotsRequest)(nil),        // 9: realmfs.SnapshotsRequest
+	(*SnapshotsReply)(nil),          // 10: realmfs.SnapshotsReply
+	(*AcquireRequest)(nil),          // 11: realmfs.AcquireRequest
+	(*Claims)(nil),                  // 12: realmfs.Claims
+	(*AcquireReply)(nil),            // 13: realmfs.AcquireReply
+	(*AttendRequest)(nil),           // 14: realmfs.AttendRequest
+	(*Mark)(nil),                    // 15: realmfs.Mark
+	(*FinishedRequest)(nil),         // 16: realmfs.FinishedRequest
+	(*AttendReply)(nil),             // 17: realmfs.AttendReply
+	(*CommitRequest)(nil),           // 18: realmfs.CommitRequest
+	(*CommitReply)(nil),             // 19: realmfs.CommitReply
+	(*Step)(nil),                    // 20: realmfs.Step
+	(*Outcome)(nil),                 // 21: realmfs.Outcome
+	(*Changes)(nil),                 // 22: realmfs.Changes
+	(*FileChange)(nil),              // 23: realmfs.FileChange
+	(*DropPrivileges)(nil),          // 24: realmfs.DropPrivileges
+	(*Staged)(nil),                  // 25: realmfs.Staged
+	(*Make)(nil),                    // 26: realmfs.Make
+	(*Link)(nil),                    // 27: realmfs.Link
+	(*Remove)(nil),                  // 28: realmfs.Remove
+	(*Rename)(nil),                  // 29: realmfs.Rename
+	(*SetAttr)(nil),                 // 30: realmfs.SetAttr
+	(*SetXattr)(nil),                // 31: realmfs.SetXattr
+	(*Lock)(nil),                    // 32: realmfs.Lock
+	(*SetLock)(nil),                 // 33: realmfs.SetLock
+	(*JudgeRequest)(nil),            // 34: realmfs.JudgeRequest
+	(*JudgeReply)(nil),              // 35: realmfs.JudgeReply
+	(*NamedRequest)(nil),            // 36: realmfs.NamedRequest
+	(*NamedReply)(nil),              // 37: realmfs.NamedReply
+	(*ShardStatusRequest)(nil),      // 38: realmfs.ShardStatusRequest
+	(*ShardStatus)(nil),             // 39: realmfs.ShardStatus
+	(*AuditRequest)(nil),            // 40: realmfs.AuditRequest
+	(*AuditReply)(nil),              // 41: realmfs.AuditReply
+	(*CrossingsRequest)(nil),        // 42: realmfs.CrossingsRequest
+	(*CrossingsReply)(nil),          // 43: realmfs.CrossingsReply
+	(*AttendReply_NewContext)(nil),  // 44: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),      // 45: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),           // 46: realmfs.Staged.Holder
+	(*CrossingsReply_Crossing)(nil), // 47: realmfs.CrossingsReply.Crossing
+	(*Place)(nil),                   // 48: realmfs.Place
+	(*Entry)(nil),                   // 49: realmfs.Entry
+	(*Inode)(nil),                   // 50: realmfs.Inode
+	(*Object)(nil),                  // 51: realmfs.Object
+	(*Edge)(nil),                    // 52: realmfs.Edge
+	(*Holder)(nil),                  // 53: realmfs.Holder
+	(*Snapshot)(nil),                // 54: realmfs.Snapshot
+	(*Context)(nil),                 // 55: realmfs.Context
+	(*Quota)(nil),                   // 56: realmfs.Quota
+	(*Xattr)(nil),                   // 57: realmfs.Xattr
+	(*Version)(nil),                 // 58: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	2,  // 0: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	45, // 1: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	46, // 2: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	47, // 3: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	48, // 4: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	48, // 1: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	49, // 2: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	50, // 3: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	51, // 4: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	2,  // 5: realmfs.StatRequest.header:type_name -> realmfs.Header
-	49, // 6: realmfs.StatRequest.trail:type_name -> realmfs.Edge
-	47, // 7: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	48, // 8: realmfs.StatReply.objects:type_name -> realmfs.Object
+	52, // 6: realmfs.StatRequest.trail:type_name -> realmfs.Edge
+	50, // 7: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	51, // 8: realmfs.StatReply.objects:type_name -> realmfs.Object
 	2,  // 9: realmfs.ListRequest.header:type_name -> realmfs.Header
-	49, // 10: realmfs.ListRequest.trail:type_name -> realmfs.Edge
-	46, // 11: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	47, // 12: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	47, // 13: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	52, // 10: realmfs.ListRequest.trail:type_name -> realmfs.Edge
+	49, // 11: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	50, // 12: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	50, // 13: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	2,  // 14: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	49, // 15: realmfs.SnapshotsRequest.trail:type_name -> realmfs.Edge
-	50, // 16: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	51, // 17: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	52, // 15: realmfs.SnapshotsRequest.trail:type_name -> realmfs.Edge
+	53, // 16: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	54, // 17: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,  // 18: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	47, // 19: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	48, // 20: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	52, // 21: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	53, // 22: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	50, // 19: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	51, // 20: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	55, // 21: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	56, // 22: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
 	2,  // 23: realmfs.AttendRequest.header:type_name -> realmfs.Header
 	2,  // 24: realmfs.FinishedRequest.header:type_name -> realmfs.Header
 	15, // 25: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
-	42, // 26: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	44, // 26: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
 	2,  // 27: realmfs.CommitRequest.header:type_name -> realmfs.Header
 	20, // 28: realmfs.CommitRequest.steps:type_name -> realmfs.Step
 	21, // 29: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	43, // 30: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	45, // 30: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
 	22, // 31: realmfs.Step.changes:type_name -> realmfs.Changes
 	26, // 32: realmfs.Step.make:type_name -> realmfs.Make
 	27, // 33: realmfs.Step.link:type_name -> realmfs.Link
@@ -3668,39 +3857,42 @@ var file_shard_proto_depIdxs = []int32{
 	30, // 36: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
 	31, // 37: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
 	33, // 38: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	47, // 39: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	52, // 40: realmfs.Outcome.context:type_name -> realmfs.Context
+	50, // 39: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	55, // 40: realmfs.Outcome.context:type_name -> realmfs.Context
 	32, // 41: realmfs.Outcome.conflict:type_name -> realmfs.Lock
 	23, // 42: realmfs.Changes.files:type_name -> realmfs.FileChange
 	12, // 43: realmfs.Changes.claims:type_name -> realmfs.Claims
 	25, // 44: realmfs.FileChange.objects:type_name -> realmfs.Staged
 	24, // 45: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	48, // 46: realmfs.Staged.object:type_name -> realmfs.Object
-	44, // 47: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	45, // 48: realmfs.Make.place:type_name -> realmfs.Place
-	45, // 49: realmfs.Link.place:type_name -> realmfs.Place
-	45, // 50: realmfs.Remove.place:type_name -> realmfs.Place
-	45, // 51: realmfs.Rename.from:type_name -> realmfs.Place
-	45, // 52: realmfs.Rename.to:type_name -> realmfs.Place
+	51, // 46: realmfs.Staged.object:type_name -> realmfs.Object
+	46, // 47: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	48, // 48: realmfs.Make.place:type_name -> realmfs.Place
+	48, // 49: realmfs.Link.place:type_name -> realmfs.Place
+	48, // 50: realmfs.Remove.place:type_name -> realmfs.Place
+	48, // 51: realmfs.Rename.from:type_name -> realmfs.Place
+	48, // 52: realmfs.Rename.to:type_name -> realmfs.Place
 	24, // 53: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	54, // 54: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	57, // 54: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
 	0,  // 55: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
 	32, // 56: realmfs.SetLock.lock:type_name -> realmfs.Lock
 	2,  // 57: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	55, // 58: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	58, // 58: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
 	1,  // 59: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
 	2,  // 60: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	55, // 61: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	55, // 62: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	58, // 61: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	58, // 62: realmfs.NamedReply.versions:type_name -> realmfs.Version
 	2,  // 63: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
 	2,  // 64: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	52, // 65: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	53, // 66: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	2,  // 65: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	47, // 66: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	55, // 67: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	56, // 68: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	49, // 69: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3727,7 +3919,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   43,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1181,15 +1181,15 @@ func (x *ReportReply) GetRecovery() *Recovery {
 }
 
 type TimelineStatus struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Position       uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Snapshots      uint64                 `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
-	Sessions       uint64                 `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	Map            *MapChange             `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`             // The whole map.
-	Settled        bool                   `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`    // The placement needs no further change.
-	Restores       uint64                 `protobuf:"varint,40,opt,name=restores,proto3" json:"restores,omitempty"` // Rollbacks and clones that are under way.
-	Recovery       *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	RecoveryAwaits string                 `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"` // While one is under way.
+	state          protoimpl.MessageState    `protogen:"open.v1"`
+	Position       uint64                    `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Snapshots      uint64                    `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Sessions       uint64                    `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	Map            *MapChange                `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`             // The whole map.
+	Settled        bool                      `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`    // The placement needs no further change.
+	Restores       []*TimelineStatus_Restore `protobuf:"bytes,120,rep,name=restores,proto3" json:"restores,omitempty"` // Rollbacks and clones that are under way, oldest first.
+	Recovery       *Recovery                 `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	RecoveryAwaits string                    `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"` // While one is under way.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1259,11 +1259,11 @@ func (x *TimelineStatus) GetSettled() bool {
 	return false
 }
 
-func (x *TimelineStatus) GetRestores() uint64 {
+func (x *TimelineStatus) GetRestores() []*TimelineStatus_Restore {
 	if x != nil {
 		return x.Restores
 	}
-	return 0
+	return nil
 }
 
 func (x *TimelineStatus) GetRecovery() *Recovery {
@@ -1707,6 +1707,98 @@ func (x *SessionsReply_State) GetStuck() bool {
 	return false
 }
 
+type TimelineStatus_Restore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Clone         bool                   `protobuf:"varint,2,opt,name=clone,proto3" json:"clone,omitempty"`
+	Path          []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"` // Of its target, unless that is hidden from the caller.
+	Began         int64                  `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
+	Switching     bool                   `protobuf:"varint,5,opt,name=switching,proto3" json:"switching,omitempty"`
+	Aborted       bool                   `protobuf:"varint,6,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	Failure       string                 `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"` // Why the last try to finish it failed.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimelineStatus_Restore) Reset() {
+	*x = TimelineStatus_Restore{}
+	mi := &file_timeline_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimelineStatus_Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimelineStatus_Restore) ProtoMessage() {}
+
+func (x *TimelineStatus_Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimelineStatus_Restore.ProtoReflect.Descriptor instead.
+func (*TimelineStatus_Restore) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{16, 0}
+}
+
+func (x *TimelineStatus_Restore) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *TimelineStatus_Restore) GetClone() bool {
+	if x != nil {
+		return x.Clone
+	}
+	return false
+}
+
+func (x *TimelineStatus_Restore) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *TimelineStatus_Restore) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *TimelineStatus_Restore) GetSwitching() bool {
+	if x != nil {
+		return x.Switching
+	}
+	return false
+}
+
+func (x *TimelineStatus_Restore) GetAborted() bool {
+	if x != nil {
+		return x.Aborted
+	}
+	return false
+}
+
+func (x *TimelineStatus_Restore) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 var File_timeline_proto protoreflect.FileDescriptor
 
 const file_timeline_proto_rawDesc = "" +
@@ -1802,16 +1894,24 @@ const file_timeline_proto_rawDesc = "" +
 	"\x06fenced\x18\x03 \x03(\x04R\x06fenced\x12(\n" +
 	"\x06roster\x18\n" +
 	" \x01(\v2\x10.realmfs.ClusterR\x06roster\x12.\n" +
-	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\"\x9c\x02\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\"\xf3\x03\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
 	"\bsessions\x18\x03 \x01(\x04R\bsessions\x12$\n" +
 	"\x03map\x18\x04 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x18\n" +
-	"\asettled\x18\x05 \x01(\bR\asettled\x12\x1a\n" +
-	"\brestores\x18( \x01(\x04R\brestores\x12.\n" +
+	"\asettled\x18\x05 \x01(\bR\asettled\x12;\n" +
+	"\brestores\x18x \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\brestores\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12(\n" +
-	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\")\n" +
+	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\x1a\xb3\x01\n" +
+	"\aRestore\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05clone\x18\x02 \x01(\bR\x05clone\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\fR\x04path\x12\x14\n" +
+	"\x05began\x18\x04 \x01(\x03R\x05began\x12\x1c\n" +
+	"\tswitching\x18\x05 \x01(\bR\tswitching\x12\x18\n" +
+	"\aaborted\x18\x06 \x01(\bR\aaborted\x12\x18\n" +
+	"\afailure\x18\a \x01(\tR\afailure\")\n" +
 	"\x15AcceptRecoveryRequest\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\"\xaf\x01\n" +
 	"\n" +
@@ -1857,7 +1957,7 @@ func file_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_timeline_proto_goTypes = []any{
 	(ArrangeStoresRequest_What)(0), // 0: realmfs.ArrangeStoresRequest.What
 	(*OpenSessionRequest)(nil),     // 1: realmfs.OpenSessionRequest
@@ -1883,38 +1983,40 @@ var file_timeline_proto_goTypes = []any{
 	(*ArrangeRequest)(nil),         // 21: realmfs.ArrangeRequest
 	(*ArrangeStoresRequest)(nil),   // 22: realmfs.ArrangeStoresRequest
 	(*SessionsReply_State)(nil),    // 23: realmfs.SessionsReply.State
-	(*MapChange)(nil),              // 24: realmfs.MapChange
-	(*Cluster)(nil),                // 25: realmfs.Cluster
-	(*Snapshot)(nil),               // 26: realmfs.Snapshot
-	(*Recovery)(nil),               // 27: realmfs.Recovery
-	(*StoreStatus)(nil),            // 28: realmfs.StoreStatus
-	(*Session)(nil),                // 29: realmfs.Session
+	(*TimelineStatus_Restore)(nil), // 24: realmfs.TimelineStatus.Restore
+	(*MapChange)(nil),              // 25: realmfs.MapChange
+	(*Cluster)(nil),                // 26: realmfs.Cluster
+	(*Snapshot)(nil),               // 27: realmfs.Snapshot
+	(*Recovery)(nil),               // 28: realmfs.Recovery
+	(*StoreStatus)(nil),            // 29: realmfs.StoreStatus
+	(*Session)(nil),                // 30: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	24, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	25, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	25, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	26, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
 	23, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
 	9,  // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	26, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	27, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
 	9,  // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	26, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	24, // 7: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	25, // 8: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	27, // 9: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	28, // 10: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	24, // 11: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	25, // 12: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	27, // 13: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	24, // 14: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	27, // 15: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	25, // 16: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	0,  // 17: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	29, // 18: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	27, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	25, // 7: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	26, // 8: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	28, // 9: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	29, // 10: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	25, // 11: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	26, // 12: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	28, // 13: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	25, // 14: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	24, // 15: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	28, // 16: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	26, // 17: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	0,  // 18: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	30, // 19: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }
@@ -1937,7 +2039,7 @@ func file_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timeline_proto_rawDesc), len(file_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
