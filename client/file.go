@@ -201,7 +201,7 @@ func (f *File) check() error {
 func (f *File) Sync(ctx context.Context) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
-	f.client.endTie(f)
+	f.client.endTies(f.inode)
 	return f.confirm(ctx, f.flushed == 0 && f.writes > 0 && !f.synchronous)
 }
 

@@ -28,7 +28,8 @@ type Write struct {
 	// Append puts the data at the file's true end, whoever else writes it.
 	Append bool
 	// More says that the same write() may continue in the handle's next request.
-	// Until it has, or clearly won't, nothing is committed and the lease stays.
+	// Until it has, or clearly won't, nothing is committed and the lease stays. Any
+	// other write to the file, a truncation or a Sync of it shows that it won't.
 	More bool
 	// Patience is the silence after which it clearly won't. Zero means 100 ms.
 	Patience time.Duration
@@ -214,7 +215,7 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	c := f.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.endTie(f)
+	c.endTies(f.inode)
 	s, err := f.prepareToGrow(ctx, false, func(uint64) uint64 { return size })
 	if err == nil && (mayShorten || size > f.inode.size()) {
 		was, ch := f.inode.size(), c.change(s, f)
@@ -235,14 +236,21 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	return err
 }
 
-// resumeTie looks whether a request continues the handle's last one.
+// resumeTie looks whether a request continues the file's last one.
 func (c *Client) resumeTie(f *File, w *Write) {
-	switch t := c.ties[f]; {
-	case t == nil:
-	case w.Append || t.next == uint64(w.Offset):
+	if t := c.ties[f]; t != nil && (w.Append || t.next == uint64(w.Offset)) {
 		t.busy = true
-	default:
-		c.endTie(f)
+	} else {
+		c.endTies(f.inode)
+	}
+}
+
+// endTies follows a request that the kernel cannot send while the file has a write() under way.
+func (c *Client) endTies(n *inode) {
+	for f := range c.ties {
+		if f.inode == n {
+			c.endTie(f)
+		}
 	}
 }
 

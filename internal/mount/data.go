@@ -15,8 +15,8 @@ import (
 const (
 	// afterFullPiece can be long, since few writes are a multiple of device.MaxWrite.
 	afterFullPiece = time.Second
-	// afterPageEnd is shorter, since a run of small writes meets the end of every page.
-	afterPageEnd = 100 * time.Millisecond
+	// afterShortPiece is less, since the guess is wrong more often.
+	afterShortPiece = 100 * time.Millisecond
 )
 
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
@@ -59,37 +59,38 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 }
 
 // pieceOf describes a piece of a write() to the client.
-func pieceOf(in *fuse.WriteIn, data []byte) client.Write {
-	return client.Write{
-		Data:     data,
-		Offset:   int64(in.Offset),
-		Append:   in.Flags&syscall.O_APPEND != 0, // The kernel's idea of the end may be old.
-		More:     len(data) == device.MaxWrite,
-		Patience: afterFullPiece,
-		Caller:   uint64(in.Pid),
+func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
+	piece := client.Write{
+		Data:   data,
+		Offset: int64(in.Offset),
+		Append: in.Flags&syscall.O_APPEND != 0, // The kernel's idea of the end may be old.
+		Caller: uint64(in.Pid),
 	}
+	synchronous, direct := in.Flags&syscall.O_DSYNC != 0, r.node.pages.isDirect(in.Fh)
+	switch size := uint64(len(data)); {
+	case synchronous && direct: // No fsync follows, so any piece must be confirmed as the last.
+	case size == device.MaxWrite:
+		piece.More, piece.Patience = true, afterFullPiece
+	case synchronous: // The kernel marks the end with an fsync.
+		piece.More, piece.Patience = true, afterShortPiece
+	case !direct && size < pageSize && (in.Offset+size)%pageSize == 0:
+		// The kernel also ends a piece at a page that it has filled only in part.
+		piece.More, piece.Patience = true, afterShortPiece
+	}
+	return piece
 }
 
 // writeCached takes bytes that the kernel has put into its pages already.
 func (r *request) writeCached(in *fuse.WriteIn, data []byte) error {
-	piece, end := pieceOf(in, data), in.Offset+uint64(len(data))
-	// The kernel also ends a piece at a page that it has filled only in part.
-	if uint64(len(data)) < pageSize && end%pageSize == 0 {
-		piece.More, piece.Patience = true, afterPageEnd
-	}
-	r.node.pages.fill(span{in.Offset, end})
-	_, err := r.files.get(in.Fh).Write(r.ctx, piece)
+	r.node.pages.fill(span{in.Offset, in.Offset + uint64(len(data))})
+	_, err := r.files.get(in.Fh).Write(r.ctx, r.pieceOf(in, data))
 	return err
 }
 
 // writeDirect takes bytes that have gone past the kernel's pages, and drops those pages
 // before the write() returns. That makes the kernel write back the stores in them.
 func (r *request) writeDirect(in *fuse.WriteIn, data []byte) error {
-	p, file, piece := r.node.pages, r.files.get(in.Fh), pieceOf(in, data)
-	// This is pwritev2's RWF_DSYNC. No fsync follows, and any piece may be the last.
-	synchronous := in.Flags&syscall.O_DSYNC != 0 && p.isDirect(in.Fh)
-	piece.More = piece.More && !synchronous
-
+	p, file, piece := r.node.pages, r.files.get(in.Fh), r.pieceOf(in, data)
 	if !p.order.TryLock() {
 		r.kernel.Relieve()
 		p.order.Lock()
@@ -102,7 +103,7 @@ func (r *request) writeDirect(in *fuse.WriteIn, data []byte) error {
 		r.kernel.Relieve()
 		r.kernel.ForgetPages(r.node.number, offset, int64(len(data)))
 	}
-	if err == nil && synchronous {
+	if err == nil && in.Flags&syscall.O_DSYNC != 0 && p.isDirect(in.Fh) { // This is pwritev2's RWF_DSYNC.
 		err = file.Sync(r.ctx)
 	}
 	return err

@@ -232,7 +232,7 @@ func testWholeWritesOfAllKinds(t *testing.T, d dirs) {
 		flags         int
 		size, buffers int
 	}
-	shapes := []shape{{"writev", os.O_WRONLY, 2 << 20, 256}}
+	shapes := []shape{{"writev", os.O_WRONLY, 2 << 20, 256}, {"scattered O_DSYNC", os.O_WRONLY | syscall.O_DSYNC, 256 << 10, 1024}}
 	for _, kind := range writerKinds {
 		shapes = append(shapes, shape{kind.name, kind.flags, 2<<20 + 1000, 1})
 	}
@@ -264,7 +264,8 @@ func testWholeWritesOfAllKinds(t *testing.T, d dirs) {
 }
 
 // A read that waits for the stores keeps its page locked. An open then makes the mount
-// drop the file's pages, which waits for that lock in the kernel, where no signal helps.
+// drop the file's pages, which waits for that lock. Only in recent kernels does a signal
+// end that wait, so this test shows most under scripts/old-kernel.
 func testKillDuringNotify(t *testing.T, cluster *local.Cluster) {
 	mine, theirs := cluster.MountPath(0)+"/notify", cluster.MountPath(1)+"/notify"
 	write(t, mine, random(3*page))
