@@ -28,7 +28,7 @@ func newSnapshotFrames(asJSON *bool) *cobra.Command {
 		Short: "Tell whether a snapshot is safe to review",
 		Long: `List each frame sequence in a snapshot, with its gaps, its empty frames, and the
 frames that were still open for writing at that instant. The exit code is 1 if
-there are any. The snapshot may be that of a directory above PATH.
+there are any, or no frames at all. The snapshot may be that of a directory above PATH.
 
 A sequence is the files of one directory whose names differ only in their last
 number, apart from hidden files and versions such as comp_v003.nk. Nothing tells
@@ -50,10 +50,13 @@ may still be listed. A frame whose renderer crashed counts as closed.`,
 			} else {
 				err = printFrames(cmd.OutOrStdout(), report)
 			}
-			if err == nil && !report.Ready {
-				err = fmt.Errorf("snapshot %q has frames that are missing or unfinished", args[1])
+			switch {
+			case err != nil || report.Ready:
+				return err
+			case len(report.Sequences) == 0:
+				return fmt.Errorf("snapshot %q has no frames under %s, so there is nothing to review", args[1], args[0])
 			}
-			return err
+			return fmt.Errorf("snapshot %q has frames that are missing or unfinished", args[1])
 		},
 	}
 }

@@ -80,7 +80,7 @@ func (s Sequence) Faults() string {
 
 // Report is what a survey has found.
 type Report struct {
-	// Ready means that all was looked at, and that no sequence has a fault.
+	// Ready means that all was looked at, that there are frames, and that no sequence has a fault.
 	Ready     bool       `json:"ready"`
 	Partial   bool       `json:"partial"`
 	Names     uint64     `json:"names"`
@@ -125,7 +125,7 @@ func Survey(list List) (*Report, error) {
 		}
 		report.Sequences = append(report.Sequences, sequences(members)...)
 	}
-	report.Ready = !slices.ContainsFunc(report.Sequences, func(s Sequence) bool { return s.Faults() != "" })
+	report.Ready = len(report.Sequences) > 0 && !slices.ContainsFunc(report.Sequences, func(s Sequence) bool { return s.Faults() != "" })
 	return report.sorted(), nil
 }
 

@@ -45,3 +45,10 @@ func TestSurvey(t *testing.T) {
 		}
 	}
 }
+
+func TestATreeWithoutFramesIsNotReady(t *testing.T) {
+	report, err := Survey(func(string, string) ([]Entry, bool, error) { return []Entry{{Name: "notes.txt"}}, false, nil })
+	if err != nil || report.Ready {
+		t.Fatalf("got %+v, %v", report, err)
+	}
+}
