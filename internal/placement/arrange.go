@@ -19,7 +19,7 @@ func (m *Map) Present() []*pb.Store {
 func (m *Map) Duties() map[uint32]int {
 	duties := map[uint32]int{}
 	for _, group := range m.Groups {
-		for _, id := range slices.Concat(group.GetMembers(), group.GetFormer()) {
+		for _, id := range Holders(group) {
 			duties[id]++
 		}
 	}

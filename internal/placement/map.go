@@ -99,6 +99,9 @@ func (m *Map) Durable(staged *pb.Staged) bool {
 	return count >= Quorum
 }
 
+// Holders returns the stores that may have versions of a group: its members, and then its former ones.
+func Holders(group *pb.Group) []uint32 { return slices.Concat(group.GetMembers(), group.GetFormer()) }
+
 // Up returns how many members of a group are not down.
 func (m *Map) Up(group *pb.Group) int {
 	count := 0

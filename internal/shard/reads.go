@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"bytes"
 	"context"
 	"slices"
@@ -245,8 +246,9 @@ func (l *leader) named(ctx context.Context, request *pb.NamedRequest) (*pb.Named
 		return nil, err
 	}
 	reply := &pb.NamedReply{Position: position}
+	limit := int(min(cmp.Or(request.Limit, wire.MaxVersionsPerPage), wire.MaxVersionsPerPage))
 	for version := range state.Named(request.Group, request.After) {
-		if reply.More = len(reply.Versions) == wire.MaxVersionsPerPage; reply.More {
+		if reply.More = len(reply.Versions) == limit; reply.More {
 			break
 		}
 		reply.Versions = append(reply.Versions, version)

@@ -91,7 +91,7 @@ func (d *directory) checkOwn() error {
 	}
 	for _, name := range names {
 		// A store makes its lock first, so its other files never come without one.
-		own := slices.Contains(engine.Files(), name) && slices.Contains(names, lockFile)
+		own := (slices.Contains(engine.Files(), name) || name == probeFile) && slices.Contains(names, lockFile)
 		if !own && name != lockFile && name != "lost+found" {
 			return fmt.Errorf("%s holds %q, and is not a store's data directory: give an empty one", d.path, name)
 		}

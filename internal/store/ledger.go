@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -13,9 +12,8 @@ import (
 )
 
 const (
-	// What does not fit in these sets is found again by reconciling its group.
+	// What does not fit in the set of staged versions is found again by reconciling its group.
 	maxStaged = 1 << 17
-	maxWanted = 1 << 16
 	// maxFenced may forget sessions: their shards refuse their commits anyway.
 	maxFenced = 4096
 
@@ -38,40 +36,36 @@ const (
 // it. It is under one lock so that a map and the work that it brings appear
 // together: otherwise the store could call itself caught up in between.
 type ledger struct {
-	report, reconcile, repair bell
+	report, reconcile bell
+	repair            [lanes]bell
 
-	mu      sync.Mutex
-	self    uint32
-	cluster *placement.Map
-	heard   uint64        // The map is the true one as of this position.
-	news    chan struct{} // Closed, and replaced, when heard rises.
-	changed uint64        // The map's position when a record last changed.
-	told    uint64        // The last report's CaughtUp.
-	fenced  map[uint64]bool
+	mu          sync.Mutex
+	self        uint32
+	cluster     *placement.Map
+	heard       uint64        // The map is the true one as of this position.
+	news        chan struct{} // Closed, and replaced, when heard rises.
+	changed     uint64        // The map's position when a record last changed.
+	memberships int           // Groups in which the store has the role member.
+	fenced      map[uint64]bool
 
-	staged  map[engine.ID]time.Time // Held, with no word from a shard; when to ask.
-	wanted  map[engine.ID]want      // To be held, and not here; only of groups with role member.
-	reviews map[uint32]*review      // Groups to reconcile.
-}
+	// The last report's map position, and how many groups it listed as behind.
+	toldPosition uint64
+	toldBehind   int
 
-type want struct {
-	due   time.Time
-	tries int
-}
+	staged   map[engine.ID]time.Time // Held, with no word from a shard; when to ask.
+	backlogs map[uint32]*backlog     // Only of groups with role member, and none is empty.
+	wanted   int                     // Versions in all backlogs.
+	reviews  map[uint32]*review      // Groups to reconcile.
 
-// review is a reason to reconcile a group. A newer reason replaces the value, so
-// a reconciliation that was under way does not cross it off.
-type review struct {
-	group   uint32
-	due     time.Time
-	lacking bool // The store may lack versions that are not in wanted.
+	// When the disk first and last had no room for a copy, since one last fitted.
+	firstRefusal, lastRefusal time.Time
 }
 
 func newLedger() *ledger {
 	return &ledger{
-		report: newBell(), reconcile: newBell(), repair: newBell(),
+		report: newBell(), reconcile: newBell(), repair: [lanes]bell{newBell(), newBell()},
 		cluster: &placement.Map{}, news: make(chan struct{}), fenced: map[uint64]bool{},
-		staged: map[engine.ID]time.Time{}, wanted: map[engine.ID]want{}, reviews: map[uint32]*review{},
+		staged: map[engine.ID]time.Time{}, backlogs: map[uint32]*backlog{}, reviews: map[uint32]*review{},
 	}
 }
 
@@ -93,6 +87,7 @@ func (l *ledger) hear(reply *pb.ReportReply) {
 		for _, group := range reply.Map.Groups {
 			l.regroup(old.Group(group.Id), group)
 		}
+		l.retryWith(reply.Map.Stores)
 	}
 	if heard := max(reply.Position, uint64(l.cluster.Position)); heard > l.heard {
 		close(l.news)
@@ -111,13 +106,22 @@ func (l *ledger) hear(reply *pb.ReportReply) {
 
 func (l *ledger) regroup(old, group *pb.Group) {
 	was, is := l.roleIn(old), l.roleIn(group)
+	if was == member {
+		l.memberships--
+	}
+	if is == member {
+		l.memberships++
+	}
 	switch {
 	case is == member && (was != member || old.Since != group.Since):
 		// Even if it was a member before: it may have left and come back unawares.
-		l.addReview(group.Id, 0, true)
+		l.restartReview(group.Id, true)
+		l.retry(group.Id)
 	case is != member && is != was:
-		maps.DeleteFunc(l.wanted, func(id engine.ID, _ want) bool { return id.Group == group.Id })
-		l.addReview(group.Id, 0, false)
+		for id := range l.backlogs[group.Id].versions() {
+			l.unwant(id)
+		}
+		l.restartReview(group.Id, false)
 	}
 }
 
@@ -155,136 +159,68 @@ func (l *ledger) isFenced(session uint64) bool {
 	return l.fenced[session]
 }
 
-func (l *ledger) caughtUp() uint64 {
-	if len(l.wanted) > 0 {
-		return 0
-	}
+// behind returns, in order, the groups of which the store lacks versions, or may.
+func (l *ledger) behind() []uint32 {
+	groups := slices.Collect(maps.Keys(l.backlogs))
 	for _, r := range l.reviews {
-		if r.lacking {
-			return 0
+		if r.lacking && l.backlogs[r.group] == nil {
+			groups = append(groups, r.group)
 		}
 	}
-	return uint64(l.cluster.Position)
+	slices.Sort(groups)
+	return groups
 }
 
-// tell asks for a report if the timeline's picture of the store is out of date.
+// tell asks for a report if the timeline's picture of the store is out of date: the
+// store has fallen behind, or has caught up with some group.
 func (l *ledger) tell() {
-	if now := l.caughtUp(); now == 0 && l.told != 0 || now != 0 && l.told < max(l.changed, 1) {
+	behind := len(l.behind())
+	if behind < l.toldBehind || behind > 0 && l.toldBehind == 0 || behind == 0 && l.toldPosition < max(l.changed, 1) {
 		l.report.ring()
 	}
 }
 
-func (l *ledger) reporting(caughtUp uint64) {
+// reporting notes what the timeline is about to be told.
+func (l *ledger) reporting(status *pb.StoreStatus) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.told = caughtUp
-	l.tell()
-}
-
-func (l *ledger) describe(status *pb.StoreStatus) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	status.CaughtUp, status.Staged, status.Missing = l.caughtUp(), uint64(len(l.staged)), uint64(len(l.wanted))
-}
-
-func (l *ledger) addReview(group uint32, after time.Duration, lacking bool) {
-	r := &review{group: group, due: time.Now().Add(after), lacking: lacking}
-	if old := l.reviews[group]; old != nil {
-		r.lacking = r.lacking || old.lacking
-		if old.due.Before(r.due) {
-			r.due = old.due
+	l.toldPosition, l.toldBehind = status.MapPosition, 0
+	for _, group := range status.Groups {
+		if group.Behind {
+			l.toldBehind++
 		}
-	}
-	r.lacking = r.lacking && l.roleIn(l.cluster.Group(group)) == member
-	l.reviews[group] = r
-	l.reconcile.ring()
-}
-
-// review has some groups reconciled, and all of which the store is a member.
-func (l *ledger) review(groups []uint32) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, group := range l.cluster.Groups {
-		if l.roleIn(group) == member {
-			groups = append(groups, group.Id)
-		}
-	}
-	for _, group := range groups {
-		l.addReview(group, 0, false)
-	}
-}
-
-// nextReview returns the most urgent review that is due, or else how long to
-// wait, at most. It stays on the list, put off, until it is crossed off.
-func (l *ledger) nextReview(wait time.Duration) (*review, time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	var due []*review
-	for _, r := range l.reviews {
-		if until := time.Until(r.due); until > 0 {
-			wait = min(wait, until)
-		} else {
-			due = append(due, r)
-		}
-	}
-	if len(due) == 0 {
-		return nil, wait
-	}
-	urgency := func(r *review) int {
-		if r.lacking {
-			return l.urgency(r.group)
-		}
-		return hopeless + 1
-	}
-	next := slices.MinFunc(due, func(a, b *review) int {
-		return cmp.Or(cmp.Compare(urgency(a), urgency(b)), a.due.Compare(b.due), cmp.Compare(a.group, b.group))
-	})
-	next.due = time.Now().Add(retryAfter)
-	return next, 0
-}
-
-func (l *ledger) crossOff(r *review) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.reviews[r.group] == r {
-		delete(l.reviews, r.group)
-	} else if len(l.wanted) > maxWanted/2 || len(l.staged) > maxStaged/2 {
-		l.reviews[r.group].due = time.Now().Add(retryAfter) // An overflow needs time to drain.
 	}
 	l.tell()
 }
 
-// How urgent it is to copy what the store lacks of a group.
-const (
-	endangered = iota // A member is down.
-	routine
-	hopeless // No other store is up, so trying would only hold up the rest.
-)
-
-func (l *ledger) urgency(id uint32) int {
-	group, up := l.cluster.Group(id), 0
-	for _, store := range slices.Concat(group.GetMembers(), group.GetFormer()) {
-		if store != l.self && !l.cluster.Store(store).GetDown() {
-			up++
-		}
-	}
-	switch {
-	case up == 0:
-		return hopeless
-	case l.cluster.Up(group) < placement.Replicas:
-		return endangered
-	}
-	return routine
-}
-
-// rest returns for how many times as long as a copy took its worker gives way to clients.
-func (l *ledger) rest(group uint32) int {
+// describe adds the ledger's part to a status, given the sizes of the groups that are here.
+func (l *ledger) describe(status *pb.StoreStatus, sizes map[uint32]int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.urgency(group) == endangered {
-		return endangeredRest
+	status.MapPosition, status.Staged = uint64(l.cluster.Position), uint64(len(l.staged))
+	status.OutOfRoom = len(l.backlogs) > 0 && l.lastRefusal.Sub(l.firstRefusal) >= outOfRoomAfter && time.Since(l.lastRefusal) < outOfRoomAfter
+	behind := l.behind()
+	if len(behind) == 0 {
+		status.CaughtUp = status.MapPosition
 	}
-	return repairRest
+	ids := slices.AppendSeq(slices.Clone(behind), maps.Keys(sizes))
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		group := &pb.GroupStatus{Id: id, Bytes: uint64(sizes[id]), Behind: slices.Contains(behind, id)}
+		var wanted, sourceless int
+		if b := l.backlogs[id]; b != nil {
+			wanted, sourceless = len(b.wanted), b.sourceless
+		}
+		r := l.reviews[id]
+		if r != nil {
+			wanted, sourceless = wanted+r.skipped, sourceless+r.skipped
+		}
+		status.Missing += uint64(wanted)
+		group.Sourceless = uint64(sourceless)
+		listed := r == nil || !r.lacking || r.resting
+		group.Stalled = sourceless > 0 && (sourceless == wanted && listed || l.urgency(id) == hopeless)
+		status.Groups = append(status.Groups, group)
+	}
 }
 
 // stage notes versions that are held with no word from a shard.
@@ -334,88 +270,7 @@ func (l *ledger) forget(ids []engine.ID) {
 	defer l.mu.Unlock()
 	for _, id := range ids {
 		delete(l.staged, id)
-		delete(l.wanted, id)
+		l.unwant(id)
 	}
 	l.tell()
-}
-
-// want notes versions that the store should hold, to be fetched after a while.
-func (l *ledger) want(ids []engine.ID, after time.Duration) {
-	if len(ids) == 0 {
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	due := time.Now().Add(after)
-	for _, id := range ids {
-		if _, known := l.wanted[id]; known || l.roleIn(l.cluster.Group(id.Group)) != member {
-			continue
-		}
-		if len(l.wanted) < maxWanted {
-			l.wanted[id] = want{due: due}
-		} else {
-			l.addReview(id.Group, retryAfter, true)
-		}
-	}
-	l.repair.ring()
-	l.tell()
-}
-
-// stillWanted crosses off a version that is here by now. It looks under the lock,
-// or it could cross off damage that has been found since.
-func (l *ledger) stillWanted(id engine.ID, sound func(engine.ID) (bool, error)) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if _, wanted := l.wanted[id]; !wanted {
-		return false
-	}
-	if ok, _ := sound(id); !ok {
-		return true
-	}
-	delete(l.wanted, id)
-	l.tell()
-	return false
-}
-
-// dueWanted returns the versions to fetch now, the most urgent first, or else
-// how long to wait, at most. Those of one urgency come in the order of writing,
-// in which each differs least from the one before.
-func (l *ledger) dueWanted(wait time.Duration) ([]engine.ID, time.Duration) {
-	var ranks [hopeless + 1][]engine.ID
-	urgencies := map[uint32]int{}
-	now := time.Now()
-	l.mu.Lock()
-	for id, w := range l.wanted {
-		rank, known := urgencies[id.Group]
-		if !known {
-			rank = l.urgency(id.Group)
-			urgencies[id.Group] = rank
-		}
-		if w.tries > 0 {
-			rank = hopeless // So that they cannot starve the rest.
-		}
-		if w.due.After(now) {
-			wait = min(wait, w.due.Sub(now))
-		} else {
-			ranks[rank] = append(ranks[rank], id)
-		}
-	}
-	l.mu.Unlock()
-	for _, ids := range ranks {
-		slices.SortFunc(ids, func(a, b engine.ID) int {
-			return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Number, b.Number))
-		})
-	}
-	return slices.Concat(ranks[:]...), wait
-}
-
-// putOff delays the next try at wanted versions, by longer each time.
-func (l *ledger) putOff(ids []engine.ID) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, id := range ids {
-		if w, wanted := l.wanted[id]; wanted {
-			l.wanted[id] = want{due: time.Now().Add(fetchAfter << min(w.tries, 3)), tries: w.tries + 1}
-		}
-	}
 }

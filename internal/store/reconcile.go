@@ -21,33 +21,43 @@ const (
 	// share of the shards' time however large the cluster is.
 	minReconcileRest = 30 * time.Second
 	maxReconcileRest = 24 * time.Hour
-	restPerWork      = 200
+	restPerPage      = 100 * time.Millisecond
+	restPerName      = time.Millisecond
 
 	judgeEvery = time.Second
 	// askLimit keeps one shard that is away from holding up all other work.
 	askLimit = 5 * time.Second
 )
 
+// reconcileRest is the time between routine reviews. It grows faster than the number of
+// versions: a store with a million is listed about every half hour, and one with ten
+// million once a day.
+func reconcileRest(pages int, versions uint64) time.Duration {
+	forNames := float64(restPerName) * float64(versions) * (1 + float64(versions)/1e6)
+	return time.Duration(min(float64(minReconcileRest+time.Duration(pages)*restPerPage)+forNames, float64(maxReconcileRest)))
+}
+
 func (s *store) reconcileLoop(ctx context.Context) {
 	var last time.Time
-	var work, jitter time.Duration
+	var jitter time.Duration
+	var pages int
+	var names uint64
 	for ctx.Err() == nil {
-		rest := min(minReconcileRest+restPerWork*work, maxReconcileRest) + jitter
+		rest := reconcileRest(pages, names) + jitter
 		if time.Since(last) >= rest {
 			s.ledger.review(s.heldGroups())
-			last, work, jitter = time.Now(), 0, rand.N(minReconcileRest/3)
+			last, pages, names, jitter = time.Now(), 0, 0, rand.N(minReconcileRest/3)
 			continue
 		}
-		review, wait := s.ledger.nextReview(rest - time.Since(last))
+		review, limit, wait := s.ledger.nextReview(rest - time.Since(last))
 		if review == nil {
 			await(ctx, s.ledger.reconcile, wait)
 			continue
 		}
-		start := time.Now()
-		if pages, err := s.reconcile(ctx, review.group); err == nil {
-			s.ledger.crossOff(review)
-			// Time spent waiting for an election is no measure of the work.
-			work += min(time.Since(start), time.Duration(pages)*2*time.Millisecond)
+		listed, err := s.reconcilePage(ctx, review, limit)
+		if err == nil {
+			pages, names = pages+1, names+uint64(listed)
+			s.ledger.advance(review, review.after.Shard > s.router.Cluster().Shards)
 		} else if ctx.Err() == nil {
 			s.log.Warn("could not reconcile", "group", review.group, "error", err)
 		}
@@ -67,36 +77,33 @@ func (s *store) heldGroups() []uint32 {
 	}
 }
 
-// reconcile compares what the store holds of a group with what the shards name.
-func (s *store) reconcile(ctx context.Context, group uint32) (pages int, err error) {
-	// The position is no older than the incarnation, nor than the group's members.
-	position, _ := s.ledger.position()
-	isMember := s.ledger.role(group) == member
-	for shard := uint32(1); shard <= s.router.Cluster().Shards; shard++ {
-		request := &pb.NamedRequest{Header: &pb.Header{Shard: shard, Position: position}, Group: group}
-		after := engine.ID{Group: group, Shard: shard}
-		for more := true; more; pages++ {
-			page := &pb.NamedReply{}
-			if isMember {
-				if page, err = askShard(ctx, s, wire.Named, shard, request); err != nil {
-					return pages, err
-				}
-			}
-			last := engine.LastOf(group)
-			last.Shard = shard
-			if more = page.More; more && len(page.Versions) == 0 {
-				return pages, fmt.Errorf("shard %d sent an empty page that is not the last", shard)
-			} else if more {
-				request.After = page.Versions[len(page.Versions)-1]
-				last = idOf(request.After)
-			}
-			if err := s.compare(ctx, after, last, idsOf(page.Versions)); err != nil {
-				return pages, err
-			}
-			after = last
+// reconcilePage compares the next page of what the shards name of a group with what
+// the store holds, and moves the review on. It returns how many names there were.
+func (s *store) reconcilePage(ctx context.Context, r *review, limit int) (listed int, err error) {
+	shard, page := r.after.Shard, &pb.NamedReply{}
+	if s.ledger.role(r.group) == member {
+		// The position is no older than the incarnation, nor than the group's members.
+		position, _ := s.ledger.position()
+		request := &pb.NamedRequest{Header: &pb.Header{Shard: shard, Position: position}, Group: r.group, After: versionOf(r.after), Limit: uint32(limit)}
+		if page, err = askShard(ctx, s, wire.Named, shard, request); err != nil {
+			return 0, err
 		}
 	}
-	return pages, nil
+	s.listed.Add(uint64(len(page.Versions)))
+	last, next := engine.LastOf(r.group), engine.ID{Group: r.group, Shard: shard + 1}
+	last.Shard = shard
+	if page.More {
+		if len(page.Versions) == 0 {
+			return 0, fmt.Errorf("shard %d sent an empty page that is not the last", shard)
+		}
+		last = idOf(page.Versions[len(page.Versions)-1])
+		next = last
+	}
+	if err := s.compare(ctx, r.after, last, idsOf(page.Versions)); err != nil {
+		return 0, err
+	}
+	r.after = next
+	return len(page.Versions), nil
 }
 
 // compare wants what is named in (after, last] and not held, and has what is held

@@ -30,6 +30,11 @@ const (
 	fetchLimit = 3 * time.Second
 )
 
+var (
+	errUnfetched  = fmt.Errorf("%w, and got none from its group", engine.ErrAbsent)
+	errSourceless = fmt.Errorf("%w, nor has any other store of its group that is up", engine.ErrAbsent)
+)
+
 // obtainBase gets a base that a write needs. It waits a little first, and again
 // if nobody has it, since it may be on its way in another call.
 func (s *store) obtainBase(ctx context.Context, base engine.ID, mapPosition uint64) (err error) {
@@ -40,21 +45,25 @@ func (s *store) obtainBase(ctx context.Context, base engine.ID, mapPosition uint
 		if try > 0 {
 			_ = s.refresh(ctx, mapPosition) // The old map may do.
 		}
-		if err = s.fetch(ctx, base); !errors.Is(err, engine.ErrAbsent) {
+		if err = s.fetch(ctx, base, true); !errors.Is(err, engine.ErrAbsent) {
 			return err
 		}
 	}
 	return err
 }
 
-// fetch copies a version from the group. It fails with engine.ErrAbsent if no
-// store gave it.
-func (s *store) fetch(ctx context.Context, id engine.ID) error {
+// fetch copies a version from the group, and asks the stores that are down only if it
+// is to be thorough. It fails with engine.ErrAbsent if no store gave the version.
+func (s *store) fetch(ctx context.Context, id engine.ID, thorough bool) error {
 	if err := s.fetches.take(ctx); err != nil {
 		return err
 	}
 	defer s.fetches.give()
-	c, err := s.download(ctx, id, s.peers(id.Group))
+	peers := s.peers(id.Group)
+	if !thorough {
+		peers = slices.DeleteFunc(peers, (*pb.Store).GetDown)
+	}
+	c, err := s.download(ctx, id, peers)
 	if err != nil {
 		return err
 	}
@@ -65,20 +74,20 @@ func (s *store) fetch(ctx context.Context, id engine.ID) error {
 	return nil
 }
 
-// peers returns the addresses of a group's other stores, the likeliest first.
-func (s *store) peers(groupID uint32) []string {
+// peers returns a group's other stores, the likeliest first.
+func (s *store) peers(groupID uint32) []*pb.Store {
 	cluster := s.ledger.currentMap()
 	group := cluster.Group(groupID)
 	members := slices.Clone(group.GetMembers())
 	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	var up, down []string
+	var up, down []*pb.Store
 	for _, id := range append(members, group.GetFormer()...) {
 		switch peer := cluster.Store(id); {
 		case id == s.id || peer == nil:
 		case peer.Down:
-			down = append(down, peer.Address)
+			down = append(down, peer)
 		default:
-			up = append(up, peer.Address)
+			up = append(up, peer)
 		}
 	}
 	return append(up, down...)
@@ -91,51 +100,63 @@ type fetched struct {
 }
 
 // download asks one peer after another, and does not wait long for a silent one.
-func (s *store) download(ctx context.Context, id engine.ID, peers []string) (*fetched, error) {
+func (s *store) download(ctx context.Context, id engine.ID, peers []*pb.Store) (*fetched, error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
-	answers := make(chan *fetched, len(peers))
+	type answer struct {
+		copy    *fetched
+		mayHave bool // The peer is up, and did not say that it lacks the version.
+	}
+	answers, failure := make(chan answer, len(peers)), errSourceless
 	for waiting := 0; waiting > 0 || len(peers) > 0; {
 		var hedge <-chan time.Time
 		if len(peers) > 0 {
-			address := peers[0]
-			calls.Go(func() { answers <- s.downloadFrom(ctx, id, address) })
+			peer := peers[0]
+			calls.Go(func() {
+				c, err := s.downloadFrom(ctx, id, peer.Address)
+				answers <- answer{c, !peer.Down && !wire.Is(err, pb.Failure_LACKS)}
+			})
 			peers, waiting, hedge = peers[1:], waiting+1, time.After(hedgeAfter)
 		}
 		select {
-		case c := <-answers:
-			if waiting--; c != nil {
-				return c, nil
+		case a := <-answers:
+			waiting--
+			if a.copy != nil {
+				return a.copy, nil
+			} else if a.mayHave {
+				failure = errUnfetched
 			}
 		case <-hedge:
 		}
 	}
-	return nil, fmt.Errorf("%w, and got none from its group", engine.ErrAbsent)
+	return nil, failure
 }
 
-// downloadFrom returns nil unless the peer gave the whole version, sound.
-func (s *store) downloadFrom(ctx context.Context, id engine.ID, address string) *fetched {
+// downloadFrom fails unless the peer gave the whole version, sound.
+func (s *store) downloadFrom(ctx context.Context, id engine.ID, address string) (*fetched, error) {
 	reply, data, err := wire.Read.CallBulk(ctx, s.node, address, &pb.ReadRequest{Version: versionOf(id), Length: realm.ObjectSize}, nil)
-	if err != nil || len(data) != int(reply.Length) || len(data) > realm.ObjectSize || !slices.Equal(wire.Checksums(data), reply.Checksums) {
-		return nil
+	if err != nil {
+		return nil, err
+	}
+	if len(data) != int(reply.Length) || len(data) > realm.ObjectSize || !slices.Equal(wire.Checksums(data), reply.Checksums) {
+		return nil, fmt.Errorf("%s sent damaged bytes", address)
 	}
 	return &fetched{family: idOf(reply.Family), whole: &engine.Write{
 		ID: id, Length: reply.Length, Ranges: []engine.Range{{Length: reply.Length}}, Data: data, Sums: reply.Checksums,
 		Context: engine.Context{Realm: reply.Context.GetRealm(), Sequence: reply.Context.GetSequence()}, Repair: true,
-	}}
+	}}, nil
 }
 
-func (s *store) repairLoop(ctx context.Context) {
+func (s *store) repairLoop(ctx context.Context, in lane) {
 	for ctx.Err() == nil {
-		ids, wait := s.ledger.dueWanted(time.Hour)
+		ids, wait := s.ledger.dueWanted(in, time.Hour)
 		if len(ids) == 0 {
-			await(ctx, s.ledger.repair, wait)
+			await(ctx, s.ledger.repair[in], wait)
 			continue
 		}
 		got, failed := s.repairSome(ctx, ids)
-		s.ledger.putOff(failed)
 		// Perhaps nobody has them because they have been released.
 		s.judgeAll(ctx, failed, func(verdicts) {})
 		if got == 0 {
@@ -178,8 +199,13 @@ func (s *store) repairSome(ctx context.Context, ids []engine.ID) (got int, faile
 }
 
 func (s *store) repair(ctx context.Context, id engine.ID) error {
-	if !s.ledger.stillWanted(id, s.engine.Sound) {
+	tries, wanted := s.ledger.stillWanted(id, s.engine.Sound)
+	if !wanted {
 		return nil
 	}
-	return s.fetch(ctx, id)
+	// A first try does not wait for stores that are down, so that many versions
+	// without a source are passed over quickly.
+	err := s.fetch(ctx, id, tries > 0)
+	s.ledger.tried(id, err)
+	return err
 }

@@ -8,8 +8,8 @@
 //     committed and the store has left its group. So an acknowledgement stays true
 //     for as long as a commit can rely on it.
 //   - After a recovery of the metadata, nothing is given up until an operator agrees.
-//   - The store calls itself caught up only while it has listed what the shards name
-//     of each of its groups, and lacks none of that, nor any that it was told to keep.
+//   - The store calls itself caught up with a group only while it has listed what the
+//     shards name of it, and lacks none of that, nor any that it was told to keep.
 //
 // Only the stamp and the versions survive a crash. What is staged and what is
 // missing is learnt again from the shards at each start, since the store cannot
@@ -103,8 +103,10 @@ type store struct {
 	fetches slots
 	kin     kin
 
-	repaired, damaged, clones atomic.Uint64
-	toldFull                  atomic.Bool
+	watchdog watchdog
+
+	repaired, damaged, clones, listed atomic.Uint64
+	toldFull                          atomic.Bool
 
 	mu       sync.Mutex
 	arrivals map[engine.ID]*arrival
@@ -147,9 +149,13 @@ func runIncarnation(ctx context.Context, config Config, dir *directory) (err err
 		if err := s.join(ctx, config, dir); err != nil {
 			return err
 		}
-		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.repairLoop, s.scrubLoop} {
+		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.scrubLoop, s.watchLoop} {
 			loops.Go(func() error { loop(ctx); return nil })
 		}
+		for in := range lanes {
+			loops.Go(func() error { s.repairLoop(ctx, in); return nil })
+		}
+		loops.Go(func() error { s.probeLoop(ctx, dir); return nil })
 		return s.reportLoop(ctx)
 	})
 	return loops.Wait()
@@ -209,10 +215,15 @@ const minReportGap = 20 * time.Millisecond
 func (s *store) reportLoop(ctx context.Context) error {
 	var fencedAfter uint64
 	for {
+		for s.watchdog.hung() > 0 {
+			if wire.Sleep(ctx, watchEvery) != nil {
+				return nil
+			}
+		}
 		// A report that takes long to get through would tell of the past.
 		attempt, cancel := context.WithTimeout(ctx, wire.LongPoll)
 		status := s.status()
-		s.ledger.reporting(status.CaughtUp)
+		s.ledger.reporting(status)
 		s.toldFull.Store(status.Full)
 		reply, err := wire.Report.Ask(attempt, s.router, realm.Timeline,
 			&pb.ReportRequest{
@@ -252,9 +263,10 @@ func (s *store) status() *pb.StoreStatus {
 		StoredBytes: uint64(stats.StoredBytes), Versions: stats.Versions,
 		Repaired: s.repaired.Load(), Damaged: s.damaged.Load(), Clones: s.clones.Load(),
 		DiskBytes: uint64(stats.DiskBytes), FreeBytes: uint64(stats.FreeBytes), CapacityBytes: uint64(stats.CapacityBytes),
-		Full: stats.Full, WrittenBytes: uint64(stats.WrittenBytes),
+		Full: stats.Full, WrittenBytes: uint64(stats.WrittenBytes), GarbageBytes: uint64(stats.GarbageBytes), RoomBytes: uint64(stats.RoomBytes),
+		HungSeconds: uint32(s.watchdog.hung() / time.Second), Listed: s.listed.Load(),
 	}
-	s.ledger.describe(status)
+	s.ledger.describe(status, s.engine.GroupSizes())
 	return status
 }
 

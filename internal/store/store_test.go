@@ -381,14 +381,14 @@ func TestMostEndangeredIsRepairedFirst(t *testing.T) {
 		Position: 1, Stores: []*pb.Store{{Id: 1}, {Id: 2}, {Id: 3}, {Id: 4, Down: true}},
 		Groups: []*pb.Group{{Id: 1, Members: []uint32{1, 2, 3}}, {Id: 2, Members: []uint32{1, 2, 4}}},
 	}})
-	if r, _ := l.nextReview(0); r.group != 2 {
+	if r, _, _ := l.nextReview(0); r.group != 2 {
 		t.Errorf("group %d is listed first", r.group)
 	}
 	for number := range uint64(100) {
 		l.want([]engine.ID{{Group: 1, Number: number}}, 0)
 	}
 	l.want([]engine.ID{{Group: 2}}, 0)
-	if ids, _ := l.dueWanted(0); ids[0].Group != 2 {
+	if ids, _ := l.dueWanted(promising, 0); ids[0].Group != 2 {
 		t.Errorf("%v is fetched first", ids)
 	}
 	if l.rest(2) >= l.rest(1) {
@@ -399,19 +399,19 @@ func TestMostEndangeredIsRepairedFirst(t *testing.T) {
 func TestOverflowOfWantedFallsBackToAListing(t *testing.T) {
 	l := newLedger()
 	l.join(&pb.JoinReply{Id: 1, Map: &pb.MapChange{Position: 1, Groups: []*pb.Group{{Id: 1, Members: []uint32{1, 2, 3}}}}})
-	underWay, _ := l.nextReview(0)
+	underWay, _, _ := l.nextReview(0)
 	ids := make([]engine.ID, maxWanted+1)
 	for i := range ids {
 		ids[i] = engine.ID{Group: 1, Number: uint64(i)}
 	}
 	l.want(ids, 0)
-	l.crossOff(underWay)
+	l.advance(underWay, true)
 	l.forget(ids[:maxWanted])
-	if len(l.wanted) != 0 || l.caughtUp() != 0 {
-		t.Fatalf("%d are wanted, and caught_up is %d", len(l.wanted), l.caughtUp())
+	if l.wanted != 0 || len(l.behind()) == 0 {
+		t.Fatalf("%d are wanted, and the groups %v are behind", l.wanted, l.behind())
 	}
-	l.crossOff(l.reviews[1])
-	if l.caughtUp() != 1 {
+	l.advance(l.reviews[1], true)
+	if len(l.behind()) > 0 {
 		t.Fatal("not caught up after the listing")
 	}
 }

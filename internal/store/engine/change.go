@@ -15,6 +15,7 @@ type change struct {
 	batch   *pebble.Batch
 	blobs   map[blobID]*blob // Read or changed; written back at the end.
 	touched map[segmentID]bool
+	groups  []uint32 // Those whose size has changed.
 	err     error
 }
 
@@ -57,6 +58,7 @@ func (c *change) writeBack() {
 			c.delete(usageKey(id))
 		}
 	}
+	c.saveGroupSizes()
 }
 
 func (c *change) set(key, value []byte) { c.err = errors.Join(c.err, c.batch.Set(key, value, nil)) }
@@ -100,6 +102,7 @@ func (c *change) account(b *blob, sign int64) {
 	segment.headers += sign * int64(b.header)
 	segment.needed = max(segment.needed, b.at.offset()+int64(b.header)+int64(b.size(b.present)))
 	c.touched[b.at.segment()] = true
+	c.growGroup(b.origin.Group, sign*b.footprint())
 }
 
 // use adds a user to some blocks, or with delta -1 takes one away.

@@ -22,6 +22,8 @@ const (
 	trickleFor = 20 * time.Second
 	// minGarbage is not worth a compaction.
 	minGarbage = 128 << 10
+	// worthWhenFull is the live share of a segment below which a full store compacts it.
+	worthWhenFull = 0.95
 	// checkpointBytes and checkpointEvery bound what a start has to replay.
 	checkpointBytes = 256 << 20
 	checkpointEvery = 20 * time.Second
@@ -146,7 +148,7 @@ func (e *Engine) survey(full bool) chores {
 	// nearly full, it is worth more than that.
 	worth := 0.5
 	if full {
-		worth = 0.95
+		worth = worthWhenFull
 	} else if !e.wroteWithin(settleFor) {
 		worth = 0.75
 	}

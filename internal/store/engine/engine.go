@@ -75,14 +75,16 @@ type Engine struct {
 	indexDamaged atomic.Bool
 	newest       atomic.Uint32 // The highest segment number so far.
 	written      atomic.Int64
+	appends      atomic.Uint64
 	lastWrite    atomic.Int64 // Unix nanoseconds; repair and compaction don't count.
 
 	// mu makes the index and the fields below change together.
-	mu       sync.RWMutex
-	head     head
-	segments map[segmentID]*segment
-	changes  uint64 // Batches committed to the index since Open.
-	drops    uint64 // Versions dropped since Open.
+	mu         sync.RWMutex
+	head       head
+	segments   map[segmentID]*segment
+	groupSizes map[uint32]int64
+	changes    uint64 // Batches committed to the index since Open.
+	drops      uint64 // Versions dropped since Open.
 }
 
 // segment is one file of the log.
@@ -127,7 +129,7 @@ func Open(ctx context.Context, config Config) (*Engine, error) {
 }
 
 func open(ctx context.Context, config Config) (*Engine, error) {
-	e := &Engine{config: config, segments: map[segmentID]*segment{}}
+	e := &Engine{config: config, segments: map[segmentID]*segment{}, groupSizes: map[uint32]int64{}}
 	e.stopped, e.fail = context.WithCancelCause(context.Background())
 	defer context.AfterFunc(ctx, func() { e.fail(ctx.Err()) })()
 	err := e.openIndex()
@@ -172,6 +174,8 @@ type Stats struct {
 	StoredBytes   int64 // In blocks that some version uses.
 	DiskBytes     int64
 	FreeBytes     int64 // Until it is Full.
+	GarbageBytes  int64 // What compaction would return if it were Full.
+	RoomBytes     int64 // Until writes fail, once the garbage is gone.
 	CapacityBytes int64
 	WrittenBytes  int64
 	Full          bool
@@ -186,9 +190,18 @@ func (e *Engine) Stats() Stats {
 	stats.Versions = e.head.versions
 	for _, segment := range e.segments {
 		stats.StoredBytes += segment.data
+		garbage := segment.size - segment.footprint()
+		if segment.sealed && garbage >= minGarbage && float64(segment.footprint()) < worthWhenFull*float64(segment.size) {
+			stats.GarbageBytes += garbage
+		}
 	}
+	stats.RoomBytes = max(stats.RoomBytes+stats.GarbageBytes, 0)
 	return stats
 }
+
+// Appends counts each batch twice, as it starts for the disk and as it ends. So the
+// count is odd while one is under way.
+func (e *Engine) Appends() uint64 { return e.appends.Load() }
 
 // Busy reports whether clients are writing, so that other work should yield.
 func (e *Engine) Busy() bool { return e.wroteWithin(250 * time.Millisecond) }

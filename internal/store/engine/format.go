@@ -34,6 +34,7 @@ import (
 //	'b' blob (8)              | place | header length | id (40) | contents | users of each present block |
 //	'h'                       | place from which to replay | versions |
 //	'm' segment (4) blob (8)  empty: compaction moved this blob into this segment
+//	'g' group (4)             what the group's live blobs take of the disk
 //	's' segment (4)           | live data bytes | live header bytes | end of the last blob |
 //	'v' id (40)               layout
 const Format = 2
@@ -204,6 +205,8 @@ func blobKey(id blobID) []byte { return bigEndian.AppendUint64([]byte{'b'}, uint
 func usageKey(id segmentID) []byte {
 	return bigEndian.AppendUint32([]byte{'s'}, uint32(id))
 }
+
+func groupKey(id uint32) []byte { return bigEndian.AppendUint32([]byte{'g'}, id) }
 
 func movedKey(into segmentID, id blobID) []byte {
 	return bigEndian.AppendUint64(bigEndian.AppendUint32([]byte{'m'}, uint32(into)), uint64(id))

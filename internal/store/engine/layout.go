@@ -167,6 +167,9 @@ type blob struct {
 
 func (b *blob) shared() bool { return slices.Max(b.users[:]) > 1 }
 
+// footprint is what a blob that is in use takes of the disk, without garbage.
+func (b *blob) footprint() int64 { return int64(b.size(b.live())) + int64(b.header) }
+
 func (b *blob) live() blocks {
 	var live blocks
 	for i, users := range b.users {

@@ -116,6 +116,7 @@ func (e *Engine) lead() {
 	batch := slices.Clone(l.queue[:count])
 	l.mu.Unlock()
 
+	e.appends.Add(1)
 	if batch[0].record == nil {
 		e.seal(l)
 	} else if err := e.commit(l, batch, size); err != nil {
@@ -123,6 +124,7 @@ func (e *Engine) lead() {
 			a.err = err
 		}
 	}
+	e.appends.Add(1)
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

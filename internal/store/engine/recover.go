@@ -25,6 +25,9 @@ func (e *Engine) recover() (err error) {
 	if err := e.findSegments(); err != nil {
 		return err
 	}
+	if err := e.loadGroupSizes(); err != nil {
+		return err
+	}
 	// A process that was killed may have left entries that are not durable yet.
 	if err := errors.Join(durable.SyncDir(e.config.FS, e.path(segmentsDir)), durable.SyncDir(e.config.FS, e.config.Dir)); err != nil {
 		return err

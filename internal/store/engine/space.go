@@ -143,7 +143,7 @@ func (s *space) stats() Stats {
 	if s.full {
 		room = 0
 	}
-	return Stats{DiskBytes: s.segments + s.index, FreeBytes: room, CapacityBytes: s.capacity, Full: s.full}
+	return Stats{DiskBytes: s.segments + s.index, FreeBytes: room, RoomBytes: s.free() - s.reserve(), CapacityBytes: s.capacity, Full: s.full}
 }
 
 // Full reports whether clients should stop writing. Those under way still fit.

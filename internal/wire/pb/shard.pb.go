@@ -2732,6 +2732,7 @@ type NamedRequest struct {
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	After         *Version               `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	Limit         uint32                 `protobuf:"varint,150,opt,name=limit,proto3" json:"limit,omitempty"` // The most versions to send; 0 for wire.MaxVersionsPerPage.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2785,6 +2786,13 @@ func (x *NamedRequest) GetAfter() *Version {
 		return x.After
 	}
 	return nil
+}
+
+func (x *NamedRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
 }
 
 type NamedReply struct {
@@ -3695,11 +3703,12 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\x06STAGED\x10\x00\x12\t\n" +
 	"\x05NAMED\x10\x01\x12\f\n" +
-	"\bRELEASED\x10\x02\"u\n" +
+	"\bRELEASED\x10\x02\"\x8c\x01\n" +
 	"\fNamedRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12&\n" +
-	"\x05after\x18\x03 \x01(\v2\x10.realmfs.VersionR\x05after\"j\n" +
+	"\x05after\x18\x03 \x01(\v2\x10.realmfs.VersionR\x05after\x12\x15\n" +
+	"\x05limit\x18\x96\x01 \x01(\rR\x05limit\"j\n" +
 	"\n" +
 	"NamedReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12,\n" +

@@ -534,6 +534,16 @@ type StoreStatus struct {
 	CapacityBytes uint64 `protobuf:"varint,13,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	Full          bool   `protobuf:"varint,14,opt,name=full,proto3" json:"full,omitempty"`                                     // Says so while there is still room for writes under way.
 	WrittenBytes  uint64 `protobuf:"varint,15,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"` // To the disk, since it started.
+	// The position of the map that `groups` refers to. The store has caught up with
+	// each group that it does not list there as behind.
+	MapPosition  uint64         `protobuf:"varint,150,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
+	Groups       []*GroupStatus `protobuf:"bytes,151,rep,name=groups,proto3" json:"groups,omitempty"`                                  // Those of which it holds or lacks anything, by id.
+	GarbageBytes uint64         `protobuf:"varint,152,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"` // What compaction would return if the store were full.
+	// What repair could still put here. Unlike a client, it may use the margin.
+	RoomBytes     uint64 `protobuf:"varint,153,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
+	OutOfRoom     bool   `protobuf:"varint,154,opt,name=out_of_room,json=outOfRoom,proto3" json:"out_of_room,omitempty"`     // For some seconds, no copy that it fetched has fitted.
+	HungSeconds   uint32 `protobuf:"varint,155,opt,name=hung_seconds,json=hungSeconds,proto3" json:"hung_seconds,omitempty"` // For how long its disk has not answered, once that is too long.
+	Listed        uint64 `protobuf:"varint,156,opt,name=listed,proto3" json:"listed,omitempty"`                              // Names that it has had from the shards since it started.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +683,133 @@ func (x *StoreStatus) GetWrittenBytes() uint64 {
 	return 0
 }
 
+func (x *StoreStatus) GetMapPosition() uint64 {
+	if x != nil {
+		return x.MapPosition
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetGroups() []*GroupStatus {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *StoreStatus) GetGarbageBytes() uint64 {
+	if x != nil {
+		return x.GarbageBytes
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetRoomBytes() uint64 {
+	if x != nil {
+		return x.RoomBytes
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetOutOfRoom() bool {
+	if x != nil {
+		return x.OutOfRoom
+	}
+	return false
+}
+
+func (x *StoreStatus) GetHungSeconds() uint32 {
+	if x != nil {
+		return x.HungSeconds
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetListed() uint64 {
+	if x != nil {
+		return x.Listed
+	}
+	return 0
+}
+
+// GroupStatus is how one store is doing with one replica group.
+type GroupStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Bytes  uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`   // On the disk, without garbage.
+	Behind bool                   `protobuf:"varint,3,opt,name=behind,proto3" json:"behind,omitempty"` // The store lacks versions, or has yet to find out.
+	// Versions that the store lacks, as do all the group's other stores that are up.
+	Sourceless    uint64 `protobuf:"varint,4,opt,name=sourceless,proto3" json:"sourceless,omitempty"`
+	Stalled       bool   `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"` // It lacks nothing but those.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupStatus) Reset() {
+	*x = GroupStatus{}
+	mi := &file_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupStatus) ProtoMessage() {}
+
+func (x *GroupStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
+func (*GroupStatus) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *GroupStatus) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
+}
+
+func (x *GroupStatus) GetSourceless() uint64 {
+	if x != nil {
+		return x.Sourceless
+	}
+	return 0
+}
+
+func (x *GroupStatus) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
 // Inventory lists the versions that a store holds of one group, ordered by
 // shard, session and number.
 type InventoryRequest struct {
@@ -686,7 +823,7 @@ type InventoryRequest struct {
 
 func (x *InventoryRequest) Reset() {
 	*x = InventoryRequest{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +835,7 @@ func (x *InventoryRequest) String() string {
 func (*InventoryRequest) ProtoMessage() {}
 
 func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +848,7 @@ func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
 func (*InventoryRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *InventoryRequest) GetGroup() uint32 {
@@ -746,7 +883,7 @@ type InventoryReply struct {
 
 func (x *InventoryReply) Reset() {
 	*x = InventoryReply{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +895,7 @@ func (x *InventoryReply) String() string {
 func (*InventoryReply) ProtoMessage() {}
 
 func (x *InventoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +908,7 @@ func (x *InventoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReply.ProtoReflect.Descriptor instead.
 func (*InventoryReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InventoryReply) GetVersions() []*Version {
@@ -805,7 +942,7 @@ type WriteRequest_Extent struct {
 
 func (x *WriteRequest_Extent) Reset() {
 	*x = WriteRequest_Extent{}
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +954,7 @@ func (x *WriteRequest_Extent) String() string {
 func (*WriteRequest_Extent) ProtoMessage() {}
 
 func (x *WriteRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1034,7 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
-	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xb9\x03\n" +
+	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xb0\x05\n" +
 	"\vStoreStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1b\n" +
@@ -916,7 +1053,23 @@ const file_store_proto_rawDesc = "" +
 	"free_bytes\x18\f \x01(\x04R\tfreeBytes\x12%\n" +
 	"\x0ecapacity_bytes\x18\r \x01(\x04R\rcapacityBytes\x12\x12\n" +
 	"\x04full\x18\x0e \x01(\bR\x04full\x12#\n" +
-	"\rwritten_bytes\x18\x0f \x01(\x04R\fwrittenBytes\"h\n" +
+	"\rwritten_bytes\x18\x0f \x01(\x04R\fwrittenBytes\x12\"\n" +
+	"\fmap_position\x18\x96\x01 \x01(\x04R\vmapPosition\x12-\n" +
+	"\x06groups\x18\x97\x01 \x03(\v2\x14.realmfs.GroupStatusR\x06groups\x12$\n" +
+	"\rgarbage_bytes\x18\x98\x01 \x01(\x04R\fgarbageBytes\x12\x1e\n" +
+	"\n" +
+	"room_bytes\x18\x99\x01 \x01(\x04R\troomBytes\x12\x1f\n" +
+	"\vout_of_room\x18\x9a\x01 \x01(\bR\toutOfRoom\x12\"\n" +
+	"\fhung_seconds\x18\x9b\x01 \x01(\rR\vhungSeconds\x12\x17\n" +
+	"\x06listed\x18\x9c\x01 \x01(\x04R\x06listed\"\x85\x01\n" +
+	"\vGroupStatus\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
+	"\x06behind\x18\x03 \x01(\bR\x06behind\x12\x1e\n" +
+	"\n" +
+	"sourceless\x18\x04 \x01(\x04R\n" +
+	"sourceless\x12\x18\n" +
+	"\astalled\x18\x05 \x01(\bR\astalled\"h\n" +
 	"\x10InventoryRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12&\n" +
 	"\x05after\x18\x02 \x01(\v2\x10.realmfs.VersionR\x05after\x12\x16\n" +
@@ -938,7 +1091,7 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_store_proto_goTypes = []any{
 	(*WriteRequest)(nil),        // 0: realmfs.WriteRequest
 	(*WriteReply)(nil),          // 1: realmfs.WriteReply
@@ -947,36 +1100,38 @@ var file_store_proto_goTypes = []any{
 	(*Notices)(nil),             // 4: realmfs.Notices
 	(*Overwrite)(nil),           // 5: realmfs.Overwrite
 	(*StoreStatus)(nil),         // 6: realmfs.StoreStatus
-	(*InventoryRequest)(nil),    // 7: realmfs.InventoryRequest
-	(*InventoryReply)(nil),      // 8: realmfs.InventoryReply
-	(*WriteRequest_Extent)(nil), // 9: realmfs.WriteRequest.Extent
-	(*Version)(nil),             // 10: realmfs.Version
-	(*Context)(nil),             // 11: realmfs.Context
+	(*GroupStatus)(nil),         // 7: realmfs.GroupStatus
+	(*InventoryRequest)(nil),    // 8: realmfs.InventoryRequest
+	(*InventoryReply)(nil),      // 9: realmfs.InventoryReply
+	(*WriteRequest_Extent)(nil), // 10: realmfs.WriteRequest.Extent
+	(*Version)(nil),             // 11: realmfs.Version
+	(*Context)(nil),             // 12: realmfs.Context
 }
 var file_store_proto_depIdxs = []int32{
-	10, // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
-	10, // 1: realmfs.WriteRequest.base:type_name -> realmfs.Version
-	9,  // 2: realmfs.WriteRequest.extents:type_name -> realmfs.WriteRequest.Extent
-	11, // 3: realmfs.WriteRequest.context:type_name -> realmfs.Context
-	10, // 4: realmfs.ReadRequest.version:type_name -> realmfs.Version
-	11, // 5: realmfs.ReadReply.context:type_name -> realmfs.Context
-	10, // 6: realmfs.ReadReply.family:type_name -> realmfs.Version
-	10, // 7: realmfs.Notices.keep:type_name -> realmfs.Version
-	10, // 8: realmfs.Notices.clone:type_name -> realmfs.Version
-	10, // 9: realmfs.Notices.release:type_name -> realmfs.Version
-	10, // 10: realmfs.Notices.unsettled:type_name -> realmfs.Version
+	11, // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
+	11, // 1: realmfs.WriteRequest.base:type_name -> realmfs.Version
+	10, // 2: realmfs.WriteRequest.extents:type_name -> realmfs.WriteRequest.Extent
+	12, // 3: realmfs.WriteRequest.context:type_name -> realmfs.Context
+	11, // 4: realmfs.ReadRequest.version:type_name -> realmfs.Version
+	12, // 5: realmfs.ReadReply.context:type_name -> realmfs.Context
+	11, // 6: realmfs.ReadReply.family:type_name -> realmfs.Version
+	11, // 7: realmfs.Notices.keep:type_name -> realmfs.Version
+	11, // 8: realmfs.Notices.clone:type_name -> realmfs.Version
+	11, // 9: realmfs.Notices.release:type_name -> realmfs.Version
+	11, // 10: realmfs.Notices.unsettled:type_name -> realmfs.Version
 	5,  // 11: realmfs.Notices.overwrites:type_name -> realmfs.Overwrite
-	10, // 12: realmfs.Overwrite.version:type_name -> realmfs.Version
-	10, // 13: realmfs.Overwrite.base:type_name -> realmfs.Version
-	10, // 14: realmfs.InventoryRequest.after:type_name -> realmfs.Version
-	10, // 15: realmfs.InventoryReply.versions:type_name -> realmfs.Version
-	10, // 16: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
-	10, // 17: realmfs.InventoryReply.resume:type_name -> realmfs.Version
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 12: realmfs.Overwrite.version:type_name -> realmfs.Version
+	11, // 13: realmfs.Overwrite.base:type_name -> realmfs.Version
+	7,  // 14: realmfs.StoreStatus.groups:type_name -> realmfs.GroupStatus
+	11, // 15: realmfs.InventoryRequest.after:type_name -> realmfs.Version
+	11, // 16: realmfs.InventoryReply.versions:type_name -> realmfs.Version
+	11, // 17: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
+	11, // 18: realmfs.InventoryReply.resume:type_name -> realmfs.Version
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -991,7 +1146,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

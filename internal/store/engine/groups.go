@@ -1,0 +1,54 @@
+package engine
+
+import (
+	"errors"
+	"maps"
+	"slices"
+)
+
+// GroupSizes returns what each replica group takes of the disk, without garbage.
+// Versions share bytes only within a group, so a blob counts for its origin's.
+func (e *Engine) GroupSizes() map[uint32]int64 {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	return maps.Clone(e.groupSizes)
+}
+
+func (c *change) growGroup(group uint32, by int64) {
+	c.e.groupSizes[group] += by
+	if !slices.Contains(c.groups, group) {
+		c.groups = append(c.groups, group)
+	}
+}
+
+func (c *change) saveGroupSizes() {
+	for _, group := range c.groups {
+		if size := c.e.groupSizes[group]; size > 0 {
+			c.set(groupKey(group), appendVarints(nil, uint64(size)))
+		} else {
+			delete(c.e.groupSizes, group)
+			c.delete(groupKey(group))
+		}
+	}
+}
+
+func (e *Engine) loadGroupSizes() error {
+	err := e.scan([]byte{'g'}, []byte{'g' + 1}, func(key, value []byte) (bool, error) {
+		id, size := decoder{rest: key[1:]}, decoder{rest: value}
+		e.groupSizes[bigEndian.Uint32(id.bytes(4))] = int64(size.uint64())
+		return true, errors.Join(id.finish(), size.finish())
+	})
+	if err != nil || len(e.groupSizes) > 0 {
+		return err
+	}
+	// Either the store is empty, or an earlier release wrote the index, and kept no sizes.
+	return e.update(func(c *change) {
+		c.err = e.scan([]byte{'b'}, []byte{'b' + 1}, func(_, value []byte) (bool, error) {
+			b, err := decodeBlob(value)
+			if err == nil {
+				c.growGroup(b.origin.Group, b.footprint())
+			}
+			return true, err
+		})
+	})
+}
