@@ -22,9 +22,12 @@ const (
 	away
 	beingReplaced
 	replaced
+	hung
 	unheard
 	starting
 	untold
+	outOfRoom
+	sourceless
 	copying
 	checking
 )
@@ -45,6 +48,21 @@ var causes = [...]struct{ one, several, response, advice string }{
 		"is away, and has been replaced", "are away, and have been replaced",
 		"all of that data has three copies elsewhere",
 		"start what has stopped, or if it is gone for good: realmfs stores remove",
+	},
+	hung: {
+		"has a disk that does not answer", "have disks that do not answer",
+		fmt.Sprintf("clients use the other copies; after %.0f s, new copies are made elsewhere", placement.OutAfter.Seconds()),
+		"check the disk and the kernel's log; 'realmfs stores drain' has the copies made at once",
+	},
+	outOfRoom: {
+		"has no room for the copies that it lacks", "have no room for the copies that they lack",
+		"repair is stuck there, and moves to another store as soon as one has room",
+		"add stores, or delete files or snapshots",
+	},
+	sourceless: {
+		"lacks versions that no store which is up can give it", "lack versions that no store which is up can give them",
+		"reads of those fail or wait, and all other repair goes on",
+		"bring back any store that is away; 'realmfs fsck' names the files, and with --give-up ends the waiting",
 	},
 	unheard: {
 		"answers, but the timeline does not hear from it", "answer, but the timeline does not hear from them",
@@ -78,9 +96,6 @@ func (s *survey) explainStores(cluster *placement.Map) {
 		switch c {
 		case copying:
 			trouble.Response = fmt.Sprintf("%d copies to go, those of weakened groups first", s.MissingCopies)
-			if slices.ContainsFunc(stores, func(store StoreReport) bool { return store.Full }) {
-				trouble.Advice = "a store that is full cannot finish: delete files or snapshots"
-			}
 		case replaced:
 			trouble.Advice += " " + s.arguments(stores)
 		}
@@ -92,7 +107,38 @@ func (s *survey) explainStores(cluster *placement.Map) {
 		s.Ill(trouble)
 	}
 	s.explainExposure(cluster)
+	s.explainRoom(cluster)
 	s.explainMoves(cluster)
+}
+
+// explainRoom says what a lack of space keeps from happening.
+func (s *survey) explainRoom(cluster *placement.Map) {
+	full := map[uint32]bool{}
+	for _, store := range s.Stores {
+		full[store.ID] = store.Full
+	}
+	writable, unplaced := len(cluster.Groups) == 0, 0
+	for _, group := range cluster.Groups {
+		// Clients go by the map, and also by what a store tells them itself.
+		writable = writable || cluster.HasRoom(group) && !slices.ContainsFunc(group.Members, func(id uint32) bool { return full[id] })
+		if cluster.Up(group) > 0 && slices.ContainsFunc(group.Members, func(id uint32) bool { return cluster.Store(id).GetOut() }) {
+			unplaced++
+		}
+	}
+	if !writable {
+		s.Ill(Trouble{
+			What:     "the cluster is full: every replica group has a store that is",
+			Response: "writes fail with ENOSPC; reading and deleting still work",
+			Advice:   "delete files or snapshots, or add stores",
+		})
+	}
+	if unplaced > 0 {
+		s.Ill(Trouble{
+			What:     fmt.Sprintf("%d of %d replica groups have no store with room for their third copy", unplaced, len(cluster.Groups)),
+			Response: "their repair begins as soon as there is one",
+			Advice:   "add stores, or delete files or snapshots",
+		})
+	}
 }
 
 // explainExposure says what the silent stores mean for the data.

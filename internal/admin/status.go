@@ -33,8 +33,8 @@ type Target struct {
 
 // Report is the state of a cluster.
 type Report struct {
-	// Healthy means that every server is up and caught up, and that everything
-	// which was committed before the question has three copies.
+	// Healthy means that every server is up and caught up, that everything which was
+	// committed before the question has three copies, and that there is room to write.
 	Healthy  bool      `json:"healthy"`
 	Troubles []Trouble `json:"troubles"` // Why it is not healthy.
 	Problems []string  `json:"problems"` // The same, each as one line.

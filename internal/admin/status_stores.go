@@ -89,6 +89,9 @@ func (s *survey) askStores(ctx context.Context, cluster *placement.Map, uninform
 			}
 			continue
 		case !mapped || report.Drained(): // There is nothing to hold it against.
+		case status.HungSeconds > 0:
+			report.State, report.cause, report.Why = Silent, hung, fmt.Sprintf("a write to its disk has waited for %d s", status.HungSeconds)
+			continue
 		case store.GetId() == 0 || store.GetIncarnation() != status.Incarnation:
 			report.cause = starting
 		case store.GetDown() || store.GetOut():
@@ -117,6 +120,10 @@ func silence(store *pb.Store, groups int) cause {
 
 func storeBehind(store *pb.Store, status *pb.StoreStatus, required uint64) cause {
 	switch {
+	case status.OutOfRoom:
+		return outOfRoom
+	case slices.ContainsFunc(status.Groups, (*pb.GroupStatus).GetStalled):
+		return sourceless
 	case status.Missing > 0:
 		return copying
 	case status.CaughtUp < max(required, store.GetIncarnation()):

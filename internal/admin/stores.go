@@ -105,11 +105,35 @@ func (s *Stores) Remove(ctx context.Context) error {
 func (s *Stores) arrange(ctx context.Context, what pb.ArrangeStoresRequest_What) error {
 	for slices.ContainsFunc(s.IDs, func(id uint32) bool { return !placement.Arranged(s.cluster.Store(id), what) }) {
 		request := &pb.ArrangeStoresRequest{What: what, Stores: s.IDs, MapPosition: uint64(s.cluster.Position)}
+		if what == pb.ArrangeStoresRequest_DRAIN {
+			if err := s.findEmptyGroups(ctx, request); err != nil {
+				return err
+			}
+		}
 		change, err := wire.ArrangeStores.Ask(ctx, s.router, realm.Timeline, request)
 		if err != nil {
 			return err
 		}
 		s.cluster = s.cluster.With(change)
+	}
+	return nil
+}
+
+// findEmptyGroups lets a drain go ahead where all of a group's stores are down, but no
+// shard names anything in it: it never held anything, or all of that has been given up.
+func (s *Stores) findEmptyGroups(ctx context.Context, request *pb.ArrangeStoresRequest) error {
+	for _, group := range s.cluster.Groups {
+		empty := s.cluster.Stranded(group, s.IDs)
+		for shard := uint32(1); empty && shard <= s.router.Cluster().Shards; shard++ {
+			named, err := ask(ctx, s.router, wire.Named, realm.Shard(shard), &pb.NamedRequest{Header: &pb.Header{Shard: shard}, Group: group.Id, Limit: 1})
+			if err != nil {
+				return err
+			}
+			empty = len(named.Versions) == 0
+		}
+		if empty {
+			request.EmptyGroups = append(request.EmptyGroups, group.Id)
+		}
 	}
 	return nil
 }

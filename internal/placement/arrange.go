@@ -69,19 +69,25 @@ func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest)
 		return nil, nil
 	}
 	if request.What == pb.ArrangeStoresRequest_DRAIN {
-		if err := checkDrain(m, health, request.Stores); err != nil {
+		if err := checkDrain(m, health, request.Stores, request.EmptyGroups); err != nil {
 			return nil, err
 		}
 	}
 	return change, nil
 }
 
+// Stranded reports whether all of a group's members are down, and one is among the given stores.
+func (m *Map) Stranded(group *pb.Group, stores []uint32) bool {
+	return m.Up(group) == 0 && slices.ContainsFunc(group.Members, func(id uint32) bool { return slices.Contains(stores, id) })
+}
+
 // checkDrain refuses what could not be finished. Data is safe without it, since a
 // store is removed only once its groups are whole elsewhere.
-func checkDrain(m *Map, health map[uint32]Health, leavers []uint32) error {
+func checkDrain(m *Map, health map[uint32]Health, leavers, emptyGroups []uint32) error {
 	for _, group := range m.Groups {
-		if m.Up(group) == 0 && slices.ContainsFunc(group.Members, func(id uint32) bool { return slices.Contains(leavers, id) }) {
-			return fmt.Errorf("that would lose data: stores %v hold the only copies of replica group %d, and all are down; bring one of them back",
+		if m.Stranded(group, leavers) && !slices.Contains(emptyGroups, group.Id) {
+			return fmt.Errorf("that would lose data: stores %v hold the only copies of replica group %d, and all are down; "+
+				"bring one of them back, or if they are gone for good: realmfs fsck --give-up",
 				group.Members, group.Id)
 		}
 	}
@@ -92,7 +98,7 @@ func checkDrain(m *Map, health map[uint32]Health, leavers []uint32) error {
 		if store.Draining || slices.Contains(leavers, store.Id) {
 			toMove += status.GetStoredBytes()
 		} else if !store.Down {
-			after, room = append(after, store), room+status.GetFreeBytes()
+			after, room = append(after, store), room+status.GetFreeBytes()+status.GetGarbageBytes()
 		}
 		if !store.Draining {
 			before = append(before, store)

@@ -92,7 +92,7 @@ func TestStoresGetGroupsInProportionToTheirSize(t *testing.T) {
 			f.joinSized(2, fmt.Sprint("rack", rack), size<<40)
 		}
 		f.settle()
-		f.stored = 1
+		f.stored, f.free = 1, 1<<39
 	}
 	for i, load := range f.loads() {
 		share := float64(len(f.Groups)*Replicas) * float64(f.Stores[i].Capacity>>40) / (8 * (1 + 2 + 4))

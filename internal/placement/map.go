@@ -113,6 +113,11 @@ func (m *Map) Up(group *pb.Group) int {
 	return count
 }
 
+// HasRoom reports whether a group takes new objects: none of its members is full.
+func (m *Map) HasRoom(group *pb.Group) bool {
+	return !slices.ContainsFunc(group.GetMembers(), func(id uint32) bool { return m.Store(id).GetFull() })
+}
+
 // Degraded reports whether a store on which a group relies is down.
 func (m *Map) Degraded(group *pb.Group) bool {
 	return m.Up(group) < Replicas || slices.ContainsFunc(group.GetFormer(), func(id uint32) bool { return m.Store(id).GetDown() })

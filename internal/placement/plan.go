@@ -17,24 +17,25 @@ const (
 	// OutAfter is the silence after which a store's groups get other members.
 	// It outlasts a restart or a reboot, which need no copying.
 	OutAfter = 60 * time.Second
-	// groupsPerStore spreads a lost store's repair over many peers, yet keeps
-	// groups few, so that three random failures rarely meet in one.
-	groupsPerStore = 10
+
+	// Data moves in whole groups, so a store can be brought no nearer to its share than
+	// one group. With groupsPerStore, that is about 4%. More would even out better, but
+	// make it likelier that three random failures meet in one group.
+	groupsPerStore = 24
+	// Among unequal stores the smallest gets minGroupsPerStore, unless that takes more
+	// than maxGroupsPerStore for the average store.
+	minGroupsPerStore, maxGroupsPerStore = 16, 48
 
 	// Moves that are no repair are paced: a store receives few groups at a time,
 	// and one group in movingOneIn is on the move, or minMoving if that is more.
-	maxArriving = 3
+	maxArriving = 8
 	movingOneIn = 10
-	minMoving   = 4
+	minMoving   = 10
+	// tolerance is how far from its share a store may be before groups move for its sake.
+	tolerance = 0.03
 	// worthMoving keeps disks of nearly one size from trading groups.
-	worthMoving = 1.02
+	worthMoving = 1.005
 )
-
-// Health is what the timeline's leader has lately heard from a store.
-type Health struct {
-	Silent time.Duration
-	Status *pb.StoreStatus // Nil until it has reported to this leader.
-}
 
 // Plan returns the next change that the map needs, or nil. Positions in it are
 // left for Stamp.
@@ -44,23 +45,24 @@ func Plan(m *Map, health map[uint32]Health) *pb.MapChange {
 	}
 	p := newPlanner(m, health)
 	p.retireFormer()
-	p.replaceOut()
+	p.repair()
 	p.drain()
 	// New groups are empty. Were they to fill a new store's share, no data would
 	// move to it. So they wait until the old ones are spread out, unless they are needed.
 	if p.empty || !p.writable() {
-		p.addGroups()
+		p.addGroups(p.groupsWanted())
 	}
-	if !slices.ContainsFunc(p.groups, p.Degraded) { // Repair comes first.
+	p.addGroupsWithRoom()
+	if !p.repairing() {
 		p.rebalance()
 	}
 	if p.calm() {
-		p.addGroups()
+		p.addGroups(p.groupsWanted())
 	}
 	change := &pb.MapChange{}
 	for i, group := range p.groups {
-		if i >= len(m.Groups) || group != m.Groups[i] {
-			change.Groups = append(change.Groups, group)
+		if i >= len(m.Groups) || group.Group != m.Groups[i] {
+			change.Groups = append(change.Groups, group.Group)
 		}
 	}
 	if len(change.Groups) == 0 {
@@ -115,137 +117,129 @@ func planFlags(m *Map, health map[uint32]Health) (changed []*pb.Store) {
 	return changed
 }
 
-type planner struct {
-	*Map
-	health   map[uint32]Health
-	groups   []*pb.Group // As planned so far.
-	load     map[uint32]int
-	arriving map[uint32]int // By store, the groups that it is still copying.
-	moving   int            // Groups that have former members.
-	open     []*pb.Store    // Those that can take on a group.
-	empty    bool           // No store is known to hold anything, so a move costs nothing.
-}
-
-func newPlanner(m *Map, health map[uint32]Health) *planner {
-	p := &planner{Map: m, health: health, groups: slices.Clone(m.Groups), load: map[uint32]int{}, arriving: map[uint32]int{}, empty: true}
-	for _, group := range m.Groups {
-		for _, member := range group.Members {
-			p.load[member]++
-		}
-		if len(group.Former) > 0 {
-			p.moving++
-			p.arriving[group.Members[Replicas-1]]++ // The newest comes last.
-		}
-	}
-	for _, store := range m.Stores {
-		if !store.Down && !store.Full && !store.Draining {
-			p.open = append(p.open, store)
-		}
-		// One that has groups may hold anything until it has reported.
-		if status := health[store.Id].Status; status.GetStoredBytes() > 0 || status == nil && p.load[store.Id] > 0 {
-			p.empty = false
-		}
-	}
-	// Ties are broken at random, so that groups overlap little.
-	rand.Shuffle(len(p.open), func(i, j int) { p.open[i], p.open[j] = p.open[j], p.open[i] })
-	return p
-}
-
-// whole reports whether all of a group's members hold all that it should.
-func (p *planner) whole(group *pb.Group) bool {
-	return group.Since != 0 && !slices.ContainsFunc(group.Members, func(member uint32) bool {
-		store, status := p.Store(member), p.health[member].Status
-		return store.Down || status.GetIncarnation() != store.Incarnation ||
-			status.GetCaughtUp() < max(group.Since, store.Incarnation)
-	})
-}
-
-// calm reports whether nothing is being repaired or moved.
-func (p *planner) calm() bool {
-	return p.moving == 0 && !slices.ContainsFunc(p.groups, func(group *pb.Group) bool { return !p.whole(group) })
-}
-
-// writable reports whether some group can take new data.
-func (p *planner) writable() bool {
-	return slices.ContainsFunc(p.groups, func(group *pb.Group) bool {
-		return p.Up(group) >= Quorum && !slices.ContainsFunc(group.Members, func(id uint32) bool { return p.Store(id).Full })
-	})
-}
-
 func (p *planner) retireFormer() {
-	for i, group := range p.groups {
-		if len(group.Former) > 0 && p.whole(group) {
-			p.groups[i] = &pb.Group{Id: group.Id, Members: group.Members, Since: group.Since}
-			p.moving--
-			p.arriving[group.Members[Replicas-1]]--
+	for _, g := range p.groups {
+		if len(g.Former) > 0 && p.whole(g) {
+			g.Group = &pb.Group{Id: g.Id, Members: g.Members, Since: g.Since}
 		}
 	}
 }
 
-func (p *planner) replaceOut() {
-	for i, group := range p.groups {
-		if p.Up(group) == 0 {
-			continue // There is nobody to copy from.
-		}
-		for _, member := range group.Members {
-			if !p.Store(member).Out {
+// repair replaces the members that cannot hold their group: those that are out, and
+// those that have no room for what they lack. It is not paced. The largest groups
+// choose first, since the small ones fit into what is left.
+func (p *planner) repair() {
+	needy := slices.DeleteFunc(slices.Clone(p.groups), func(g *group) bool {
+		return !slices.ContainsFunc(g.Members, func(id uint32) bool { return p.unfit(g, id) })
+	})
+	slices.SortStableFunc(needy, func(a, b *group) int { return cmp.Compare(b.bytes, a.bytes) })
+	for _, g := range needy {
+		for _, member := range g.Members {
+			if !p.unfit(g, member) {
 				continue
 			}
-			if newcomer := p.choose(others(p.groups[i], member), 0); newcomer != nil {
-				p.swap(i, member, newcomer.Id)
+			newcomer := p.choose(g, member, p.open, (*store).freeBytes)
+			if newcomer == nil {
+				// A third copy counts for more than the room that is kept for writes under way.
+				newcomer = p.choose(g, member, p.working, (*store).roomBytes)
+			}
+			if newcomer != nil {
+				p.swap(g, member, newcomer)
 			}
 		}
 	}
 }
 
-func (p *planner) addGroups() {
-	for len(p.open) >= Replicas && len(p.groups)*Replicas < len(p.open)*groupsPerStore {
-		group := &pb.Group{Id: uint32(len(p.groups) + 1)}
+// unfit reports whether a member must be replaced, and there is a store to copy from.
+// A group whose stores are all away waits for them, unless an operator drains them.
+func (p *planner) unfit(g *group, member uint32) bool {
+	s := p.store(member)
+	if s.Out {
+		return g.measured || s.Draining
+	}
+	return !s.Down && s.Status.GetOutOfRoom() && s.with(g.Id).GetMissing() > s.with(g.Id).GetSourceless()
+}
+
+// groupsWanted returns how many groups the stores that are open call for.
+func (p *planner) groupsWanted() int {
+	if len(p.open) < Replicas {
+		return 0
+	}
+	total, smallest := 0.0, p.open[0].capacity()
+	for _, s := range p.open {
+		total, smallest = total+s.capacity(), min(smallest, s.capacity())
+	}
+	places := min(max(int(minGroupsPerStore*total/smallest), groupsPerStore*len(p.open)), maxGroupsPerStore*len(p.open))
+	return places / Replicas
+}
+
+// addGroups forms groups until there are so many. Clients fill all groups alike, so
+// these are dealt out by count, whatever the stores hold already.
+func (p *planner) addGroups(wanted int) {
+	for len(p.groups) < wanted {
+		g := &group{Group: &pb.Group{Id: uint32(len(p.groups) + 1)}}
 		for range Replicas {
-			member := p.choose(group.Members, 0).Id
-			group.Members = append(group.Members, member)
-			p.load[member]++
+			best, fewest := -1, 0
+			for i, s := range p.open {
+				neighbours := p.neighbours(s, g.Members)
+				if !slices.Contains(g.Members, s.Id) &&
+					(best < 0 || neighbours < fewest || neighbours == fewest && s.crowding() < p.open[best].crowding()) {
+					best, fewest = i, neighbours
+				}
+			}
+			g.Members = append(g.Members, p.open[best].Id)
+			p.enter(g, p.open[best])
 			// Moving it to a random place among its equals mixes the groups.
-			i, j := slices.IndexFunc(p.open, func(s *pb.Store) bool { return s.Id == member }), rand.IntN(len(p.open))
-			p.open[i], p.open[j] = p.open[j], p.open[i]
+			other := rand.IntN(len(p.open))
+			p.open[best], p.open[other] = p.open[other], p.open[best]
 		}
-		p.groups = append(p.groups, group)
+		p.groups = append(p.groups, g)
 	}
 }
 
-// movable yields, while the pace allows, the groups that have all their copies.
-// The order is random, so that a store gets old groups and young ones alike.
-func (p *planner) movable(yield func(int, *pb.Group) bool) {
+// addGroupsWithRoom lets writes go on when every group has a full member, though there
+// are stores with room in enough failure domains.
+func (p *planner) addGroupsWithRoom() {
+	if len(p.open) < Replicas || countDomains(records(p.open)) < min(Replicas, countDomains(records(p.working))) ||
+		slices.ContainsFunc(p.groups, func(g *group) bool { return p.HasRoom(g.Group) }) {
+		return
+	}
+	p.addGroups(min(len(p.groups)+len(p.open), 2*maxGroupsPerStore*len(p.working)/Replicas))
+}
+
+// paced yields the groups, for as long as the pace allows another move. The order is
+// random, so that a store gets old groups and young ones alike.
+func (p *planner) paced(yield func(*group) bool) {
 	for _, i := range rand.Perm(len(p.groups)) {
-		if !p.empty && p.moving >= max(minMoving, len(p.groups)/movingOneIn) {
-			return
-		}
-		if group := p.groups[i]; len(group.Former) == 0 && p.whole(group) && !yield(i, group) {
+		if !p.empty && p.moving >= max(minMoving, len(p.groups)/movingOneIn) || !yield(p.groups[i]) {
 			return
 		}
 	}
 }
 
 // move swaps a member, unless the newcomer has enough to copy for now.
-func (p *planner) move(i int, leaver, newcomer uint32) {
-	if p.empty || p.arriving[newcomer] < maxArriving {
-		p.swap(i, leaver, newcomer)
+func (p *planner) move(g *group, leaver uint32, newcomer *store) {
+	if p.empty || newcomer.arriving < maxArriving {
+		p.swap(g, leaver, newcomer)
 	}
 }
 
-// drain would rather wait than have a group span fewer failure domains.
+// drain moves groups off the stores that are to leave. It asks nothing of the leaver,
+// which may be sick, but the two that stay must have all that they can get. It would
+// rather wait than have a group span fewer failure domains.
 func (p *planner) drain() {
-	if !slices.ContainsFunc(p.Stores, func(store *pb.Store) bool { return store.Draining && p.load[store.Id] > 0 }) {
+	if !slices.ContainsFunc(p.stores, func(s *store) bool { return s.leaving() && s.groups > 0 }) {
 		return
 	}
-	for i, group := range p.movable {
-		for _, member := range group.Members {
-			if !p.Store(member).Draining {
+	for g := range p.paced {
+		for _, member := range g.Members {
+			leaver, rest := p.store(member), others(g.Group, member)
+			if !leaver.leaving() || slices.ContainsFunc(rest, func(id uint32) bool { return !p.store(id).hasAllItCan(g.Group) }) {
 				continue
 			}
-			rest := others(group, member)
-			if newcomer := p.choose(rest, p.groupBytes(member)); newcomer != nil && p.neighbours(newcomer, rest) <= p.neighbours(p.Store(member), rest) {
-				p.move(i, member, newcomer.Id)
+			newcomer := p.choose(g, member, p.open, (*store).freeBytes)
+			if newcomer != nil && p.neighbours(newcomer, rest) <= p.neighbours(leaver, rest) {
+				p.move(g, member, newcomer)
 				break
 			}
 		}
@@ -253,93 +247,78 @@ func (p *planner) drain() {
 }
 
 // rebalance changes at most one member of each group: to span more failure
-// domains, or else to even out the load.
+// domains, or else to bring a store nearer to its share.
 func (p *planner) rebalance() {
-	if len(p.open) == 0 {
+	if len(p.open) == 0 || len(p.groups) == 0 {
 		return
 	}
-	least := p.burden(p.choose(nil, 0), +1) * worthMoving
-	oneDomain := countDomains(p.open) == 1
-	for i, group := range p.movable {
+	var load, capacity float64
+	for _, s := range p.working {
+		load, capacity = load+s.load, capacity+s.capacity()
+	}
+	high, low := load/capacity*(1+tolerance), load/capacity*(1-tolerance)
+	// Moving groups that are nearly empty would even out little, and could gather
+	// them all, with their coming writes, on a few stores.
+	slight := load / float64(Replicas*len(p.groups)) / 4
+	least := slices.MinFunc(p.open, func(a, b *store) int { return cmp.Compare(a.burden(0), b.burden(0)) }).burden(0)
+	oneDomain := countDomains(records(p.open)) == 1
+	for g := range p.paced {
+		if len(g.Former) > 0 || !p.whole(g) {
+			continue
+		}
+		weight := p.weight(g)
 		// The most burdened goes first, or a group would move twice where once would do.
-		for _, member := range slices.SortedFunc(slices.Values(group.Members), func(a, b uint32) int {
-			return cmp.Compare(p.burden(p.Store(b), -1), p.burden(p.Store(a), -1))
+		for _, member := range slices.SortedFunc(slices.Values(g.Members), func(a, b uint32) int {
+			return cmp.Compare(p.store(b).burden(-weight), p.store(a).burden(-weight))
 		}) {
-			leaver, rest := p.Store(member), others(group, member)
+			leaver, rest := p.store(member), others(g.Group, member)
 			crowded := p.neighbours(leaver, rest)
-			if p.burden(leaver, -1) <= least && (crowded == 0 || oneDomain) {
+			evens := func(before, after float64) bool {
+				return weight >= slight && (leaver.burden(0) > high || before < low) && after*worthMoving < leaver.burden(-weight)
+			}
+			if (crowded == 0 || oneDomain) && !evens(least, least) {
 				continue
 			}
-			newcomer := p.choose(rest, p.groupBytes(member))
-			if newcomer != nil && cmp.Or(
-				cmp.Compare(p.neighbours(newcomer, rest), crowded),
-				cmp.Compare(p.burden(newcomer, +1)*worthMoving, p.burden(leaver, -1))) < 0 {
-				p.move(i, member, newcomer.Id)
+			newcomer := p.choose(g, member, p.open, (*store).freeBytes)
+			if newcomer == nil {
+				continue
+			}
+			if near := p.neighbours(newcomer, rest); near < crowded || near == crowded && evens(newcomer.burden(0), newcomer.burden(weight)) {
+				p.move(g, member, newcomer)
 				break
 			}
 		}
 	}
 }
 
-// burden is a store's groups per byte, half-way to one more (+1) or one fewer (-1).
-// A move from a higher burden to a lower one lowers the sum of load²/capacity, so
-// moves come to an end, with loads in proportion to capacities.
-func (p *planner) burden(store *pb.Store, step int) float64 {
-	return float64(2*p.load[store.Id]+step) / float64(max(store.Capacity, 1))
-}
-
-// groupBytes guesses at the size of a store's groups. Nobody counts each.
-func (p *planner) groupBytes(store uint32) uint64 {
-	return p.health[store].Status.GetStoredBytes() / uint64(p.load[store])
-}
-
-// choose returns the best store to join the given ones in a group of some size, or nil.
-func (p *planner) choose(members []uint32, bytes uint64) (best *pb.Store) {
-	var fewest int
-	var least float64
-	for _, store := range p.open {
-		neighbours := p.neighbours(store, members)
-		if best != nil && neighbours > fewest || slices.Contains(members, store.Id) {
+// choose returns the best store to take a member's place, or nil if none has room.
+func (p *planner) choose(g *group, leaver uint32, among []*store, room func(*store) uint64) (best *store) {
+	rest, weight, fewest := others(g.Group, leaver), p.weight(g), 0
+	for _, s := range among {
+		neighbours := p.neighbours(s, rest)
+		better := best == nil || neighbours < fewest || neighbours == fewest && s.burden(weight) < best.burden(weight)
+		// A former member that is full has most likely been replaced for that.
+		if !better || slices.Contains(g.Members, s.Id) || s.Full && slices.Contains(g.Former, s.Id) {
 			continue
 		}
-		burden := p.burden(store, +1)
-		// One that filled up half-way could never finish.
-		if (best == nil || neighbours < fewest || burden < least) &&
-			p.health[store.Id].Status.GetFreeBytes() >= bytes*uint64(p.arriving[store.Id]+1) {
-			best, fewest, least = store, neighbours, burden
+		if s.coming+s.needs(g) <= room(s) {
+			best, fewest = s, neighbours
 		}
 	}
 	return best
 }
 
-func countDomains(stores []*pb.Store) int {
-	domains := map[string]bool{}
-	for _, store := range stores {
-		domains[store.Domain] = true
-	}
-	return len(domains)
-}
-
-// neighbours counts the members in a store's failure domain.
-func (p *planner) neighbours(store *pb.Store, members []uint32) (count int) {
-	for _, member := range members {
-		if p.Store(member).Domain == store.Domain {
-			count++
-		}
-	}
-	return count
-}
-
-func (p *planner) swap(i int, leaver, newcomer uint32) {
-	group := p.groups[i]
-	former := slices.DeleteFunc(slices.Clone(group.Former), func(id uint32) bool { return id == newcomer })
-	p.groups[i] = &pb.Group{Id: group.Id, Members: append(others(group, leaver), newcomer), Former: append(former, leaver)}
-	p.load[leaver]--
-	p.load[newcomer]++
-	p.arriving[newcomer]++
-	if len(group.Former) == 0 {
+func (p *planner) swap(g *group, leaver uint32, newcomer *store) {
+	if !g.moving {
+		g.moving = true
 		p.moving++
 	}
+	former := slices.DeleteFunc(slices.Clone(g.Former), func(id uint32) bool { return id == newcomer.Id })
+	g.Group = &pb.Group{Id: g.Id, Members: append(others(g.Group, leaver), newcomer.Id), Former: append(former, leaver)}
+	p.store(leaver).groups--
+	p.store(leaver).load -= p.weight(g)
+	p.enter(g, newcomer)
+	newcomer.arriving++
 }
 
 func others(group *pb.Group, member uint32) []uint32 {

@@ -11,16 +11,16 @@ import (
 // farm plays the timeline's part.
 type farm struct {
 	*Map
-	t      *testing.T
+	t      testing.TB
 	silent map[uint32]bool
 	behind map[uint32]bool
-	// Each store says that it holds and has free so many bytes.
+	// Each store says that it holds and has free so many bytes, spread evenly over its groups.
 	stored, free uint64
 	// watch sees each change before it is made.
 	watch func(*pb.MapChange)
 }
 
-func newFarm(t *testing.T) *farm {
+func newFarm(t testing.TB) *farm {
 	return &farm{Map: &Map{}, t: t, silent: map[uint32]bool{}, behind: map[uint32]bool{}, watch: func(*pb.MapChange) {}}
 }
 
@@ -42,11 +42,13 @@ func (f *farm) health() map[uint32]Health {
 	health := map[uint32]Health{}
 	for _, store := range f.Stores {
 		status := &pb.StoreStatus{
-			Incarnation: store.Incarnation, CaughtUp: uint64(f.Position),
+			Incarnation: store.Incarnation, MapPosition: uint64(f.Position),
 			CapacityBytes: store.Capacity, StoredBytes: f.stored, FreeBytes: f.free,
 		}
-		if f.behind[store.Id] {
-			status.CaughtUp = 0
+		for _, group := range f.Groups {
+			if slices.Contains(group.Members, store.Id) {
+				status.Groups = append(status.Groups, &pb.GroupStatus{Id: group.Id, Bytes: f.stored / groupsPerStore, Behind: f.behind[store.Id]})
+			}
 		}
 		if health[store.Id] = (Health{Status: status}); f.silent[store.Id] {
 			health[store.Id] = Health{Silent: OutAfter}
@@ -92,7 +94,7 @@ func TestGroupsSpanDomainsAndShareTheLoad(t *testing.T) {
 			t.Errorf("group %v spans %d domains", group, len(domains))
 		}
 	}
-	if loads := f.loads(); len(f.Groups) != 200 || slices.Max(loads)-slices.Min(loads) > 2 {
+	if loads := f.loads(); len(f.Groups) != 60*groupsPerStore/Replicas || slices.Max(loads)-slices.Min(loads) > 2 {
 		t.Errorf("%d groups, with loads %v", len(f.Groups), loads)
 	}
 }

@@ -216,7 +216,7 @@ func (l *ledger) describe(status *pb.StoreStatus, sizes map[uint32]int64) {
 			wanted, sourceless = wanted+r.skipped, sourceless+r.skipped
 		}
 		status.Missing += uint64(wanted)
-		group.Sourceless = uint64(sourceless)
+		group.Missing, group.Sourceless = uint64(wanted), uint64(sourceless)
 		listed := r == nil || !r.lacking || r.resting
 		group.Stalled = sourceless > 0 && (sourceless == wanted && listed || l.urgency(id) == hopeless)
 		status.Groups = append(status.Groups, group)

@@ -74,7 +74,7 @@ func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinRep
 	l.log.Info("store joined", "store", reply.Id, "address", request.Address, "incarnation", reply.Incarnation)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.health[reply.Id], l.joined = placement.Health{}, true
+	l.health[reply.Id], l.joined = l.health[reply.Id].Joined(), true
 	return reply, nil
 }
 
@@ -92,7 +92,7 @@ func (l *leader) report(_ context.Context, request *pb.ReportRequest) (reply *pb
 		if store := m.cluster.Store(request.Status.GetId()); store != nil && store.Incarnation == request.Status.Incarnation {
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			l.health[store.Id] = placement.Health{Status: request.Status}
+			l.health[store.Id] = l.health[store.Id].Reported(request.Status)
 		}
 	})
 	return reply, nil
@@ -108,8 +108,7 @@ func (l *leader) tendMap() {
 			// Leaders that come and go must not put off repair for good.
 			health.Silent = min(max(time.Since(time.Unix(0, store.DownSince)), 0), placement.OutAfter-inheritedGrace)
 		}
-		health.Silent += tick
-		l.health[store.Id] = health
+		l.health[store.Id] = health.After(tick)
 		if !store.Out && !store.Draining {
 			l.free += health.Status.GetFreeBytes() / placement.Replicas
 			l.capacity += health.Status.GetCapacityBytes() / placement.Replicas

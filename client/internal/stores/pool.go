@@ -21,10 +21,14 @@ import (
 )
 
 const (
-	// favourites is how many groups get a client's new objects. It keeps the
+	// favourites is how many groups get a client's new objects at a time. It keeps the
 	// connections in a cluster from growing as clients times stores.
 	favourites = 16
-	// Among many groups, a client moves on to its next favourite only after so many
+	// A client moves on to other favourites once it has given each this share of a store's
+	// capacity. Otherwise a few large writers would leave groups too large to even out.
+	visitOneIn = 1024
+	manyStores = 10
+	// Among many stores, a client moves on to its next favourite only after so many
 	// bytes, so that an occasional small save finds its connections still open.
 	turnBytes   = realm.ObjectSize
 	minTurnCost = turnBytes / 32
@@ -60,6 +64,7 @@ type Pool struct {
 type view struct {
 	*placement.Map
 	ranked []*pb.Group // In this client's own lasting order.
+	visit  int         // How many turns each favourite gets, before others are chosen.
 	// filled holds the stores that have said that they are full, and when. The
 	// map says so too, but only a heartbeat later.
 	filled map[uint32]time.Time
@@ -100,6 +105,11 @@ func (p *Pool) Update(change *pb.MapChange, era uint64) {
 		next.ranked = slices.SortedFunc(slices.Values(next.Groups), func(a, b *pb.Group) int {
 			return cmp.Compare(p.scatter(uint64(a.Id)), p.scatter(uint64(b.Id)))
 		})
+		next.visit = 1
+		if present := next.Present(); next.manyStores() && len(present) > 0 {
+			smallest := slices.MinFunc(present, func(a, b *pb.Store) int { return cmp.Compare(a.Capacity, b.Capacity) })
+			next.visit = max(int(smallest.Capacity/visitOneIn/turnBytes), 1)
+		}
 	}
 	next.filled = maps.Clone(next.filled)
 	maps.DeleteFunc(next.filled, func(_ uint32, since time.Time) bool { return time.Since(since) > filledFor })
@@ -127,8 +137,8 @@ func (p *Pool) publish(next *view) {
 // scatter maps a number to one that looks random, and differs between clients.
 func (p *Pool) scatter(n uint64) uint64 { return rand.NewPCG(p.seed, n).Uint64() }
 
-// manyGroups reports whether there are too many stores to keep a connection to each.
-func (v *view) manyGroups() bool { return len(v.ranked) > 2*favourites }
+// manyStores reports whether there are too many stores to keep a connection to each.
+func (v *view) manyStores() bool { return len(v.Stores) >= manyStores }
 
 func (v *view) hasRoom(group *pb.Group) bool {
 	return !slices.ContainsFunc(group.GetMembers(), func(id uint32) bool {
@@ -181,7 +191,9 @@ func (p *Pool) choose(v *view, base *pb.Group, needsBase bool, bytes int) *pb.Gr
 		return base
 	}
 	best, candidates := crammed, make([]*pb.Group, 0, favourites)
-	for _, group := range v.ranked {
+	first := p.turn / turnBytes / (favourites * max(v.visit, 1)) * favourites
+	for i := range v.ranked {
+		group := v.ranked[(first+i)%len(v.ranked)]
 		fit := p.fitness(v, group, now)
 		if fit > best {
 			best, candidates = fit, candidates[:0]
@@ -197,7 +209,7 @@ func (p *Pool) choose(v *view, base *pb.Group, needsBase bool, bytes int) *pb.Gr
 	if len(candidates) == 0 || base != nil && own >= best && own != broken {
 		return base
 	}
-	if best < healthy || !v.manyGroups() {
+	if best < healthy || !v.manyStores() {
 		bytes = turnBytes
 	}
 	p.turn += min(max(bytes, minTurnCost), turnBytes)

@@ -109,7 +109,7 @@ func (p *Pool) readFrom(ctx context.Context, v *view, store uint32, request *pb.
 }
 
 // sources lists whom to ask for a version, in order. Clients start at different
-// members, so that a hot asset loads all three. Among many groups each keeps to one
+// members, so that a hot asset loads all three. Among many stores each keeps to one
 // member, so that a group's assets cost it one connection.
 func (p *Pool) sources(v *view, version *pb.Version) []uint32 {
 	group := v.Group(version.GetGroup())
@@ -117,7 +117,7 @@ func (p *Pool) sources(v *view, version *pb.Version) []uint32 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now, start := time.Now(), p.scatter(version.GetNumber())>>1
-	if v.manyGroups() {
+	if v.manyStores() {
 		start = p.scatter(^uint64(group.GetId())) >> 1
 	}
 	var working, doubtful []uint32

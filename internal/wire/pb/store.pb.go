@@ -741,6 +741,7 @@ type GroupStatus struct {
 	// Versions that the store lacks, as do all the group's other stores that are up.
 	Sourceless    uint64 `protobuf:"varint,4,opt,name=sourceless,proto3" json:"sourceless,omitempty"`
 	Stalled       bool   `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"` // It lacks nothing but those.
+	Missing       uint64 `protobuf:"varint,6,opt,name=missing,proto3" json:"missing,omitempty"` // All that it knows that it lacks.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +809,13 @@ func (x *GroupStatus) GetStalled() bool {
 		return x.Stalled
 	}
 	return false
+}
+
+func (x *GroupStatus) GetMissing() uint64 {
+	if x != nil {
+		return x.Missing
+	}
+	return 0
 }
 
 // Inventory lists the versions that a store holds of one group, ordered by
@@ -1061,7 +1069,7 @@ const file_store_proto_rawDesc = "" +
 	"room_bytes\x18\x99\x01 \x01(\x04R\troomBytes\x12\x1f\n" +
 	"\vout_of_room\x18\x9a\x01 \x01(\bR\toutOfRoom\x12\"\n" +
 	"\fhung_seconds\x18\x9b\x01 \x01(\rR\vhungSeconds\x12\x17\n" +
-	"\x06listed\x18\x9c\x01 \x01(\x04R\x06listed\"\x85\x01\n" +
+	"\x06listed\x18\x9c\x01 \x01(\x04R\x06listed\"\x9f\x01\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
@@ -1069,7 +1077,8 @@ const file_store_proto_rawDesc = "" +
 	"\n" +
 	"sourceless\x18\x04 \x01(\x04R\n" +
 	"sourceless\x12\x18\n" +
-	"\astalled\x18\x05 \x01(\bR\astalled\"h\n" +
+	"\astalled\x18\x05 \x01(\bR\astalled\x12\x18\n" +
+	"\amissing\x18\x06 \x01(\x04R\amissing\"h\n" +
 	"\x10InventoryRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12&\n" +
 	"\x05after\x18\x02 \x01(\v2\x10.realmfs.VersionR\x05after\x12\x16\n" +

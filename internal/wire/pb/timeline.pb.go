@@ -1591,7 +1591,9 @@ type ArrangeStoresRequest struct {
 	What   ArrangeStoresRequest_What `protobuf:"varint,1,opt,name=what,proto3,enum=realmfs.ArrangeStoresRequest_What" json:"what,omitempty"`
 	Stores []uint32                  `protobuf:"varint,2,rep,packed,name=stores,proto3" json:"stores,omitempty"`
 	// Nothing happens if one of them has changed since, so a late repeat is harmless.
-	MapPosition   uint64 `protobuf:"varint,3,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
+	MapPosition uint64 `protobuf:"varint,3,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
+	// The caller has found that these groups hold nothing, so their stores may be drained though all are down.
+	EmptyGroups   []uint32 `protobuf:"varint,150,rep,packed,name=empty_groups,json=emptyGroups,proto3" json:"empty_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1645,6 +1647,13 @@ func (x *ArrangeStoresRequest) GetMapPosition() uint64 {
 		return x.MapPosition
 	}
 	return 0
+}
+
+func (x *ArrangeStoresRequest) GetEmptyGroups() []uint32 {
+	if x != nil {
+		return x.EmptyGroups
+	}
+	return nil
 }
 
 type SessionsReply_State struct {
@@ -1933,11 +1942,12 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05drain\x18\x02 \x01(\tH\x00R\x05drain\x12\x18\n" +
 	"\x06forget\x18\x03 \x01(\tH\x00R\x06forget\x12\x18\n" +
 	"\x06revoke\x18< \x01(\x06H\x00R\x06revokeB\x06\n" +
-	"\x04what\"\xb5\x01\n" +
+	"\x04what\"\xd9\x01\n" +
 	"\x14ArrangeStoresRequest\x126\n" +
 	"\x04what\x18\x01 \x01(\x0e2\".realmfs.ArrangeStoresRequest.WhatR\x04what\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\rR\x06stores\x12!\n" +
-	"\fmap_position\x18\x03 \x01(\x04R\vmapPosition\"*\n" +
+	"\fmap_position\x18\x03 \x01(\x04R\vmapPosition\x12\"\n" +
+	"\fempty_groups\x18\x96\x01 \x03(\rR\vemptyGroups\"*\n" +
 	"\x04What\x12\t\n" +
 	"\x05DRAIN\x10\x00\x12\v\n" +
 	"\aUNDRAIN\x10\x01\x12\n" +

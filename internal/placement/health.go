@@ -1,0 +1,53 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// A store that starts maxStarts times in a row, and each time stops before it has
+	// caught up or run for steadyAfter, gives up its groups. It is never silent for long
+	// enough to be out, and yet its copies are never complete.
+	maxStarts   = 5
+	steadyAfter = time.Minute
+)
+
+// Health is what the timeline's leader has lately heard from a store.
+type Health struct {
+	Silent time.Duration
+	Status *pb.StoreStatus // Nil until it has reported to this leader.
+
+	starts  int           // Since it was last steady.
+	running time.Duration // Since the last start.
+}
+
+// Joined returns the health of a store that has just started.
+func (h Health) Joined() Health { return Health{starts: h.starts + 1} }
+
+// Reported returns the health of a store that has just reported.
+func (h Health) Reported(status *pb.StoreStatus) Health {
+	h.Silent, h.Status = 0, status
+	if status.CaughtUp != 0 || h.running >= steadyAfter {
+		h.starts = 0
+	}
+	return h
+}
+
+// After returns the health of a store that has not been heard from for some more time.
+func (h Health) After(passed time.Duration) Health {
+	h.Silent, h.running = h.Silent+passed, h.running+passed
+	return h
+}
+
+// with returns how the store is doing with a group, or nil if it holds and lacks nothing of it.
+func (h Health) with(group uint32) *pb.GroupStatus {
+	groups := h.Status.GetGroups()
+	if i, found := slices.BinarySearchFunc(groups, group, func(g *pb.GroupStatus, id uint32) int { return cmp.Compare(g.Id, id) }); found {
+		return groups[i]
+	}
+	return nil
+}

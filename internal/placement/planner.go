@@ -1,0 +1,193 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// emptyShare is the share of a store's capacity that its groups count for while they
+// hold nothing. So a cluster with little data evens out the number of groups, which
+// spreads the writes, and moves nothing for the sake of a few bytes.
+const emptyShare = 0.02
+
+// planner is the cluster as one call of Plan sees it, with the changes planned so far.
+type planner struct {
+	*Map
+	stores  []*store // By id, from 1.
+	groups  []*group // Likewise.
+	working []*store // Those that are up, and are not to leave.
+	open    []*store // Those of them that are not full.
+
+	moving      int     // Groups that are being copied to a new member.
+	empty       bool    // No store is known to hold anything, so a move costs nothing.
+	emptyWeight float64 // What a group weighs beyond its bytes.
+}
+
+type store struct {
+	*pb.Store
+	Health
+	groups   int
+	load     float64 // The weight of its groups.
+	arriving int     // Groups that it is copying as their newest member.
+	coming   uint64  // Bytes that it has yet to copy.
+}
+
+type group struct {
+	*pb.Group
+	bytes    uint64 // The most that any of its stores holds.
+	measured bool   // Some store of the group is up, and has reported.
+	moving   bool   // It counts in planner.moving.
+}
+
+func newPlanner(m *Map, health map[uint32]Health) *planner {
+	p := &planner{Map: m, empty: true}
+	var capacity float64
+	for _, record := range m.Stores {
+		s := &store{Store: record, Health: health[record.Id]}
+		p.stores = append(p.stores, s)
+		if !s.Down && !s.leaving() {
+			p.working, capacity = append(p.working, s), capacity+s.capacity()
+		}
+	}
+	// Ties are broken at random, so that groups overlap little.
+	rand.Shuffle(len(p.working), func(i, j int) { p.working[i], p.working[j] = p.working[j], p.working[i] })
+	p.open = slices.DeleteFunc(slices.Clone(p.working), func(s *store) bool { return s.Full })
+	p.emptyWeight = emptyShare * capacity / float64(max(len(p.working), 1)*groupsPerStore)
+	for _, record := range m.Groups {
+		p.groups = append(p.groups, p.survey(record))
+	}
+	for _, s := range p.stores {
+		// One that has groups may hold anything until it has reported.
+		if s.Status.GetStoredBytes() > 0 || s.Status == nil && s.groups > 0 {
+			p.empty = false
+		}
+	}
+	return p
+}
+
+// survey measures a group, and charges it to its members.
+func (p *planner) survey(record *pb.Group) *group {
+	g := &group{Group: record}
+	for _, id := range Holders(record) {
+		if s := p.store(id); !s.Down && s.Status != nil {
+			g.bytes, g.measured = max(g.bytes, s.with(g.Id).GetBytes()), true
+		}
+	}
+	for _, id := range g.Members {
+		p.enter(g, p.store(id))
+	}
+	// A move that cannot go on takes no part of the pace, or a few would stop all others.
+	if g.moving = len(g.Former) > 0 && !p.atRest(g); g.moving {
+		p.moving++
+		p.store(g.Members[Replicas-1]).arriving++ // The newest comes last.
+	}
+	return g
+}
+
+func (p *planner) enter(g *group, s *store) {
+	s.groups++
+	s.load += p.weight(g)
+	if !s.caughtUp(g.Group) {
+		s.coming += s.needs(g)
+	}
+}
+
+func (p *planner) store(id uint32) *store { return p.stores[id-1] }
+
+func (p *planner) weight(g *group) float64 { return float64(g.bytes) + p.emptyWeight }
+
+// whole reports whether all of a group's members hold all that it should.
+func (p *planner) whole(g *group) bool {
+	return !slices.ContainsFunc(g.Members, func(id uint32) bool { return !p.store(id).caughtUp(g.Group) })
+}
+
+// atRest reports whether a group is whole, or as near to that as it can get for now.
+func (p *planner) atRest(g *group) bool {
+	return !slices.ContainsFunc(g.Members, func(id uint32) bool {
+		s := p.store(id)
+		return !s.Out && !s.hasAllItCan(g.Group) && !s.Status.GetOutOfRoom()
+	})
+}
+
+// repairing reports whether a store has just gone down, or is being replaced. A repair
+// that is stuck does not count: evening out may make the room that it needs.
+func (p *planner) repairing() bool {
+	return slices.ContainsFunc(p.groups, func(g *group) bool { return p.Degraded(g.Group) && !p.atRest(g) })
+}
+
+// calm reports whether nothing is being repaired or moved, or is about to be.
+func (p *planner) calm() bool {
+	return p.moving == 0 && !slices.ContainsFunc(p.open, func(s *store) bool { return s.Status == nil }) &&
+		!slices.ContainsFunc(p.groups, func(g *group) bool { return !p.atRest(g) })
+}
+
+// writable reports whether some group can take new data.
+func (p *planner) writable() bool {
+	return slices.ContainsFunc(p.groups, func(g *group) bool { return p.Up(g.Group) >= Quorum && p.HasRoom(g.Group) })
+}
+
+// neighbours counts the members in a store's failure domain.
+func (p *planner) neighbours(s *store, members []uint32) (count int) {
+	for _, member := range members {
+		if p.store(member).Domain == s.Domain {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *store) leaving() bool { return s.Draining || s.starts >= maxStarts }
+
+// current reports whether the store's last report tells of a group as it is now.
+func (s *store) current(group *pb.Group) bool {
+	return !s.Down && group.Since != 0 && s.Status.GetIncarnation() == s.Incarnation &&
+		max(s.Status.GetMapPosition(), s.Status.GetCaughtUp()) >= max(group.Since, s.Incarnation)
+}
+
+func (s *store) caughtUp(group *pb.Group) bool {
+	return s.current(group) && !s.with(group.Id).GetBehind()
+}
+
+// hasAllItCan is true also of a store that lacks only versions which nobody can give it.
+func (s *store) hasAllItCan(group *pb.Group) bool {
+	return s.caughtUp(group) || s.current(group) && s.with(group.Id).GetStalled()
+}
+
+// needs returns the room that the store needs for the rest of a group. The extra
+// is for its index, and for padding.
+func (s *store) needs(g *group) uint64 {
+	rest := g.bytes - min(s.with(g.Id).GetBytes(), g.bytes)
+	return rest + rest/32
+}
+
+// freeBytes is what the store can take before it is full, and roomBytes before its disk is.
+func (s *store) freeBytes() uint64 { return s.Status.GetFreeBytes() + s.Status.GetGarbageBytes() }
+func (s *store) roomBytes() uint64 { return s.Status.GetRoomBytes() }
+
+func (s *store) capacity() float64 { return float64(max(s.Capacity, 1)) }
+
+// burden is a store's load per byte of capacity, half-way through a change of that load.
+// A move from a higher burden to a lower one lowers the sum of load²/capacity, so
+// moves come to an end, with loads in proportion to capacities.
+func (s *store) burden(change float64) float64 { return (s.load + change/2) / s.capacity() }
+
+// crowding is like burden, for the number of groups, half-way to one more.
+func (s *store) crowding() float64 { return (float64(s.groups) + 0.5) / s.capacity() }
+
+func records(stores []*store) []*pb.Store {
+	records := make([]*pb.Store, len(stores))
+	for i, s := range stores {
+		records[i] = s.Store
+	}
+	return records
+}
+
+func countDomains(stores []*pb.Store) int {
+	domains := map[string]bool{}
+	for _, store := range stores {
+		domains[store.Domain] = true
+	}
+	return len(domains)
+}
