@@ -33,6 +33,8 @@ type FsckOptions struct {
 	// Patience is how long a copy may stay missing, or stay after its release,
 	// before that is a problem. 0 means DefaultPatience.
 	Patience time.Duration
+	// Quick reads no file data, so it finds only the damage that the stores know of.
+	Quick bool
 }
 
 // FsckReport is what Fsck found. It is clean if it has no problems.
@@ -46,8 +48,16 @@ type FsckReport struct {
 	Damaged  int      `json:"damaged"`  // Copies.
 	Leaked   int      `json:"leaked"`   // Copies that nobody needs.
 	Lost     int      `json:"lost"`     // Versions of which no store that answered has a copy.
+	GivenUp  uint64   `json:"given_up"` // Versions. They are no problem any more.
 	Problems []string `json:"problems"`
 	Unlisted int      `json:"unlisted_problems"`
+	// LostFiles are those that use a version which is lost or has been given up.
+	LostFiles []LostFile `json:"lost_files"`
+	// Away names the stores that did not answer, and may have some of the lost versions.
+	Away []string `json:"away"`
+
+	lost     []version
+	expected []string // Those of Away that the cluster has not taken out yet.
 }
 
 // version is a pb.Version that can be a key.
@@ -59,6 +69,10 @@ type version struct {
 
 func keyOf(v *pb.Version) version {
 	return version{v.GetGroup(), v.GetShard(), v.GetSession(), v.GetNumber(), wire.DigestOf(v)}
+}
+
+func (v version) message() *pb.Version {
+	return &pb.Version{Group: v.group, Shard: v.shard, Session: v.session, Number: v.number, DigestHigh: v.digest.High, DigestLow: v.digest.Low}
 }
 
 func (v version) String() string {
@@ -84,7 +98,10 @@ type finding struct {
 
 type fsck struct {
 	router *wire.Router
-	stores map[uint32]string // What to call them; changed only between passes.
+	quick  bool
+	// givenUp holds the shards that have versions which were given up.
+	givenUp map[uint32]bool
+	stores  map[uint32]string // What to call them; changed only between passes.
 
 	mu       sync.Mutex
 	report   FsckReport
@@ -109,7 +126,8 @@ func Fsck(ctx context.Context, network wire.Network, metas []string, options Fsc
 	}
 	router.Learn(latest)
 	f := &fsck{
-		router: router, stores: map[uint32]string{}, report: FsckReport{Problems: []string{}},
+		router: router, quick: options.Quick, givenUp: map[uint32]bool{}, stores: map[uint32]string{},
+		report: FsckReport{Problems: []string{}, LostFiles: []LostFile{}, Away: []string{}},
 		silent: map[uint32]bool{}, listed: map[uint32]uint64{}, suspects: map[uint32]map[finding]bool{},
 	}
 	if err := f.firstPass(ctx); err != nil {
@@ -122,6 +140,9 @@ func Fsck(ctx context.Context, network wire.Network, metas []string, options Fsc
 		}
 	}
 	f.convict()
+	if err := f.explainLosses(ctx); err != nil {
+		return nil, err
+	}
 	f.report.Clean = len(f.report.Problems) == 0
 	return &f.report, nil
 }
@@ -208,24 +229,32 @@ func (f *fsck) look(ctx context.Context) (view, error) {
 	return view{new(placement.Map).With(status.GetMap()), status.GetPosition()}, err
 }
 
-// audit finds the leader itself, since the router gives up on a call that takes long.
 func (f *fsck) audit(ctx context.Context, header *pb.Header) error {
+	reply, err := scanShard(ctx, f.router, wire.Audit, header, &pb.AuditRequest{Header: header})
+	if err != nil {
+		return err
+	}
+	f.report.Records += reply.Records
+	f.report.GivenUp += reply.GivenUp
+	f.givenUp[header.Shard] = reply.GivenUp > 0
+	for _, problem := range reply.Problems {
+		f.problem("shard %d: %s", header.Shard, problem)
+	}
+	return nil
+}
+
+// scanShard makes a call that reads all of a shard. It finds the leader itself, since
+// the router gives up on a call that takes long.
+func scanShard[Q, R any](ctx context.Context, router *wire.Router, method wire.Method[Q, R], header *pb.Header, request *Q) (*R, error) {
 	ctx, cancel := context.WithTimeout(ctx, scanLimit)
 	defer cancel()
 	for backoff := (wire.Backoff{}); ; {
-		if _, err := ask(ctx, f.router, wire.Leader, realm.Shard(header.Shard), header); err != nil {
-			return err
+		if _, err := ask(ctx, router, wire.Leader, realm.Shard(header.Shard), header); err != nil {
+			return nil, err
 		}
-		reply, err := wire.Audit.Call(ctx, f.router.Node, f.router.Leader(realm.Shard(header.Shard)), &pb.AuditRequest{Header: header})
-		if err == nil {
-			f.report.Records += reply.Records
-			for _, problem := range reply.Problems {
-				f.problem("shard %d: %s", header.Shard, problem)
-			}
-			return nil
-		}
-		if !wire.Passing(err) || backoff.Wait(ctx) != nil {
-			return err
+		reply, err := method.Call(ctx, router.Node, router.Leader(realm.Shard(header.Shard)), request)
+		if err == nil || !wire.Passing(err) || backoff.Wait(ctx) != nil {
+			return reply, err
 		}
 	}
 }
@@ -255,7 +284,7 @@ func (f *fsck) compare(ctx context.Context, view view, group *pb.Group, outsider
 	}
 	var found []finding
 	anywhere, unnamed := map[version]bool{}, map[version][]uint32{}
-	for _, id := range slices.Concat(group.GetMembers(), group.GetFormer()) {
+	for _, id := range placement.Holders(group) {
 		held, ok := f.inventory(ctx, view.Store(id), group.GetId(), first)
 		maps.Copy(anywhere, held)
 		for v := range held {
@@ -288,7 +317,7 @@ func (f *fsck) compare(ctx context.Context, view view, group *pb.Group, outsider
 
 // strays returns what a store holds of a group that it has no part in.
 func (f *fsck) strays(ctx context.Context, store *pb.Store, group *pb.Group) (found []finding) {
-	if slices.Contains(slices.Concat(group.GetMembers(), group.GetFormer()), store.GetId()) {
+	if slices.Contains(placement.Holders(group), store.GetId()) {
 		return nil
 	}
 	held, _ := f.inventory(ctx, store, group.GetId(), false)
@@ -319,7 +348,7 @@ func (f *fsck) named(ctx context.Context, view view, group uint32) (map[version]
 // inventory returns a store's sound copies of a group, or false if it is silent.
 func (f *fsck) inventory(ctx context.Context, store *pb.Store, group uint32, verify bool) (map[version]bool, bool) {
 	held := map[version]bool{}
-	for request := (&pb.InventoryRequest{Group: group, Verify: verify}); ; {
+	for request := (&pb.InventoryRequest{Group: group, Verify: verify && !f.quick}); ; {
 		reply, ok := callStore(ctx, f, store, wire.Inventory, request, scanLimit)
 		if !ok {
 			return nil, false
@@ -350,9 +379,7 @@ func (f *fsck) inventory(ctx context.Context, store *pb.Store, group uint32, ver
 func (f *fsck) judge(ctx context.Context, view view, unnamed map[version][]uint32) (released []finding, staged int, err error) {
 	byShard := map[uint32][]*pb.Version{}
 	for v := range unnamed {
-		byShard[v.shard] = append(byShard[v.shard], &pb.Version{
-			Group: v.group, Shard: v.shard, Session: v.session, Number: v.number, DigestHigh: v.digest.High, DigestLow: v.digest.Low,
-		})
+		byShard[v.shard] = append(byShard[v.shard], v.message())
 	}
 	for shard, versions := range byShard {
 		for page := range slices.Chunk(versions, wire.MaxVersionsPerPage) {
@@ -430,6 +457,7 @@ func (f *fsck) convict() {
 		switch one.flaw {
 		case lost:
 			f.report.Lost++
+			f.report.lost = append(f.report.lost, one.version)
 			f.problem("no store that answered has %v", one.version)
 		case missing:
 			f.report.Missing++

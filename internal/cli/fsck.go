@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -12,7 +13,7 @@ import (
 func newFsck() *cobra.Command {
 	var target targetFlags
 	var options admin.FsckOptions
-	var asJSON bool
+	var asJSON, giveUp, yes bool
 	cmd := &cobra.Command{
 		Use:   "fsck",
 		Short: "Check that all data has three sound copies, and that nothing else is stored",
@@ -25,12 +26,20 @@ tree and with the table of snapshots.
 The exit code is 0 only if there is no problem.
 
 fsck changes nothing, but a store repairs a copy that it finds damaged, so a second
-run may be clean.`,
+run may be clean.
+
+A version of which no store has a copy is lost. fsck names each path that uses one, in
+the live tree and in snapshots. Until it is back or given up, its replica group is not
+whole, and the stores that may have it cannot be removed. --give-up ends that wait, and
+implies --quick. Reads of those bytes still fail with EIO, and never give zeros: delete
+the files, or write them anew.`,
 		Example: `  realmfs fsck
-  realmfs fsck --metas meta1:7100 --json`,
+  realmfs fsck --metas meta1:7100 --json
+  realmfs fsck --give-up`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return target.run(func(network wire.Network, metas []string) error {
+				options.Quick = options.Quick || giveUp
 				report, err := admin.Fsck(cmd.Context(), network, metas, options)
 				if err != nil {
 					return err
@@ -39,6 +48,9 @@ run may be clean.`,
 					err = printJSON(cmd, report)
 				} else {
 					printFsck(cmd, report)
+				}
+				if err == nil && giveUp && report.Lost > 0 {
+					return giveUpLost(cmd, network, metas, report, yes)
 				}
 				if !report.Clean {
 					return fmt.Errorf("fsck found %s", count(len(report.Problems)+report.Unlisted, "problem"))
@@ -49,8 +61,41 @@ run may be clean.`,
 	}
 	target.register(cmd)
 	cmd.Flags().DurationVar(&options.Patience, "patience", admin.DefaultPatience, "how long to wait for copies that may be on their way in or out")
+	cmd.Flags().BoolVar(&options.Quick, "quick", false, "read no file data, and so find only the damage that the stores know of")
+	cmd.Flags().BoolVar(&giveUp, "give-up", false, "stop waiting for the versions that are lost; the exit code is 0 if that was done")
+	cmd.Flags().BoolVar(&yes, "yes", false, "give up without asking")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
+}
+
+func giveUpLost(cmd *cobra.Command, network wire.Network, metas []string, report *admin.FsckReport, yes bool) error {
+	if err := report.CanGiveUp(); err != nil {
+		return err
+	}
+	question := fmt.Sprintf("Give up %s?", count(report.Lost, "lost version"))
+	if len(report.Away) > 0 {
+		question += fmt.Sprintf(" What %s may still hold of them will no longer be waited for.", admin.Abridge(report.Away))
+	}
+	if !yes && !confirm(cmd, question) {
+		return errors.New("not confirmed; answer y, or pass --yes")
+	}
+	if err := admin.GiveUp(cmd.Context(), network, metas, report); err != nil {
+		return err
+	}
+	cmd.PrintErrf("Gave up %s. Delete those files, or write them anew.\n", count(report.Lost, "version"))
+	return nil
+}
+
+func printLostFile(cmd *cobra.Command, file admin.LostFile) {
+	var ranges []string
+	for _, r := range file.Ranges {
+		ranges = append(ranges, fmt.Sprintf("%d-%d", r.Offset, r.Offset+r.Length-1))
+	}
+	state := "lost"
+	if file.GivenUp {
+		state = "given up"
+	}
+	cmd.Printf("%s: %s, bytes %s\n", state, printable(file.Path), admin.Abridge(ranges))
 }
 
 func printFsck(cmd *cobra.Command, report *admin.FsckReport) {
@@ -59,6 +104,9 @@ func printFsck(cmd *cobra.Command, report *admin.FsckReport) {
 	}
 	if report.Unlisted > 0 {
 		cmd.Printf("... and %d more\n", report.Unlisted)
+	}
+	for _, file := range report.LostFiles {
+		printLostFile(cmd, file)
 	}
 	cmd.Printf("Checked %d records, %d versions and %d copies, of which %d are not committed yet.\n",
 		report.Records, report.Versions, report.Copies, report.Staged)

@@ -185,6 +185,7 @@ var requests = sync.OnceValue(func() map[uint16]proto.Message {
 	add(requestOf(wire.Named))
 	add(requestOf(wire.ShardStatus))
 	add(requestOf(wire.Audit))
+	add(requestOf(wire.Locate))
 	add(requestOf(wire.Write))
 	add(requestOf(wire.Read))
 	add(requestOf(wire.Notify))

@@ -196,6 +196,10 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 		u.Trim(int(what.Trim))
 	case *pb.ShardCommand_Delivered_:
 		u.delivered(what.Delivered.Stretches)
+	case *pb.ShardCommand_GiveUp:
+		u.markGivenUp(what.GiveUp.Versions)
+	case *pb.ShardCommand_Found:
+		u.found(what.Found.Versions)
 	}
 	return &pb.Empty{}
 }

@@ -206,9 +206,8 @@ func (l *leader) snapshots(ctx context.Context, request *pb.SnapshotsRequest) (r
 // has applied stays released, and the other verdicts only keep it for now.
 func (l *leader) judge(_ context.Context, request *pb.JudgeRequest) (*pb.JudgeReply, error) {
 	m := l.machine
-	if len(request.Versions) > wire.MaxVersionsPerPage ||
-		slices.ContainsFunc(request.Versions, func(v *pb.Version) bool { return realm.Shard(v.Shard) != m.id }) {
-		return nil, wire.Malformed("shard %d judges its own versions, a page at a time", m.id)
+	if err := l.checkOwnPage(request.Versions); err != nil {
+		return nil, err
 	}
 	reply := &pb.JudgeReply{}
 	for versions := range slices.Chunk(request.Versions, trimBudget) { // Commits get their turn in between.
@@ -223,8 +222,11 @@ func (l *leader) judge(_ context.Context, request *pb.JudgeRequest) (*pb.JudgeRe
 }
 
 func (m *Machine) verdict(state pebble.Reader, version *pb.Version) pb.JudgeReply_Verdict {
+	named, givenUp := m.records.Read(state).VersionState(version)
 	switch {
-	case m.records.Read(state).Names(version):
+	case givenUp:
+		return pb.JudgeReply_GIVEN_UP
+	case named:
 		return pb.JudgeReply_NAMED
 	case m.committable(version):
 		return pb.JudgeReply_STAGED

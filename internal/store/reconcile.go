@@ -171,7 +171,8 @@ type verdicts struct {
 	staged, named []engine.ID
 }
 
-// judge asks about a page of one shard's versions, and drops the released ones.
+// judge asks about a page of one shard's versions, and drops the released ones. Of those
+// that were given up, it stops wanting what it lacks, and tells the shard of what it has.
 func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
 	position, _ := s.ledger.position()
 	request := &pb.JudgeRequest{Header: &pb.Header{Shard: ids[0].Shard, Position: position}}
@@ -187,15 +188,34 @@ func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
 	}
 	result := verdicts{position: reply.Position}
 	var released []engine.ID
+	found := &pb.LossRequest{Header: request.Header}
 	for i, verdict := range reply.Verdicts {
 		switch verdict {
 		case pb.JudgeReply_RELEASED:
 			released = append(released, ids[i])
 		case pb.JudgeReply_NAMED:
 			result.named = append(result.named, ids[i])
+		case pb.JudgeReply_GIVEN_UP:
+			sound, err := s.engine.Sound(ids[i])
+			switch {
+			case err != nil:
+				return verdicts{}, err
+			case !sound:
+				released = append(released, ids[i])
+			case s.ledger.role(ids[i].Group) == stranger: // Nobody would look for it here.
+				result.named = append(result.named, ids[i])
+			default:
+				found.Versions = append(found.Versions, request.Versions[i])
+			}
 		default:
 			result.staged = append(result.staged, ids[i])
 		}
+	}
+	if len(found.Versions) > 0 {
+		if _, err := askShard(ctx, s, wire.Found, ids[0].Shard, found); err != nil {
+			return verdicts{}, err
+		}
+		result.named = append(result.named, idsOf(found.Versions)...)
 	}
 	return result, s.drop(released)
 }

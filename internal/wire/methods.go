@@ -121,6 +121,10 @@ var (
 	ChangedInodes  = Method[pb.ChangesRequest, pb.ChangedInodes]{ID: 57, Who: Everyone, Work: searchWork}
 	ChangedEntries = Method[pb.ChangesRequest, pb.ChangedEntries]{ID: 58, Who: Everyone, Work: searchWork}
 	Exclusive      = Method[pb.ExclusiveRequest, pb.ExclusiveReply]{ID: 59, Who: Everyone, Work: searchWork}
+	Locate         = Method[pb.LocateRequest, pb.LocateReply]{ID: 150, Who: Inspectors}
+	GiveUp         = Method[pb.LossRequest, pb.Empty]{ID: 151, Who: Administrators}
+	// Found is for a store that has a sound copy of a version that was given up.
+	Found = Method[pb.LossRequest, pb.Empty]{ID: 152, Who: Servers}
 
 	// The timeline and other shards make these.
 	Prepare = Method[pb.PrepareRequest, pb.PrepareReply]{ID: 70, Who: Servers}

@@ -58,7 +58,7 @@ func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 		wire.DeleteSnapshot.ID, wire.Keep.ID, wire.Restore.ID, wire.Sessions.ID, wire.Catalog.ID, wire.SaveTimes.ID, wire.Deeds.ID)
 	administrator := append(slices.Clone(supervisor),
 		wire.Judge.ID, wire.Named.ID, wire.Audit.ID, wire.Inventory.ID, scrub, forceRecovery, wire.Reset.ID, wire.Arrange.ID, wire.ArrangeStores.ID, wire.SetQuota.ID,
-		wire.AcceptRecovery.ID, wire.AbortRestore.ID, wire.Crossings.ID)
+		wire.AcceptRecovery.ID, wire.AbortRestore.ID, wire.Crossings.ID, wire.Locate.ID, wire.GiveUp.ID)
 	inStudio(t, func(s *studio) {
 		reader := s.holder(credential.Render)
 		reader.ReadOnly = true

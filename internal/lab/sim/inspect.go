@@ -303,13 +303,21 @@ func (c *Cluster) inventory(ctx context.Context, store *pb.Store, groups []*pb.G
 }
 
 func (c *Cluster) checkNames(ctx context.Context, groups []*pb.Group, reachable versions) error {
+	named, err := c.named(ctx, groups)
+	if err != nil {
+		return err
+	}
+	return sameVersions("the shards' list of names", named, reachable)
+}
+
+func (c *Cluster) named(ctx context.Context, groups []*pb.Group) (versions, error) {
 	named := versions{}
 	for _, header := range c.shards() {
 		for _, group := range groups {
 			for request := (&pb.NamedRequest{Header: header, Group: group.Id}); ; {
 				page, err := wire.Named.Ask(ctx, c.Router, realm.Shard(header.Shard), request)
 				if err != nil {
-					return err
+					return nil, err
 				}
 				if named.add(page.Versions...); !page.More {
 					break
@@ -318,7 +326,7 @@ func (c *Cluster) checkNames(ctx context.Context, groups []*pb.Group, reachable 
 			}
 		}
 	}
-	return sameVersions("the shards' list of names", named, reachable)
+	return named, nil
 }
 
 func sameVersions(who string, have, want versions) error {

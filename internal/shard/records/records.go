@@ -19,7 +19,7 @@
 //	n snapshot               pb.Snapshot, while it is live
 //	d snapshot               deleted: the last key that trimming has dealt with
 //	v group session number digest
-//	                         how many records name the data version
+//	                         how many records name the data version; the top bit is set if it has been given up
 //	a dir born name          empty: a version of the entry, written in a directory that a snapshot held
 //	L snapshot               empty: an inode with several links has been filed under it
 //	R snapshot               its reach: the newest other snapshot that has held an inode filed under it
@@ -351,13 +351,17 @@ func (r Reader) Names(version *pb.Version) bool {
 	return kv.GetUint(r.state, r.versionKey(version)) > 0
 }
 
-// Named yields the data versions of a group that records name, after the given one.
+// Named yields the data versions of a group that records name, after the given one. It
+// leaves out those that have been given up.
 func (r Reader) Named(group uint32, after *pb.Version) iter.Seq[*pb.Version] {
 	return func(yield func(*pb.Version) bool) {
 		from := r.versionKey(&pb.Version{
 			Group: group, Session: after.GetSession(), Number: after.GetNumber(), DigestHigh: after.GetDigestHigh(), DigestLow: after.GetDigestLow(),
 		}).Next()
-		for key := range kv.Range(r.state, from, r.prefix.Byte(versionKeys).Uint(uint64(group)+1)) {
+		for key, count := range kv.Range(r.state, from, r.prefix.Byte(versionKeys).Uint(uint64(group)+1)) {
+			if kv.Key(count).UintAt(0)&givenUp != 0 {
+				continue
+			}
 			name := key[len(key)-32:]
 			if !yield(&pb.Version{
 				Group: group, Shard: uint32(r.shard), Session: name.UintAt(0), Number: name.UintAt(8), DigestHigh: name.UintAt(16), DigestLow: name.UintAt(24),

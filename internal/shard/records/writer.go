@@ -197,7 +197,7 @@ func (w *Writer) Replace(file *pb.Inode, object *pb.Object) (replaced *pb.Object
 func (w *Writer) unname(version *pb.Version) (named bool) {
 	key := w.versionKey(version)
 	count := kv.GetUint(w.state, key)
-	switch count {
+	switch count &^ givenUp {
 	case 0:
 		panic("a record names a version that is not counted: " + version.String())
 	case 1:
@@ -205,5 +205,5 @@ func (w *Writer) unname(version *pb.Version) (named bool) {
 	default:
 		kv.PutUint(w.batch, key, count-1)
 	}
-	return count > 1
+	return count&^givenUp > 1
 }

@@ -1868,6 +1868,8 @@ type ShardCommand struct {
 	//	*ShardCommand_Forced
 	//	*ShardCommand_Diverged
 	//	*ShardCommand_Discard
+	//	*ShardCommand_GiveUp
+	//	*ShardCommand_Found
 	What          isShardCommand_What `protobuf_oneof:"what"`
 	Finished      []*Mark             `protobuf:"bytes,70,rep,name=finished,proto3" json:"finished,omitempty"` // These go first.
 	unknownFields protoimpl.UnknownFields
@@ -2017,6 +2019,24 @@ func (x *ShardCommand) GetDiscard() *DiscardRequest {
 	return nil
 }
 
+func (x *ShardCommand) GetGiveUp() *LossRequest {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_GiveUp); ok {
+			return x.GiveUp
+		}
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetFound() *LossRequest {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_Found); ok {
+			return x.Found
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetFinished() []*Mark {
 	if x != nil {
 		return x.Finished
@@ -2072,6 +2092,14 @@ type ShardCommand_Discard struct {
 	Discard *DiscardRequest `protobuf:"bytes,120,opt,name=discard,proto3,oneof"`
 }
 
+type ShardCommand_GiveUp struct {
+	GiveUp *LossRequest `protobuf:"bytes,150,opt,name=give_up,json=giveUp,proto3,oneof"`
+}
+
+type ShardCommand_Found struct {
+	Found *LossRequest `protobuf:"bytes,151,opt,name=found,proto3,oneof"`
+}
+
 func (*ShardCommand_Advance) isShardCommand_What() {}
 
 func (*ShardCommand_Commit) isShardCommand_What() {}
@@ -2093,6 +2121,10 @@ func (*ShardCommand_Forced) isShardCommand_What() {}
 func (*ShardCommand_Diverged) isShardCommand_What() {}
 
 func (*ShardCommand_Discard) isShardCommand_What() {}
+
+func (*ShardCommand_GiveUp) isShardCommand_What() {}
+
+func (*ShardCommand_Found) isShardCommand_What() {}
 
 type ShardTotals struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -4321,7 +4353,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
-	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xf7\a\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xd8\b\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -4334,7 +4366,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x05edits\x18( \x01(\v2\x15.realmfs.EditsRequestH\x00R\x05edits\x12\x19\n" +
 	"\x06forced\x18\x8c\x01 \x01(\x04H\x00R\x06forced\x12\x1d\n" +
 	"\bdiverged\x18\x8d\x01 \x01(\x04H\x00R\bdiverged\x123\n" +
-	"\adiscard\x18x \x01(\v2\x17.realmfs.DiscardRequestH\x00R\adiscard\x12)\n" +
+	"\adiscard\x18x \x01(\v2\x17.realmfs.DiscardRequestH\x00R\adiscard\x120\n" +
+	"\agive_up\x18\x96\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x06giveUp\x12-\n" +
+	"\x05found\x18\x97\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x05found\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x1ag\n" +
 	"\aAcquire\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
@@ -4556,12 +4590,13 @@ var file_meta_proto_goTypes = []any{
 	(*CommitRequest)(nil),                  // 74: realmfs.CommitRequest
 	(*EditsRequest)(nil),                   // 75: realmfs.EditsRequest
 	(*DiscardRequest)(nil),                 // 76: realmfs.DiscardRequest
-	(*Mark)(nil),                           // 77: realmfs.Mark
-	(*Outcome)(nil),                        // 78: realmfs.Outcome
-	(*Claims)(nil),                         // 79: realmfs.Claims
-	(*TreeEdit)(nil),                       // 80: realmfs.TreeEdit
-	(*Lock)(nil),                           // 81: realmfs.Lock
-	(*Entry)(nil),                          // 82: realmfs.Entry
+	(*LossRequest)(nil),                    // 77: realmfs.LossRequest
+	(*Mark)(nil),                           // 78: realmfs.Mark
+	(*Outcome)(nil),                        // 79: realmfs.Outcome
+	(*Claims)(nil),                         // 80: realmfs.Claims
+	(*TreeEdit)(nil),                       // 81: realmfs.TreeEdit
+	(*Lock)(nil),                           // 82: realmfs.Lock
+	(*Entry)(nil),                          // 83: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
 	51,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
@@ -4629,47 +4664,49 @@ var file_meta_proto_depIdxs = []int32{
 	48,  // 62: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
 	75,  // 63: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
 	76,  // 64: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	77,  // 65: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	41,  // 66: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	78,  // 67: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	12,  // 68: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	3,   // 69: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	79,  // 70: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	50,  // 71: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	24,  // 72: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	52,  // 73: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	53,  // 74: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	54,  // 75: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	80,  // 76: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	51,  // 77: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	25,  // 78: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	37,  // 79: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	5,   // 80: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	51,  // 81: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	58,  // 82: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	53,  // 83: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	58,  // 84: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 85: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	39,  // 86: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	56,  // 87: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	37,  // 88: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	51,  // 89: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	81,  // 90: realmfs.Locks.locks:type_name -> realmfs.Lock
-	56,  // 91: realmfs.Remains.inode:type_name -> realmfs.Inode
-	59,  // 92: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	33,  // 93: realmfs.Batch.calls:type_name -> realmfs.Relayed
-	35,  // 94: realmfs.Answers.answers:type_name -> realmfs.Answer
-	82,  // 95: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	3,   // 96: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	53,  // 97: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	46,  // 98: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	49,  // 99: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	53,  // 100: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	101, // [101:101] is the sub-list for method output_type
-	101, // [101:101] is the sub-list for method input_type
-	101, // [101:101] is the sub-list for extension type_name
-	101, // [101:101] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	77,  // 65: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	77,  // 66: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	78,  // 67: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	41,  // 68: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	79,  // 69: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	12,  // 70: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	3,   // 71: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	80,  // 72: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	50,  // 73: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	24,  // 74: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	52,  // 75: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	53,  // 76: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	54,  // 77: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	81,  // 78: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	51,  // 79: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	25,  // 80: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	37,  // 81: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	5,   // 82: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	51,  // 83: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	58,  // 84: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	53,  // 85: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	58,  // 86: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 87: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	39,  // 88: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	56,  // 89: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	37,  // 90: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	51,  // 91: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	82,  // 92: realmfs.Locks.locks:type_name -> realmfs.Lock
+	56,  // 93: realmfs.Remains.inode:type_name -> realmfs.Inode
+	59,  // 94: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	33,  // 95: realmfs.Batch.calls:type_name -> realmfs.Relayed
+	35,  // 96: realmfs.Answers.answers:type_name -> realmfs.Answer
+	83,  // 97: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	3,   // 98: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	53,  // 99: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	46,  // 100: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	49,  // 101: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	53,  // 102: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -4728,6 +4765,8 @@ func file_meta_proto_init() {
 		(*ShardCommand_Forced)(nil),
 		(*ShardCommand_Diverged)(nil),
 		(*ShardCommand_Discard)(nil),
+		(*ShardCommand_GiveUp)(nil),
+		(*ShardCommand_Found)(nil),
 	}
 	file_meta_proto_msgTypes[19].OneofWrappers = []any{}
 	file_meta_proto_msgTypes[21].OneofWrappers = []any{

@@ -78,6 +78,8 @@ const (
 	JudgeReply_STAGED   JudgeReply_Verdict = 0 // Its session may still commit it.
 	JudgeReply_NAMED    JudgeReply_Verdict = 1
 	JudgeReply_RELEASED JudgeReply_Verdict = 2
+	// Records name it, but an operator has given it up for lost. Nobody need fetch it.
+	JudgeReply_GIVEN_UP JudgeReply_Verdict = 3
 )
 
 // Enum value maps for JudgeReply_Verdict.
@@ -86,11 +88,13 @@ var (
 		0: "STAGED",
 		1: "NAMED",
 		2: "RELEASED",
+		3: "GIVEN_UP",
 	}
 	JudgeReply_Verdict_value = map[string]int32{
 		"STAGED":   0,
 		"NAMED":    1,
 		"RELEASED": 2,
+		"GIVEN_UP": 3,
 	}
 )
 
@@ -3079,6 +3083,7 @@ type AuditReply struct {
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Records       uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
 	Problems      []string               `protobuf:"bytes,3,rep,name=problems,proto3" json:"problems,omitempty"`
+	GivenUp       uint64                 `protobuf:"varint,150,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"` // Versions.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3134,6 +3139,182 @@ func (x *AuditReply) GetProblems() []string {
 	return nil
 }
 
+func (x *AuditReply) GetGivenUp() uint64 {
+	if x != nil {
+		return x.GivenUp
+	}
+	return 0
+}
+
+// GiveUp marks versions as lost for good: Named leaves them out, so repair ends without
+// them. The records that name them stay, so reads of them fail, and never give zeros.
+// Found takes the mark off again. Versions that no record names are passed over.
+type LossRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Versions      []*Version             `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"` // At most wire.MaxVersionsPerPage.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossRequest) Reset() {
+	*x = LossRequest{}
+	mi := &file_shard_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossRequest) ProtoMessage() {}
+
+func (x *LossRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossRequest.ProtoReflect.Descriptor instead.
+func (*LossRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *LossRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *LossRequest) GetVersions() []*Version {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+// Locate finds where some versions are used, and all that have been given up. It
+// reads all of the shard's object records.
+type LocateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Versions      []*Version             `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"`
+	After         []byte                 `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"` // The last reply's `resume`.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateRequest) Reset() {
+	*x = LocateRequest{}
+	mi := &file_shard_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateRequest) ProtoMessage() {}
+
+func (x *LocateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
+func (*LocateRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *LocateRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *LocateRequest) GetVersions() []*Version {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *LocateRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+type LocateReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uses          []*LocateReply_Use     `protobuf:"bytes,1,rep,name=uses,proto3" json:"uses,omitempty"`
+	Resume        []byte                 `protobuf:"bytes,2,opt,name=resume,proto3" json:"resume,omitempty"` // Empty at the end.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateReply) Reset() {
+	*x = LocateReply{}
+	mi := &file_shard_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateReply) ProtoMessage() {}
+
+func (x *LocateReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
+func (*LocateReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *LocateReply) GetUses() []*LocateReply_Use {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+func (x *LocateReply) GetResume() []byte {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
 // Crossings lists a page of the shard's entries whose inodes live on other shards,
 // which its own audit cannot check.
 type CrossingsRequest struct {
@@ -3146,7 +3327,7 @@ type CrossingsRequest struct {
 
 func (x *CrossingsRequest) Reset() {
 	*x = CrossingsRequest{}
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3339,7 @@ func (x *CrossingsRequest) String() string {
 func (*CrossingsRequest) ProtoMessage() {}
 
 func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3352,7 @@ func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsRequest.ProtoReflect.Descriptor instead.
 func (*CrossingsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{40}
+	return file_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CrossingsRequest) GetHeader() *Header {
@@ -3199,7 +3380,7 @@ type CrossingsReply struct {
 
 func (x *CrossingsReply) Reset() {
 	*x = CrossingsReply{}
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3392,7 @@ func (x *CrossingsReply) String() string {
 func (*CrossingsReply) ProtoMessage() {}
 
 func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3405,7 @@ func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply.ProtoReflect.Descriptor instead.
 func (*CrossingsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{41}
+	return file_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CrossingsReply) GetPosition() uint64 {
@@ -3258,7 +3439,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3270,7 +3451,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3310,7 +3491,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3322,7 +3503,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3544,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3556,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,6 +3593,107 @@ func (x *Staged_Holder) GetReceipt() []byte {
 	return nil
 }
 
+// Use is a stretch of a file, under one of the directories that link to it.
+type LocateReply_Use struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // 0 for the live tree.
+	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
+	DirPath       []byte                 `protobuf:"bytes,3,opt,name=dir_path,json=dirPath,proto3" json:"dir_path,omitempty"` // From the root; for a snapshot, by way of .snap.
+	Ino           uint64                 `protobuf:"varint,4,opt,name=ino,proto3" json:"ino,omitempty"`
+	Offset        uint64                 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint32                 `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
+	GivenUp       bool                   `protobuf:"varint,7,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	SnapshotName  []byte                 `protobuf:"bytes,8,opt,name=snapshot_name,json=snapshotName,proto3" json:"snapshot_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateReply_Use) Reset() {
+	*x = LocateReply_Use{}
+	mi := &file_shard_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateReply_Use) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateReply_Use) ProtoMessage() {}
+
+func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateReply_Use.ProtoReflect.Descriptor instead.
+func (*LocateReply_Use) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{42, 0}
+}
+
+func (x *LocateReply_Use) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *LocateReply_Use) GetDir() uint64 {
+	if x != nil {
+		return x.Dir
+	}
+	return 0
+}
+
+func (x *LocateReply_Use) GetDirPath() []byte {
+	if x != nil {
+		return x.DirPath
+	}
+	return nil
+}
+
+func (x *LocateReply_Use) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *LocateReply_Use) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *LocateReply_Use) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *LocateReply_Use) GetGivenUp() bool {
+	if x != nil {
+		return x.GivenUp
+	}
+	return false
+}
+
+func (x *LocateReply_Use) GetSnapshotName() []byte {
+	if x != nil {
+		return x.SnapshotName
+	}
+	return nil
+}
+
 type CrossingsReply_Crossing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
@@ -3423,7 +3705,7 @@ type CrossingsReply_Crossing struct {
 
 func (x *CrossingsReply_Crossing) Reset() {
 	*x = CrossingsReply_Crossing{}
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3435,7 +3717,7 @@ func (x *CrossingsReply_Crossing) String() string {
 func (*CrossingsReply_Crossing) ProtoMessage() {}
 
 func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3448,7 +3730,7 @@ func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply_Crossing.ProtoReflect.Descriptor instead.
 func (*CrossingsReply_Crossing) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{41, 0}
+	return file_shard_proto_rawDescGZIP(), []int{44, 0}
 }
 
 func (x *CrossingsReply_Crossing) GetDir() uint64 {
@@ -3694,16 +3976,17 @@ const file_shard_proto_rawDesc = "" +
 	"\x04test\x18\x03 \x01(\bR\x04test\"e\n" +
 	"\fJudgeRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
-	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"\x91\x01\n" +
+	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"\x9f\x01\n" +
 	"\n" +
 	"JudgeReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x127\n" +
-	"\bverdicts\x18\x02 \x03(\x0e2\x1b.realmfs.JudgeReply.VerdictR\bverdicts\".\n" +
+	"\bverdicts\x18\x02 \x03(\x0e2\x1b.realmfs.JudgeReply.VerdictR\bverdicts\"<\n" +
 	"\aVerdict\x12\n" +
 	"\n" +
 	"\x06STAGED\x10\x00\x12\t\n" +
 	"\x05NAMED\x10\x01\x12\f\n" +
-	"\bRELEASED\x10\x02\"\x8c\x01\n" +
+	"\bRELEASED\x10\x02\x12\f\n" +
+	"\bGIVEN_UP\x10\x03\"\x8c\x01\n" +
 	"\fNamedRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12&\n" +
@@ -3733,12 +4016,32 @@ const file_shard_proto_rawDesc = "" +
 	"\x06leases\x18\b \x01(\x04R\x06leases\x12\x1c\n" +
 	"\tundecided\x18\t \x01(\x04R\tundecided\"7\n" +
 	"\fAuditRequest\x12'\n" +
-	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"^\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"z\n" +
 	"\n" +
 	"AuditReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x1a\n" +
-	"\bproblems\x18\x03 \x03(\tR\bproblems\"S\n" +
+	"\bproblems\x18\x03 \x03(\tR\bproblems\x12\x1a\n" +
+	"\bgiven_up\x18\x96\x01 \x01(\x04R\agivenUp\"d\n" +
+	"\vLossRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
+	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"|\n" +
+	"\rLocateRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
+	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\fR\x05after\"\xa6\x02\n" +
+	"\vLocateReply\x12,\n" +
+	"\x04uses\x18\x01 \x03(\v2\x18.realmfs.LocateReply.UseR\x04uses\x12\x16\n" +
+	"\x06resume\x18\x02 \x01(\fR\x06resume\x1a\xd0\x01\n" +
+	"\x03Use\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x10\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x19\n" +
+	"\bdir_path\x18\x03 \x01(\fR\adirPath\x12\x10\n" +
+	"\x03ino\x18\x04 \x01(\x04R\x03ino\x12\x16\n" +
+	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06length\x18\x06 \x01(\rR\x06length\x12\x19\n" +
+	"\bgiven_up\x18\a \x01(\bR\agivenUp\x12#\n" +
+	"\rsnapshot_name\x18\b \x01(\fR\fsnapshotName\"S\n" +
 	"\x10CrossingsRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\fR\x06resume\"\xe4\x01\n" +
@@ -3764,7 +4067,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
@@ -3808,56 +4111,60 @@ var file_shard_proto_goTypes = []any{
 	(*ShardStatus)(nil),             // 39: realmfs.ShardStatus
 	(*AuditRequest)(nil),            // 40: realmfs.AuditRequest
 	(*AuditReply)(nil),              // 41: realmfs.AuditReply
-	(*CrossingsRequest)(nil),        // 42: realmfs.CrossingsRequest
-	(*CrossingsReply)(nil),          // 43: realmfs.CrossingsReply
-	(*AttendReply_NewContext)(nil),  // 44: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),      // 45: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),           // 46: realmfs.Staged.Holder
-	(*CrossingsReply_Crossing)(nil), // 47: realmfs.CrossingsReply.Crossing
-	(*Place)(nil),                   // 48: realmfs.Place
-	(*Entry)(nil),                   // 49: realmfs.Entry
-	(*Inode)(nil),                   // 50: realmfs.Inode
-	(*Object)(nil),                  // 51: realmfs.Object
-	(*Edge)(nil),                    // 52: realmfs.Edge
-	(*Holder)(nil),                  // 53: realmfs.Holder
-	(*Snapshot)(nil),                // 54: realmfs.Snapshot
-	(*Context)(nil),                 // 55: realmfs.Context
-	(*Quota)(nil),                   // 56: realmfs.Quota
-	(*Xattr)(nil),                   // 57: realmfs.Xattr
-	(*Version)(nil),                 // 58: realmfs.Version
+	(*LossRequest)(nil),             // 42: realmfs.LossRequest
+	(*LocateRequest)(nil),           // 43: realmfs.LocateRequest
+	(*LocateReply)(nil),             // 44: realmfs.LocateReply
+	(*CrossingsRequest)(nil),        // 45: realmfs.CrossingsRequest
+	(*CrossingsReply)(nil),          // 46: realmfs.CrossingsReply
+	(*AttendReply_NewContext)(nil),  // 47: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),      // 48: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),           // 49: realmfs.Staged.Holder
+	(*LocateReply_Use)(nil),         // 50: realmfs.LocateReply.Use
+	(*CrossingsReply_Crossing)(nil), // 51: realmfs.CrossingsReply.Crossing
+	(*Place)(nil),                   // 52: realmfs.Place
+	(*Entry)(nil),                   // 53: realmfs.Entry
+	(*Inode)(nil),                   // 54: realmfs.Inode
+	(*Object)(nil),                  // 55: realmfs.Object
+	(*Edge)(nil),                    // 56: realmfs.Edge
+	(*Holder)(nil),                  // 57: realmfs.Holder
+	(*Snapshot)(nil),                // 58: realmfs.Snapshot
+	(*Context)(nil),                 // 59: realmfs.Context
+	(*Quota)(nil),                   // 60: realmfs.Quota
+	(*Xattr)(nil),                   // 61: realmfs.Xattr
+	(*Version)(nil),                 // 62: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	2,  // 0: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	48, // 1: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	49, // 2: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	50, // 3: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	51, // 4: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	52, // 1: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	53, // 2: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	54, // 3: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	55, // 4: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	2,  // 5: realmfs.StatRequest.header:type_name -> realmfs.Header
-	52, // 6: realmfs.StatRequest.trail:type_name -> realmfs.Edge
-	50, // 7: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	51, // 8: realmfs.StatReply.objects:type_name -> realmfs.Object
+	56, // 6: realmfs.StatRequest.trail:type_name -> realmfs.Edge
+	54, // 7: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	55, // 8: realmfs.StatReply.objects:type_name -> realmfs.Object
 	2,  // 9: realmfs.ListRequest.header:type_name -> realmfs.Header
-	52, // 10: realmfs.ListRequest.trail:type_name -> realmfs.Edge
-	49, // 11: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	50, // 12: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	50, // 13: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	56, // 10: realmfs.ListRequest.trail:type_name -> realmfs.Edge
+	53, // 11: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	54, // 12: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	54, // 13: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	2,  // 14: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	52, // 15: realmfs.SnapshotsRequest.trail:type_name -> realmfs.Edge
-	53, // 16: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	54, // 17: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	56, // 15: realmfs.SnapshotsRequest.trail:type_name -> realmfs.Edge
+	57, // 16: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	58, // 17: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,  // 18: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	50, // 19: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	51, // 20: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	55, // 21: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	56, // 22: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	54, // 19: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	55, // 20: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	59, // 21: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	60, // 22: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
 	2,  // 23: realmfs.AttendRequest.header:type_name -> realmfs.Header
 	2,  // 24: realmfs.FinishedRequest.header:type_name -> realmfs.Header
 	15, // 25: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
-	44, // 26: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	47, // 26: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
 	2,  // 27: realmfs.CommitRequest.header:type_name -> realmfs.Header
 	20, // 28: realmfs.CommitRequest.steps:type_name -> realmfs.Step
 	21, // 29: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	45, // 30: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	48, // 30: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
 	22, // 31: realmfs.Step.changes:type_name -> realmfs.Changes
 	26, // 32: realmfs.Step.make:type_name -> realmfs.Make
 	27, // 33: realmfs.Step.link:type_name -> realmfs.Link
@@ -3866,42 +4173,47 @@ var file_shard_proto_depIdxs = []int32{
 	30, // 36: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
 	31, // 37: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
 	33, // 38: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	50, // 39: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	55, // 40: realmfs.Outcome.context:type_name -> realmfs.Context
+	54, // 39: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	59, // 40: realmfs.Outcome.context:type_name -> realmfs.Context
 	32, // 41: realmfs.Outcome.conflict:type_name -> realmfs.Lock
 	23, // 42: realmfs.Changes.files:type_name -> realmfs.FileChange
 	12, // 43: realmfs.Changes.claims:type_name -> realmfs.Claims
 	25, // 44: realmfs.FileChange.objects:type_name -> realmfs.Staged
 	24, // 45: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	51, // 46: realmfs.Staged.object:type_name -> realmfs.Object
-	46, // 47: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	48, // 48: realmfs.Make.place:type_name -> realmfs.Place
-	48, // 49: realmfs.Link.place:type_name -> realmfs.Place
-	48, // 50: realmfs.Remove.place:type_name -> realmfs.Place
-	48, // 51: realmfs.Rename.from:type_name -> realmfs.Place
-	48, // 52: realmfs.Rename.to:type_name -> realmfs.Place
+	55, // 46: realmfs.Staged.object:type_name -> realmfs.Object
+	49, // 47: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	52, // 48: realmfs.Make.place:type_name -> realmfs.Place
+	52, // 49: realmfs.Link.place:type_name -> realmfs.Place
+	52, // 50: realmfs.Remove.place:type_name -> realmfs.Place
+	52, // 51: realmfs.Rename.from:type_name -> realmfs.Place
+	52, // 52: realmfs.Rename.to:type_name -> realmfs.Place
 	24, // 53: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	57, // 54: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	61, // 54: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
 	0,  // 55: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
 	32, // 56: realmfs.SetLock.lock:type_name -> realmfs.Lock
 	2,  // 57: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	58, // 58: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	62, // 58: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
 	1,  // 59: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
 	2,  // 60: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	58, // 61: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	58, // 62: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	62, // 61: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	62, // 62: realmfs.NamedReply.versions:type_name -> realmfs.Version
 	2,  // 63: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
 	2,  // 64: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,  // 65: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	47, // 66: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	55, // 67: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	56, // 68: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	49, // 69: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	2,  // 65: realmfs.LossRequest.header:type_name -> realmfs.Header
+	62, // 66: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,  // 67: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	62, // 68: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	50, // 69: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,  // 70: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	51, // 71: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	59, // 72: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	60, // 73: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	53, // 74: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3928,7 +4240,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   46,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

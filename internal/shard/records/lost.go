@@ -1,0 +1,123 @@
+package records
+
+import (
+	"bytes"
+	"path"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// givenUp is a mark in a version's count of names, so it goes with the last name.
+	givenUp uint64 = 1 << 63
+	// locateBytes is about how large a reply to Locate gets before it is cut short.
+	locateBytes = 1 << 20
+)
+
+// VersionState reports whether some record names a version, and whether an operator has
+// given it up for lost.
+func (r Reader) VersionState(version *pb.Version) (named, lost bool) {
+	count := kv.GetUint(r.state, r.versionKey(version))
+	return count > 0, count&givenUp != 0
+}
+
+// SetGivenUp marks a version or unmarks it, and reports whether that changed anything.
+func (w *Writer) SetGivenUp(version *pb.Version, lost bool) bool {
+	key := w.versionKey(version)
+	count := kv.GetUint(w.state, key)
+	if count == 0 || (count&givenUp != 0) == lost {
+		return false
+	}
+	kv.PutUint(w.batch, key, count^givenUp)
+	return true
+}
+
+// Locate answers a pb.LocateRequest from the keys alone, so the state may be a frozen one.
+func Locate(state pebble.Reader, prefix kv.Key, shard realm.Shard, request *pb.LocateRequest) *pb.LocateReply {
+	r := Load(state, prefix, shard).Read(state)
+	sought := map[string]bool{} // The value says whether it has been given up.
+	for _, version := range request.Versions {
+		sought[string(r.versionKey(version))] = false
+	}
+	for key, count := range kv.Under(state, prefix.Byte(versionKeys)) {
+		if kv.Key(count).UintAt(0)&givenUp != 0 {
+			sought[string(key)] = true
+		}
+	}
+	reply, size := &pb.LocateReply{}, 0
+	// The keys of old records come before those of live ones.
+	for _, keys := range []kv.Key{r.oldKeys(objectKind, nil), r.liveKey(objectKind, nil)} {
+		for key, v := range kv.Under(state, keys) {
+			if bytes.Compare(key, request.After) <= 0 {
+				continue
+			}
+			object := decode[pb.Object](v)
+			lost, found := sought[string(r.versionKey(object.Version))]
+			if !found {
+				continue
+			}
+			life := realm.Span{Born: value(v).born(), Died: realm.Forever}
+			if kind(key[len(prefix)]) != objectKind {
+				_, _, life.Died = r.splitOld(key)
+			}
+			for _, use := range r.usesOf(realm.Ino(key.UintAt(len(keys))), life) {
+				use.Offset, use.Length, use.GivenUp = object.Index*realm.ObjectSize, object.Length, lost
+				reply.Uses, size = append(reply.Uses, use), size+len(use.DirPath)+len(use.SnapshotName)+64
+			}
+			if size >= locateBytes {
+				reply.Resume = bytes.Clone(key)
+				return reply
+			}
+		}
+	}
+	return reply
+}
+
+// usesOf returns the places at which a file shows during the life of one of its objects.
+func (r Reader) usesOf(ino realm.Ino, life realm.Span) (uses []*pb.LocateReply_Use) {
+	inSnapshots := func(state value, span realm.Span) {
+		for _, dir := range parentsOf(state) {
+			for _, sequence := range r.table.Holders(r, dir, span) {
+				snapshot := r.snapshots[sequence]
+				uses = append(uses, &pb.LocateReply_Use{
+					Snapshot: snapshot.Sequence, SnapshotName: snapshot.Name, Dir: uint64(dir), DirPath: r.pathIn(snapshot, dir), Ino: uint64(ino),
+				})
+			}
+		}
+	}
+	for state, span := range r.older(inodeKind, idOf(ino), life) {
+		inSnapshots(state, span)
+	}
+	if state := r.live(inodeKind, idOf(ino)); state != nil {
+		inSnapshots(state, life.Within(realm.Span{Born: state.born(), Died: realm.Forever}))
+		for _, dir := range parentsOf(state) {
+			if life.Died == realm.Forever {
+				uses = append(uses, &pb.LocateReply_Use{Dir: uint64(dir), DirPath: r.Path(dir), Ino: uint64(ino)})
+			}
+		}
+	}
+	return uses
+}
+
+// parentsOf returns each directory that links to an inode, once.
+func parentsOf(inode value) (dirs []realm.Ino) {
+	for _, dir := range slices.Compact(slices.Sorted(slices.Values(decode[pb.Inode](inode).Parents))) {
+		dirs = append(dirs, realm.Ino(dir))
+	}
+	return dirs
+}
+
+// pathIn returns the path to a directory as a snapshot that holds it has it.
+func (r Reader) pathIn(snapshot *pb.Snapshot, dir realm.Ino) []byte {
+	var below string
+	for dir != realm.Ino(snapshot.Dir) && dir != 0 {
+		link := decode[pb.TreeLink](r.at(linkKind, idOf(dir), realm.Position(snapshot.Sequence)))
+		below, dir = path.Join(string(link.GetName()), below), realm.Ino(link.GetParent())
+	}
+	return []byte(path.Join(string(r.Path(realm.Ino(snapshot.Dir))), realm.SnapDir, string(snapshot.Name), below))
+}
