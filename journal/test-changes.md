@@ -4,3 +4,62 @@ When a fault test fails, we fix the system. A test changes only if it was wrong 
 must be at least as strict. Each entry says what changed, why, and who read it. A second reader is somebody who did
 not write the change.
 
+
+## The load gains mappings, children, io_uring, users and readings by path
+
+[The new workloads](checking-the-mount.md) and their rules are in files of their own. These things changed in what was there:
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| Each mount has a writer that is an ordinary user and one that runs children, and one makes large writes. One more writer uses io_uring. | They are new cases. | They start after the old jobs, which keep their random numbers. The tree that must be read in 5 s is larger. |
+| The shared directories have mode 777. | Ordinary users write in them. | No rule looked at those modes. |
+| `mount.1` runs in a pid namespace of its own. | Containers do. | It has the same load and rules. The other mounts run as before. |
+| A stage is read with `stat` by path again, which undoes that part of 806b047. | A call by path must see the latest rollback. | It no longer opens the file first, which refreshed the attributes. |
+| The judge knows `spawn` as a call that changes and confirms nothing, expects the audit to have the snapshots of areas, and allows the new readings no ENOSPC. | They are new calls. | No old call is judged differently. |
+| The 40 s test demands that the new workloads did something. A second test plays one `wake` round. | | Its seed, length and old demands are the same. |
+
+The `wake` round is played only when it is named, so every old seed plays the faults that it did. No second reader yet.
+
+## Shortened tests, restored
+
+- 596c715 cut the power at only every fifth sync in `TestPowerCutWhileBlobsAreSetAside`, and ran 24 rounds instead of 60 in
+  `TestSmallVersionsAreCopiedOnceWhileLargeOnesComeAndGo`. Both are as they were before it.
+- b8f8e37 gave `TestMetaThatReadsRotRecoversByItself` 300 names instead of 1,000. It has 1,000 again. That commit also made
+  the set-up restart the meta until it has written tables. We kept that, since without tables there is nothing to spoil.
+
+No second reader yet.
+
+## Changes from before this record began
+
+We found these afterwards, in the history of the fault tests and in [bugs.md](bugs.md), which has the details. Changes that
+only added a fault, a workload or a rule are left out. "None recorded" means that the journal names no second reader.
+
+| Commit | Change | Effect | Second reader |
+|---|---|---|---|
+| b401bd0, 6609c79 | The judge allows ESTALE on an open file that had no name when its mount was fenced. | Looser; the second commit narrowed it | None recorded |
+| d46c738 | Writers rest through lulls, and more calls count as confirming. | Less load, and stricter rules | None recorded |
+| bf9a514 | The judge allows errors anywhere on a mount whose write a rollback took, and seven rivals in eight became idle. | Looser, to fit the system | None recorded |
+| 666e42c | A restore that fails may have happened, if another rollback ended its mount's session. | Looser, to fit the system | None recorded |
+| 806b047 | The load opens a stage's file before it reads the attributes. | Looser, to fit the system; now undone | None recorded |
+| c460a6f | Roaming writers do without `chmod`, which could follow an old name. | A case left out, to fit the system; publishers now make it | None recorded |
+| a72e07e | The judge allows EIO while a killed mount's threads are dying. | Looser, for an answer of the kernel's | Accepted |
+| 8859c76 | Each cluster has a mount namespace, so that its disks can be mounted again. | The same | Accepted |
+| 5b0e75c, 98bab96, 9071cb5 | A short run in which too little happened could add further seeds, and a call on a snapshot could get ESTALE. | Looser; both undone | Not accepted |
+| d5bcbd8 | A link may get ENOENT only during a replacement, and no longer for a second after it. | Stricter | None recorded |
+| b71d1c1 | A descriptor of a killed mount may give ENOTCONN however late. | Looser, for an answer of the kernel's | Accepted |
+| af3739b | Two releases of one hold make one line in the audit. | Corrected | Accepted |
+| 68df702 | An operator's fence excuses EIO, and a wait for a lock is no delay. | Only for a new fault and a new call | Accepted |
+| 0ffe51b | The final reading may take several snapshots at once, if asked to. | The same by default | None recorded |
+| 82883ca | Scheduled snapshots are ordered by sequence, and not by name. | Corrected | Accepted |
+| b7184af | In the Raft host's random test, syncs take no time while a member opens or closes. | Mends a hang of the test | None recorded |
+| 0610d7a | In the simulation, stores that are down or full no longer excuse a fence. | Stricter | None recorded |
+| be2684a | On a simulated network that loses messages, 6 s count towards the 30. A meta's tables no longer rot there. | Looser | Accepted, with reservations |
+| 12b3727, 8501896 | After rot in one meta, the simulation damaged no second one. | Looser, and it hid a bug; undone | Not accepted |
+| 8fabe0a | The check of diffs is waived below a directory that was renamed away. | Corrected | None recorded |
+| 5446c00 | The simulation's checks of health pass over removed stores, and compare digests. | Stricter | Accepted |
+| 2fd0821 | The client's test of a full disk demands that writes wait, where it had demanded EIO. | Follows a change of design | None recorded |
+| 1733d15 | The test of open frames ran while no rollback did. | Looser, and it hid a bug; undone | Accepted, once undone |
+| 9169adb | A candidate catches up before it stands, in two tests of votes. | Mends the set-up | Accepted |
+| ceb63ad | A store's test puts its rot at byte 5,000, where the data had moved. | The same | Accepted |
+| 596c715, b8f8e37 | Three tests were shortened to save time. | Looser; now undone | None recorded |
+| f2f0a85 | The tests of trimming's cost use 20 files and 20 snapshots, instead of 50 and 40. They inject no faults. | Smaller, with a tighter bound | None recorded |

@@ -15,6 +15,10 @@ import (
 
 const frameFile = "frame"
 
+// othersHear is how long after a fence the mount's other writers take to get their errors.
+// Until then the mount refuses all changes, which would hide what it does with ours.
+const othersHear = 4 * time.Second
+
 // lateWriter holds a half-written frame until its mount has been silent, or for a while.
 // Another mount renders the frame again meanwhile, and then the writer goes on regardless.
 func lateWriter(ctx context.Context, c *client, random *rand.Rand) {
@@ -44,7 +48,7 @@ func lateWriter(ctx context.Context, c *client, random *rand.Rand) {
 	select {
 	case finished := <-rendered:
 		rendered <- finished
-		rest(ctx, pick(random, []time.Duration{0, about(random, time.Second)}))
+		rest(ctx, pick(random, []time.Duration{0, about(random, time.Second), othersHear, othersHear}))
 	case <-time.After(2 * time.Second):
 	}
 	ok = c.change(&history.Event{Kind: history.Resume, Area: a.name, Path: frameFile}, func() error {
@@ -83,7 +87,6 @@ func (c *client) readFrame(a area, snapshot, name string) {
 // file which says that the frame is done. If its mount was silent, it does that next, but
 // only when the mount's other writers have had their errors.
 func parentWriter(ctx context.Context, c *client, random *rand.Rand) {
-	const othersHear = 3 * time.Second
 	a := newArea(history.ProbeArea)
 	if !c.makeArea(a) {
 		c.leave(ctx, a, true)

@@ -35,14 +35,16 @@ func setFiles() []string { return []string{"f0", "f1", "sub/f0"} }
 // publisher changes one library. After a step has failed, its methods do nothing.
 type publisher struct {
 	*client
-	ctx      context.Context
-	random   *rand.Rand
-	area     area
-	roams    bool // It makes each step on another mount.
-	model    *history.Library
-	steps    int
-	failed   bool
-	snapshot string // The one to roll back to, if any.
+	ctx    context.Context
+	random *rand.Rand
+	area   area
+	roams  bool // It makes each step on another mount.
+	// unwatched is set while no reader may be told of a change, since that would refresh its mount's caches.
+	unwatched bool
+	model     *history.Library
+	steps     int
+	failed    bool
+	snapshot  string // The one to roll back to, if any.
 
 	// watchers take a path that is about to change or has changed, one channel for each mount.
 	watchers []chan string
@@ -96,10 +98,7 @@ func (p *publisher) step(e *history.Event, call func() error) {
 	if p.roams {
 		p.client = p.anyMount(p.ctx, p.random)
 	}
-	p.announce(e)
-	if len(p.watchers) > 0 {
-		rest(p.ctx, pace/2)
-	}
+	p.warn(e)
 	p.steps++
 	e.Area, e.Who, e.N = p.area.name, p.area.name, p.steps
 	p.model.Apply(e)
@@ -107,7 +106,18 @@ func (p *publisher) step(e *history.Event, call func() error) {
 	p.announce(e)
 }
 
+// warn gives the readers a moment to fill their mounts' caches with what is about to change.
+func (p *publisher) warn(e *history.Event) {
+	if len(p.watchers) > 0 && !p.unwatched {
+		p.announce(e)
+		rest(p.ctx, pace/2)
+	}
+}
+
 func (p *publisher) announce(e *history.Event) {
+	if p.unwatched {
+		return
+	}
 	for _, watcher := range p.watchers {
 		for _, name := range []string{e.Path, e.To} {
 			if name == "" {
@@ -240,12 +250,17 @@ func (p *publisher) approve() {
 	p.workIn(out)
 }
 
-// swapSets replaces two directories in one step, and then works in one of them.
+// swapSets replaces two directories in one step, and then works in one of them. Mostly that
+// change is the first call by which its mount can learn of the replacement.
 func (p *publisher) swapSets() {
 	order := p.random.Perm(len(librarySets()))
 	first, second := librarySets()[order[0]], librarySets()[order[1]]
-	p.name(&history.Event{Kind: history.Exchange, Path: first, To: second})
+	e := &history.Event{Kind: history.Exchange, Path: first, To: second}
+	p.warn(e)
+	p.unwatched = p.roams && p.random.IntN(4) > 0
+	p.name(e)
 	p.workIn(first)
+	p.unwatched = false
 }
 
 // workIn makes calls whose paths lead through a directory that has just been replaced.

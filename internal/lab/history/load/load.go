@@ -172,6 +172,7 @@ func (l *load) runJobs(ctx context.Context) {
 	start(l.renderNodes, append(logs, busyWriter, busyWriter, idleWriter, takeSnapshot, reviewAny, peek, render, replaceSource, linkSource, vandal))
 	start(l.mounts, []job{userWriter, lateWriter, publishSeldom, publishAnywhere, clearAreas})
 	start(l.mounts[:1], []job{ringWriter})
+	start(l.mounts, []job{largeWriter})
 	workers.Wait()
 	l.stragglers.Wait()
 	for _, m := range slices.Concat(l.mounts, l.renderNodes) {
