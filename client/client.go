@@ -89,8 +89,7 @@ type Client struct {
 
 	inodes    map[Node]*inode
 	names     map[name]named
-	linked    [linkedSlots]time.Time // See SawLinksIn.
-	snapshots map[uint64]time.Time   // When each was last seen to exist.
+	snapshots map[uint64]time.Time // When each was last seen to exist.
 	interests map[realm.Shard]*interest
 	sweepAt   int
 }

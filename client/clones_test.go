@@ -127,7 +127,7 @@ func TestAWriteThatIsSentAgainTakesTheNewContext(t *testing.T) {
 		w.write(f, 0, []byte("n"))
 		closed := background(func() error { return f.Close(w.ctx) })
 		time.Sleep(10 * time.Millisecond)
-		s, err := w.b.CreateSnapshot(w.ctx, client.Ref{Node: client.Root}, "s", client.SnapshotOptions{})
+		s, err := w.b.CreateSnapshot(w.ctx, client.Root, "s", client.SnapshotOptions{})
 		w.ok(err)
 		w.ok(closed())
 		w.equal("the sequence of the last write", sequence.Load(), s.Sequence)
@@ -167,7 +167,7 @@ func TestPitfallAnOverwriteDropsABaseThatIsStillNamed(t *testing.T) {
 						w.falsifyContexts(0, 0)
 					}
 					w.save(w.a, "f", []byte("old"))
-					s, err := w.b.CreateSnapshot(w.ctx, client.Ref{Node: client.Root}, "s", client.SnapshotOptions{})
+					s, err := w.b.CreateSnapshot(w.ctx, client.Root, "s", client.SnapshotOptions{})
 					w.ok(err)
 					w.lasts(map[string]string{way(w, s): "old"})
 					w.counts(want)

@@ -35,7 +35,7 @@ type DiffOptions struct {
 
 // FindSnapshot returns the snapshot that holds a directory and has this name in its
 // .snap, or else the newest that has this name in an ancestor's.
-func (c *Client) FindSnapshot(ctx context.Context, dir Ref, name string) (Snapshot, error) {
+func (c *Client) FindSnapshot(ctx context.Context, dir Node, name string) (Snapshot, error) {
 	snapshot, err := c.findSnapshot(ctx, dir, name)
 	if !errors.Is(err, syscall.ENOENT) || name == "" {
 		return snapshot, err
@@ -54,7 +54,7 @@ func (c *Client) checkHeld(ctx context.Context, at Place, sequences ...uint64) e
 	if at.Dir.ReadOnly() {
 		return syscall.EROFS
 	}
-	holders, err := c.Snapshots(ctx, at.dir())
+	holders, err := c.Snapshots(ctx, at.Dir)
 	for _, sequence := range sequences {
 		if err == nil && !slices.ContainsFunc(holders, func(s Snapshot) bool { return s.Sequence == sequence }) {
 			err = syscall.ENOENT

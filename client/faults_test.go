@@ -100,10 +100,10 @@ func TestAFenceThatLosesOnlyLocksFailsOnlyTheirHandles(t *testing.T) {
 	run(t, func(w *world) {
 		locked, unlocked := w.open(w.a, "f", create), w.open(w.a, "g", create)
 		lock := client.Lock{Kind: client.Exclusive, Start: 10, End: 19, Owner: 1}
-		w.ok(locked.SetLock(w.ctx, lock, false))
-		w.ok(unlocked.SetLock(w.ctx, lock, false))
+		w.ok(locked.SetLock(w.ctx, lock))
+		w.ok(unlocked.SetLock(w.ctx, lock))
 		lock.Kind = client.Unlocked
-		w.ok(unlocked.SetLock(w.ctx, lock, false))
+		w.ok(unlocked.SetLock(w.ctx, lock))
 		w.fence(w.a)
 		time.Sleep(2 * time.Second)
 		w.write(unlocked, 0, []byte("x"))
@@ -257,7 +257,7 @@ func TestWritesThatFindNoRoomWaitAndHoldUpNoOtherClient(t *testing.T) {
 			store.Disk().SetCapacity(1)
 		}
 		time.Sleep(time.Minute)
-		w.within(time.Second, func() { w.ok(w.b.DeleteSnapshot(w.ctx, client.Ref{Node: client.Root}, "s")) })
+		w.within(time.Second, func() { w.ok(w.b.DeleteSnapshot(w.ctx, client.Root, "s")) })
 		w.within(time.Second, func() { w.ok(w.b.FS().Unlink(w.ctx, "old")) })
 		for _, store := range w.Stores {
 			store.Disk().SetCapacity(1 << 30)
@@ -282,7 +282,7 @@ func TestWritesThatNeverFindRoomAreLostLoudlyAndDeletingWorksAgain(t *testing.T)
 		w.fails(f.Close(w.ctx), syscall.EIO)
 		w.within(time.Second, func() {
 			w.ok(w.a.FS().Unlink(w.ctx, "old"))
-			w.ok(w.a.DeleteSnapshot(w.ctx, client.Ref{Node: client.Root}, "s"))
+			w.ok(w.a.DeleteSnapshot(w.ctx, client.Root, "s"))
 		})
 		w.holds(w.b, "f", nil)
 		w.fails(w.a.FS().WriteFile(w.ctx, "f", []byte("x")), syscall.ENOSPC)

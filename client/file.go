@@ -22,7 +22,7 @@ type OpenOptions struct {
 	Mode, UID, GID uint32
 	// Check, if set, sees an existing file before anything is changed, and can
 	// refuse it.
-	Check func(Attr) error
+	Check func(*File, Attr) error
 }
 
 func (o OpenOptions) has(flags int) bool { return o.Flags&flags != 0 }
@@ -75,7 +75,7 @@ func (c *Client) Open(ctx context.Context, at Place, options OpenOptions) (*File
 	}
 	create := options.has(os.O_CREATE)
 	if at.Name == realm.SnapDir || at.Dir.SnapDir {
-		_, err := c.Lookup(ctx, at, Latest)
+		_, err := c.Lookup(ctx, at)
 		if create && errors.Is(err, syscall.ENOENT) {
 			return nil, syscall.EROFS
 		} else if err != nil {
@@ -89,9 +89,7 @@ func (c *Client) Open(ctx context.Context, at Place, options OpenOptions) (*File
 	// A wrong guess costs a call, and most frames are new.
 	for exists := !create || c.mayExist(at); ; exists = !exists {
 		if exists {
-			done := c.leaseAhead(at, options)
 			f, err := c.open(ctx, options, func(want intent) error { return c.lookup(ctx, at, want) })
-			done()
 			if !create || !errors.Is(err, syscall.ENOENT) {
 				return f, err
 			}
@@ -109,11 +107,11 @@ func (c *Client) mayExist(at Place) bool {
 }
 
 // OpenNode opens a regular file, and sees its latest close.
-func (c *Client) OpenNode(ctx context.Context, ref Ref, options OpenOptions) (*File, error) {
-	if ref.Node.SnapDir {
+func (c *Client) OpenNode(ctx context.Context, node Node, options OpenOptions) (*File, error) {
+	if node.SnapDir {
 		return nil, syscall.EISDIR
 	}
-	return c.open(ctx, options, func(want intent) error { return c.stat(ctx, ref, want) })
+	return c.open(ctx, options, func(want intent) error { return c.stat(ctx, node, want) })
 }
 
 func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent) error) (*File, error) {
@@ -133,7 +131,7 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 		return nil, err
 	}
 	if options.Check != nil {
-		err = options.Check(attr)
+		err = options.Check(f, attr)
 	}
 	if err == nil {
 		err = attr.checkRegular()
@@ -181,7 +179,7 @@ func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*Fi
 
 // Stat returns the file's attributes.
 func (f *File) Stat(ctx context.Context, fresh Freshness) (Attr, error) {
-	return f.client.Stat(ctx, Ref{Node: f.Node()}, fresh)
+	return f.client.Stat(ctx, f.Node(), fresh)
 }
 
 // check returns why the handle can confirm or change nothing, or nil. Since the

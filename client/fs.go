@@ -8,11 +8,9 @@ import (
 	"path"
 	"strings"
 	"syscall"
-
-	"github.com/realmfs/realmfs/internal/realm"
 )
 
-// maxWalks bounds how often a call starts again because directories moved.
+// maxWalks bounds how often a call starts again.
 const maxWalks = 32
 
 // FS offers a client's files by path, much as package os does. Paths start at the
@@ -24,41 +22,28 @@ type FS struct{ client *Client }
 // FS returns the client's files by path.
 func (c *Client) FS() *FS { return &FS{c} }
 
-// walk is a path resolved, from cached edges where there are any, up to its last
-// element. The root has no name.
-type walk struct{ Place }
-
-func (w walk) isRoot() bool { return w.Name == "" }
-
-func (f *FS) walk(ctx context.Context, p string, cached bool) (walk, error) {
-	c := f.client
-	elements := strings.Split(path.Clean("/" + p)[1:], "/")
-	w := walk{Place{Dir: Root, Name: elements[0]}}
-	for _, next := range elements[1:] {
-		c.mu.Lock()
-		to, known := c.names[w.key()]
-		c.mu.Unlock()
-		if w.Name == realm.SnapDir && !w.Dir.ReadOnly() {
-			to.node = Node{Ino: w.Dir.Ino, SnapDir: true}
-		} else if !cached || !known || !to.node.IsDir() {
-			attr, err := c.Lookup(ctx, w.Place, Latest)
-			if err != nil {
-				return walk{}, err
-			}
-			if to.node = attr.Node; !attr.IsDir() {
-				return walk{}, syscall.ENOTDIR
-			}
+// walk looks up all but the last name of a path. The root has no name.
+func (f *FS) walk(ctx context.Context, p string) (Place, error) {
+	names := strings.Split(path.Clean("/" + p)[1:], "/")
+	at := Place{Dir: Root, Name: names[0]}
+	for _, next := range names[1:] {
+		attr, err := f.client.Lookup(ctx, at)
+		if err != nil {
+			return Place{}, err
 		}
-		w.Place = Place{Dir: to.node, Name: next, Trail: append(w.Trail, Edge{w.Dir, w.Name, to.node})}
+		if !attr.IsDir() {
+			return Place{}, syscall.ENOTDIR
+		}
+		at = Place{Dir: attr.Node, Name: next}
 	}
-	return w, nil
+	return at, nil
 }
 
-// retry runs an operation from cached edges, and again without if they are stale.
-func retry(op, p string, try func(cached bool) error) error {
-	err := try(true)
+// retry walks a path again if what it led to was removed before the operation ran.
+func retry(op, p string, try func() error) error {
+	err := try()
 	for walks := 1; errors.Is(err, syscall.ESTALE) && walks < maxWalks; walks++ {
-		err = try(false)
+		err = try()
 	}
 	if err != nil {
 		return &fs.PathError{Op: op, Path: p, Err: err}
@@ -68,54 +53,54 @@ func retry(op, p string, try func(cached bool) error) error {
 
 // at runs an operation on the place of a path. For the root it gives an errno.
 func (f *FS) at(ctx context.Context, op, p string, root syscall.Errno, do func(Place) error) error {
-	return retry(op, p, func(cached bool) error {
-		w, err := f.walk(ctx, p, cached)
+	return retry(op, p, func() error {
+		at, err := f.place(ctx, p, root)
 		if err != nil {
 			return err
 		}
-		if w.isRoot() {
-			return root
-		}
-		return do(w.Place)
+		return do(at)
 	})
+}
+
+func (f *FS) place(ctx context.Context, p string, root syscall.Errno) (Place, error) {
+	at, err := f.walk(ctx, p)
+	if err == nil && at.Name == "" {
+		err = root
+	}
+	return at, err
 }
 
 // on runs an operation on what a path leads to.
-func (f *FS) on(ctx context.Context, op, p string, do func(Ref, Attr) error) error {
-	return retry(op, p, func(cached bool) error {
-		ref, attr, err := f.resolve(ctx, p, cached)
+func (f *FS) on(ctx context.Context, op, p string, do func(Attr) error) error {
+	return retry(op, p, func() error {
+		attr, err := f.resolve(ctx, p)
 		if err != nil {
 			return err
 		}
-		return do(ref, attr)
+		return do(attr)
 	})
 }
 
-func (f *FS) resolve(ctx context.Context, p string, cached bool) (Ref, Attr, error) {
-	w, err := f.walk(ctx, p, cached)
+func (f *FS) resolve(ctx context.Context, p string) (Attr, error) {
+	at, err := f.walk(ctx, p)
 	if err != nil {
-		return Ref{}, Attr{}, err
+		return Attr{}, err
 	}
-	if w.isRoot() {
-		attr, err := f.client.Stat(ctx, Ref{Node: Root}, Latest)
-		return Ref{Node: Root}, attr, err
+	if at.Name == "" {
+		return f.client.Stat(ctx, Root, Latest)
 	}
-	attr, err := f.client.Lookup(ctx, w.Place, Latest)
-	if attr.IsDir() {
-		w.Trail = append(w.Trail, Edge{w.Dir, w.Name, attr.Node})
-	}
-	return Ref{attr.Node, w.Trail}, attr, err
+	return f.client.Lookup(ctx, at)
 }
 
 // Resolve returns what a path leads to, for the calls of Client.
-func (f *FS) Resolve(ctx context.Context, p string) (ref Ref, err error) {
-	err = f.on(ctx, "resolve", p, func(found Ref, _ Attr) error { ref = found; return nil })
-	return ref, err
+func (f *FS) Resolve(ctx context.Context, p string) (Node, error) {
+	attr, err := f.Stat(ctx, p)
+	return attr.Node, err
 }
 
 // Stat returns the attributes of what a path leads to.
 func (f *FS) Stat(ctx context.Context, p string) (attr Attr, err error) {
-	err = f.on(ctx, "stat", p, func(_ Ref, found Attr) error { attr = found; return nil })
+	err = f.on(ctx, "stat", p, func(found Attr) error { attr = found; return nil })
 	return attr, err
 }
 
@@ -132,7 +117,7 @@ func (f *FS) Open(ctx context.Context, p string, flags int, perm uint32) (file *
 func (f *FS) ReadFile(ctx context.Context, p string) (data []byte, err error) {
 	err = f.at(ctx, "read", p, syscall.EISDIR, func(at Place) error {
 		var size uint64
-		file, err := f.client.Open(ctx, at, OpenOptions{Check: func(attr Attr) error { size = attr.Size; return nil }})
+		file, err := f.client.Open(ctx, at, OpenOptions{Check: func(_ *File, attr Attr) error { size = attr.Size; return nil }})
 		if err != nil {
 			return err
 		}
@@ -170,10 +155,10 @@ func (f *FS) WriteFile(ctx context.Context, p string, data []byte) error {
 
 // ReadDir returns all of a directory's entries, in byte order, without attributes.
 func (f *FS) ReadDir(ctx context.Context, p string) (entries []Entry, err error) {
-	err = f.on(ctx, "readdir", p, func(dir Ref, _ Attr) error {
+	err = f.on(ctx, "readdir", p, func(dir Attr) error {
 		entries = nil
 		for after := ""; ; after = entries[len(entries)-1].Name {
-			page, err := f.client.List(ctx, dir, after, 0, false)
+			page, err := f.client.List(ctx, dir.Node, after, 0, false)
 			if entries = append(entries, page.Entries...); err != nil || !page.More || len(page.Entries) == 0 {
 				return err
 			}
@@ -218,8 +203,8 @@ func (f *FS) Symlink(ctx context.Context, target, p string) error {
 
 // Readlink returns the target of a symbolic link.
 func (f *FS) Readlink(ctx context.Context, p string) (target string, err error) {
-	err = f.on(ctx, "readlink", p, func(ref Ref, _ Attr) (err error) {
-		target, err = f.client.Readlink(ctx, Ref{Node: ref.Node})
+	err = f.on(ctx, "readlink", p, func(found Attr) (err error) {
+		target, err = f.client.Readlink(ctx, found.Node)
 		return err
 	})
 	return target, err
@@ -268,37 +253,22 @@ func (f *FS) removeTree(ctx context.Context, p string, isDir bool) error {
 
 // Rename moves a name.
 func (f *FS) Rename(ctx context.Context, from, to string, flags RenameFlags) error {
-	return retry("rename", from, func(cached bool) error {
-		source, err := f.walk(ctx, from, cached)
+	return f.at(ctx, "rename", from, syscall.EBUSY, func(source Place) error {
+		target, err := f.place(ctx, to, syscall.EBUSY)
 		if err != nil {
 			return err
 		}
-		target, err := f.walk(ctx, to, cached)
-		if err != nil {
-			return err
-		}
-		if source.isRoot() || target.isRoot() {
-			return syscall.EBUSY
-		}
-		return f.client.Rename(ctx, source.Place, target.Place, flags)
+		return f.client.Rename(ctx, source, target, flags)
 	})
 }
 
 // Link gives a file another name.
 func (f *FS) Link(ctx context.Context, existing, p string) error {
-	return retry("link", p, func(cached bool) error {
-		ref, _, err := f.resolve(ctx, existing, cached)
-		if err != nil {
-			return err
+	return f.on(ctx, "link", existing, func(source Attr) error {
+		at, err := f.place(ctx, p, syscall.EEXIST)
+		if err == nil {
+			_, err = f.client.Link(ctx, source.Node, at)
 		}
-		w, err := f.walk(ctx, p, cached)
-		if err != nil {
-			return err
-		}
-		if w.isRoot() {
-			return syscall.EEXIST
-		}
-		_, err = f.client.Link(ctx, ref.Node, w.Place)
 		return err
 	})
 }
@@ -310,8 +280,8 @@ func (f *FS) Truncate(ctx context.Context, p string, size uint64) error {
 
 // SetAttr changes attributes.
 func (f *FS) SetAttr(ctx context.Context, p string, change AttrChange) error {
-	return f.on(ctx, "setattr", p, func(ref Ref, _ Attr) error {
-		_, err := f.client.SetAttr(ctx, ref.Node, change)
+	return f.on(ctx, "setattr", p, func(found Attr) error {
+		_, err := f.client.SetAttr(ctx, found.Node, change)
 		return err
 	})
 }

@@ -56,16 +56,14 @@ type inode struct {
 	changed          signal // The lease or the changes have moved on.
 }
 
-// name is a directory entry, and named what it last led to.
+// name is a directory entry, and named what it last led to. That is only a hint, which
+// spares a call if it is right. No answer depends on it.
 type name struct {
 	dir  Node
 	name string
 }
 
-type named struct {
-	node Node
-	asOf time.Time
-}
+type named struct{ node Node }
 
 func (n *inode) inUse() bool { return n.handles > 0 || n.lease.state != unleased }
 
@@ -140,11 +138,6 @@ func (c *Client) absorb(n *inode, record *pb.Inode, sent stamp) bool {
 	case record.Generation == known.Generation && record.Revision >= known.Revision:
 		n.record = record
 	}
-	if len(record.Parents) > 1 && n.node.Snapshot == 0 {
-		for _, dir := range record.Parents {
-			c.linked[dir%linkedSlots] = time.Now()
-		}
-	}
 	if sent.tick > n.doubted && sent.at.After(n.asOf) {
 		n.asOf = sent.at
 	}
@@ -152,17 +145,6 @@ func (c *Client) absorb(n *inode, record *pb.Inode, sent stamp) bool {
 		c.snapshots[snapshot] = sent.at
 	}
 	return true
-}
-
-// linkedSlots is prime, since directories' numbers have patterns.
-const linkedSlots = 61
-
-// SawLinksIn reports whether the cache may hold a file that has several names, one of
-// them in this directory.
-func (c *Client) SawLinksIn(dir Node) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return time.Since(c.linked[dir.Ino%linkedSlots]) < 2*MaxAge
 }
 
 // learn is absorb, with Client.mu held, for a caller that must see the record.
@@ -221,12 +203,10 @@ func (c *Client) remember(at name, node Node, sent stamp) {
 		return
 	}
 	if len(c.names) >= maxCached {
-		// Directories stay longer: with a trail they are of use at any age.
-		maps.DeleteFunc(c.names, func(_ name, to named) bool { return !to.node.IsDir() && len(c.names) > maxCached/2 })
 		maps.DeleteFunc(c.names, func(name, named) bool { return len(c.names) > maxCached*3/4 })
 		c.names = repacked(c.names)
 	}
-	c.names[at] = named{node, sent.at}
+	c.names[at] = named{node}
 }
 
 // forget drops what a change to a name outdates.

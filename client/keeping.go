@@ -18,28 +18,28 @@ import (
 )
 
 // Hold protects one of a directory's own snapshots from deletion and from expiry.
-func (c *Client) Hold(ctx context.Context, dir Ref, name string, uid uint32) (Snapshot, error) {
+func (c *Client) Hold(ctx context.Context, dir Node, name string, uid uint32) (Snapshot, error) {
 	return c.setHold(AsUser(ctx, uid), dir, name, &pb.Hold{Uid: uid})
 }
 
 // Release undoes Hold.
-func (c *Client) Release(ctx context.Context, dir Ref, name string) (Snapshot, error) {
+func (c *Client) Release(ctx context.Context, dir Node, name string) (Snapshot, error) {
 	return c.setHold(ctx, dir, name, nil)
 }
 
-func (c *Client) setHold(ctx context.Context, dir Ref, name string, hold *pb.Hold) (Snapshot, error) {
+func (c *Client) setHold(ctx context.Context, dir Node, name string, hold *pb.Hold) (Snapshot, error) {
 	if realm.CheckSnapshotName([]byte(name)) != 0 {
 		return Snapshot{}, syscall.ENOENT
 	}
-	change := &pb.KeepRequest_SetHold{Dir: dir.Node.Ino, Name: []byte(name), Hold: hold}
+	change := &pb.KeepRequest_SetHold{Dir: dir.Ino, Name: []byte(name), Hold: hold}
 	reply, err := c.keep(ctx, dir, &pb.KeepRequest{What: &pb.KeepRequest_Hold{Hold: change}})
 	if err != nil {
 		return Snapshot{}, err
 	}
-	return describe(reply.Snapshot, dir.Node.Ino), nil
+	return describe(reply.Snapshot, dir.Ino), nil
 }
 
-func (c *Client) keep(ctx context.Context, dir Ref, request *pb.KeepRequest) (reply *pb.KeepReply, err error) {
+func (c *Client) keep(ctx context.Context, dir Node, request *pb.KeepRequest) (reply *pb.KeepReply, err error) {
 	_, err = c.withTicket(ctx, dir, "", func(ctx context.Context, ticket *pb.Ticket) (_ *pb.SnapshotReply, err error) {
 		request.Ticket = ticket
 		reply, err = ask(ctx, c, wire.Keep, realm.Timeline, request)
@@ -82,17 +82,17 @@ func decodeSchedule(s *pb.Schedule) Schedule {
 func (s Schedule) Check() error { return schedule.Check(s.encode(0)) }
 
 // AddSchedule starts a schedule, which follows the directory wherever that moves.
-func (c *Client) AddSchedule(ctx context.Context, dir Ref, s Schedule) (Schedule, error) {
+func (c *Client) AddSchedule(ctx context.Context, dir Node, s Schedule) (Schedule, error) {
 	if err := s.Check(); err != nil {
 		return Schedule{}, fmt.Errorf("%w: %w", err, syscall.EINVAL)
 	}
-	reply, err := c.keep(AsUser(ctx, s.UID), dir, &pb.KeepRequest{What: &pb.KeepRequest_Add{Add: s.encode(dir.Node.Ino)}})
+	reply, err := c.keep(AsUser(ctx, s.UID), dir, &pb.KeepRequest{What: &pb.KeepRequest_Add{Add: s.encode(dir.Ino)}})
 	return decodeSchedule(reply.GetSchedule()), err
 }
 
 // RemoveSchedule ends a schedule. Its snapshots stay.
 func (c *Client) RemoveSchedule(ctx context.Context, id uint64) error {
-	_, err := c.keep(ctx, Ref{Node: Root}, &pb.KeepRequest{What: &pb.KeepRequest_Remove{Remove: id}})
+	_, err := c.keep(ctx, Root, &pb.KeepRequest{What: &pb.KeepRequest_Remove{Remove: id}})
 	return err
 }
 

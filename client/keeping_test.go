@@ -17,7 +17,7 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-func (w *world) ref(path string) client.Ref { return client.Ref{Node: w.stat(w.a, path).Node} }
+func (w *world) ref(path string) client.Node { return w.stat(w.a, path).Node }
 
 func (w *world) snapshotsOf(path string) []client.Snapshot {
 	w.t.Helper()
@@ -82,7 +82,7 @@ func TestExclusiveIsWhatDeletingFrees(t *testing.T) {
 		file := func() string { return fmt.Sprint(dirs[random.IntN(2)], "/", random.IntN(5)) }
 		type taken struct {
 			client.Snapshot
-			dir client.Ref
+			dir client.Node
 		}
 		var all []taken
 		for step := range 150 {
@@ -102,8 +102,8 @@ func TestExclusiveIsWhatDeletingFrees(t *testing.T) {
 				if own := w.snapshotsOf(y); len(own) > 0 {
 					w.mkdir(w.a, x+"/clones")
 					for _, name := range []string{"a", "b"} {
-						w.ok(w.a.Clone(w.ctx, client.Place{Dir: w.ref(y).Node}, own[random.IntN(len(own))],
-							client.Place{Dir: w.ref(x + "/clones").Node, Name: name}, client.RestoreOptions{}))
+						w.ok(w.a.Clone(w.ctx, client.Place{Dir: w.ref(y)}, own[random.IntN(len(own))],
+							client.Place{Dir: w.ref(x + "/clones"), Name: name}, client.RestoreOptions{}))
 					}
 				}
 			default:

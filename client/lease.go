@@ -2,15 +2,16 @@ package client
 
 import (
 	"context"
-	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/objectmap"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
+
+// handOverTime is ample for a healthy client to commit its log and give up a lease.
+const handOverTime = 200 * time.Millisecond
 
 // leaseState goes round in this order. So a request for a lease and a release of
 // it are never in flight together.
@@ -26,10 +27,11 @@ const (
 // lease is this client's claim to write a file (R13).
 type lease struct {
 	state   leaseState
-	yield   bool   // It has been recalled, or its file closed.
-	used    bool   // An operation has entered the log since the grant.
-	waiters int    // Operations that wait for it.
-	failure *error // Where the latest request for it leaves its error.
+	yield   bool      // It has been recalled, or its file closed.
+	used    bool      // An operation has entered the log since the grant.
+	waiters int       // Operations that wait for it.
+	asked   time.Time // When the latest request for it began.
+	failure *error    // Where the latest request for it leaves its error.
 }
 
 // awaitLease waits, with Client.mu held, until the lease has moved on. The caller
@@ -50,34 +52,48 @@ func (c *Client) awaitLease(ctx context.Context, s *session, n *inode) error {
 
 func (c *Client) requestLease(s *session, n *inode) {
 	failure := new(error)
-	n.lease.state, n.lease.failure = acquiring, failure
+	n.lease.state, n.lease.failure, n.lease.asked = acquiring, failure, time.Now()
 	c.track(n)
 	// It outlives an interrupted caller, who could not tell if it was granted.
 	c.spawn(func() { c.acquire(s, n, failure) })
 }
 
-// leaseAhead lets a truncating open ask for the lease beside its lookup, if the name led
-// to a file a moment ago. A wrong guess costs two commits, for which nobody waits.
-// It takes Client.mu, and so does done.
-func (c *Client) leaseAhead(at Place, options OpenOptions) (done func()) {
-	if !options.has(os.O_TRUNC) || at.Dir.ReadOnly() {
-		return func() {}
-	}
+// AwaitsOtherWriter reports whether a change to a file is stuck behind another client's
+// write lease. It gives a healthy holder a moment to hand the lease over.
+func (c *Client) AwaitsOtherWriter(ctx context.Context, node Node) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s, to := c.session, c.names[at.key()]
-	n := c.inodes[to.node]
-	if time.Since(to.asOf) >= MaxAge || !c.isRecent(n) || n.record.Mode&syscall.S_IFMT != syscall.S_IFREG ||
-		n.record.Writer != 0 || n.lease.state != unleased || s.ended || s.readOnly {
-		return func() {}
+	for n := c.inodes[node]; n != nil && n.lease.state == acquiring && c.hasOtherWriter(n); {
+		patience := time.Until(n.lease.asked.Add(handOverTime))
+		if patience <= 0 {
+			return true
+		}
+		waiting, cancel := context.WithTimeout(ctx, patience)
+		_ = c.await(waiting, n.changed.next()) // The loop's conditions tell how it ended.
+		cancel()
+		if ctx.Err() != nil || c.ctx.Err() != nil {
+			break
+		}
 	}
-	guess := c.newFile(n, OpenOptions{Flags: os.O_WRONLY}) // It keeps the lease, but not from a recall.
-	c.requestLease(s, n)
-	return func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		guess.drop()
+	return false
+}
+
+func (c *Client) hasOtherWriter(n *inode) bool {
+	return n.record.Writer != 0 && n.record.Writer != uint64(c.session.id)
+}
+
+// AwaitOtherWriter takes the file's write lease now if another client has it, so that
+// the handle's first write need not wait.
+func (f *File) AwaitOtherWriter(ctx context.Context) error {
+	c := f.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.hasOtherWriter(f.inode) {
+		return nil
 	}
+	_, err := f.prepare(ctx, false)
+	c.review(f.inode)
+	return err
 }
 
 func (c *Client) acquire(s *session, n *inode, failure *error) {

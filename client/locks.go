@@ -65,29 +65,67 @@ func (l Lock) check() error {
 	return nil
 }
 
-// SetLock takes or drops a lock, after all that was written before. On a conflict
-// it gives EAGAIN, unless it is to wait; only that wait heeds the context. It costs
-// nothing to unlock for an owner that holds nothing. Nothing in a snapshot can
-// change, so every lock there is granted.
-func (f *File) SetLock(ctx context.Context, lock Lock, wait bool) error {
+// SetLock takes or drops a lock, after all that was written before. On a conflict it
+// gives EAGAIN. It costs nothing to unlock for an owner that holds nothing. Nothing in
+// a snapshot can change, so every lock there is granted.
+//
+// After EINTR the lock may still be granted. It then ends as any other does.
+func (f *File) SetLock(ctx context.Context, lock Lock) error {
 	if err := lock.check(); err != nil || f.Node().ReadOnly() {
 		return err
 	}
 	c := f.client
+	c.mu.Lock()
+	var err error
+	if lock.Kind != Unlocked {
+		err = f.check()
+	}
+	needless := lock.Kind == Unlocked && !f.inode.isLockedBy(lock)
+	c.mu.Unlock()
+	if err != nil || needless {
+		return err
+	}
+	if lock.Kind == Unlocked {
+		// An owner that is being killed must get its unlock into the log, though it will not wait.
+		return f.unlock(ctx, lock)
+	}
+	e := f.lockEntry(lock, false, new(Lock), func() { f.noteLock(lock) })
+	err = c.submit(ctx, e)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e.orphaned && !e.over {
+		f.noteLock(lock) // So that the owner's unlock is not taken for needless.
+	}
+	return err
+}
+
+// unlock takes Client.mu. It needs no session, since locks end with theirs.
+func (f *File) unlock(ctx context.Context, lock Lock) error {
+	c := f.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.session.ended {
+		return nil
+	}
+	err := c.follow(ctx, c.session, f.lockEntry(lock, false, new(Lock), func() { f.noteLock(lock) }))
+	if errors.Is(err, errAgain) {
+		return nil
+	}
+	return err
+}
+
+// AwaitLock is SetLock that waits while another lock conflicts. Closing giveUp ends that
+// wait with EINTR, and the lock is then surely not held.
+func (f *File) AwaitLock(ctx context.Context, lock Lock, giveUp <-chan struct{}) error {
 	for backoff := (wire.Backoff{}); ; {
-		c.mu.Lock()
-		var err error
-		if lock.Kind != Unlocked {
-			err = f.check()
-		}
-		needless := lock.Kind == Unlocked && !f.inode.isLockedBy(lock)
-		c.mu.Unlock()
-		if err != nil || needless {
+		err := f.SetLock(ctx, lock)
+		if !errors.Is(err, syscall.EAGAIN) {
 			return err
 		}
-		err = c.submit(context.WithoutCancel(ctx), f.lockEntry(lock, false, new(Lock), func() { f.noteLock(lock) }))
-		if !wait || !errors.Is(err, syscall.EAGAIN) {
-			return err
+		select {
+		case <-giveUp:
+			return syscall.EINTR
+		default:
 		}
 		if backoff.Wait(ctx) != nil {
 			return interrupted(ctx)

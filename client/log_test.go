@@ -245,11 +245,12 @@ func TestANamespaceChangeCommitsAllBeforeIt(t *testing.T) {
 func TestBlockedOperationsShareCommits(t *testing.T) {
 	run(t, func(w *world) {
 		x, y := w.twoShards()
+		dirs := []client.Node{w.ref(x), w.ref(y)}
 		cost := w.cost(func() {
 			var waits []func() error
 			for i := range 40 {
 				waits = append(waits, background(func() error {
-					return w.a.FS().Symlink(w.ctx, "target", fmt.Sprint([]string{x, y}[i%2], "/", i))
+					return second(w.a.Make(w.ctx, client.Place{Dir: dirs[i%2], Name: fmt.Sprint(i)}, client.Spec{}))
 				}))
 			}
 			for _, wait := range waits {
@@ -483,13 +484,13 @@ func TestASnapshotPushesItsContextAndMayFlushFirst(t *testing.T) {
 
 		w.write(f, 0, []byte("six"))
 		w.within(100*time.Millisecond, func() {
-			w.ok(second(w.b.CreateSnapshot(w.ctx, client.Ref{Node: client.Root}, "flushed", client.SnapshotOptions{Flush: time.Minute})))
+			w.ok(second(w.b.CreateSnapshot(w.ctx, client.Root, "flushed", client.SnapshotOptions{Flush: time.Minute})))
 		})
 		w.holds(w.b, ".snap/flushed/f", []byte("six"))
 
 		w.Net.Pause("a")
 		w.within(8*time.Second, func() {
-			w.ok(second(w.b.CreateSnapshot(w.ctx, client.Ref{Node: client.Root}, "long", client.SnapshotOptions{Flush: 7 * time.Second})))
+			w.ok(second(w.b.CreateSnapshot(w.ctx, client.Root, "long", client.SnapshotOptions{Flush: 7 * time.Second})))
 		})
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -29,11 +28,11 @@ type intent struct {
 }
 
 // stat asks a shard for an inode.
-func (c *Client) stat(ctx context.Context, ref Ref, want intent) error {
-	reply, q, err := inquire(ctx, c, wire.Stat, ref.Node, want.pin, func(h *pb.Header) *pb.StatRequest {
+func (c *Client) stat(ctx context.Context, node Node, want intent) error {
+	reply, q, err := inquire(ctx, c, wire.Stat, node, want.pin, func(h *pb.Header) *pb.StatRequest {
 		return &pb.StatRequest{
-			Header: h, Snapshot: ref.Node.Snapshot, Ino: ref.Node.Ino,
-			FirstObject: want.start, Objects: want.objects, Trail: encodeTrail(ref.Trail),
+			Header: h, Snapshot: node.Snapshot, Ino: node.Ino,
+			FirstObject: want.start, Objects: want.objects,
 		}
 	})
 	if err != nil {
@@ -42,7 +41,7 @@ func (c *Client) stat(ctx context.Context, ref Ref, want intent) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer c.finish(q)
-	return c.deliver(ctx, ref.Node, reply.Inode, reply.Objects, q, want)
+	return c.deliver(ctx, node, reply.Inode, reply.Objects, q, want)
 }
 
 // deliver hands an answer to whoever wanted it, with Client.mu held.
@@ -65,7 +64,7 @@ func (c *Client) deliver(ctx context.Context, tree Node, record *pb.Inode, objec
 func (c *Client) refresh(ctx context.Context, n *inode, index uint64) error {
 	c.mu.Unlock()
 	defer c.mu.Lock()
-	return c.stat(ctx, Ref{Node: n.node}, intent{objects: objectmap.PageObjects, start: objectmap.PageStart(index)})
+	return c.stat(ctx, n.node, intent{objects: objectmap.PageObjects, start: objectmap.PageStart(index)})
 }
 
 // lookup asks a shard for a name in an ordinary directory, and then for its inode
@@ -94,7 +93,7 @@ func (c *Client) lookup(ctx context.Context, at Place, want intent) error {
 			return err
 		}
 		// If the inode is gone by now, the name may well lead to its replacement.
-		err = c.stat(ctx, Ref{Node: at.Dir.beside(reply.Entry.Ino)}, want)
+		err = c.stat(ctx, at.Dir.beside(reply.Entry.Ino), want)
 		if !errors.Is(err, syscall.ESTALE) || at.Dir.Snapshot != 0 {
 			return err
 		}
@@ -117,84 +116,27 @@ func checkLookup(at Place) error {
 	return nil
 }
 
-// Lookup returns what a name leads to. It also finds .snap, and what is in it.
-func (c *Client) Lookup(ctx context.Context, at Place, fresh Freshness) (attr Attr, err error) {
-	if err := checkLookup(at); err != nil {
+// Lookup returns what a name leads to now. It also finds .snap, and what is in it.
+func (c *Client) Lookup(ctx context.Context, at Place) (attr Attr, err error) {
+	err = checkLookup(at)
+	switch {
+	case err != nil:
 		return Attr{}, err
+	case at.Name == realm.SnapDir:
+		return c.Stat(ctx, Node{Ino: at.Dir.Ino, SnapDir: true}, Latest)
+	case at.Dir.SnapDir:
+		return c.lookupSnapshot(ctx, at)
 	}
-	if at.Name == realm.SnapDir {
-		return c.Stat(ctx, Ref{Node{Ino: at.Dir.Ino, SnapDir: true}, at.Trail}, fresh)
-	}
-	if fresh == Recent {
-		if attr, ok := c.CachedLookup(at); ok {
-			return attr, nil
-		}
-	}
-	started := time.Now()
-	if at.Dir.SnapDir {
-		attr, err = c.lookupSnapshot(ctx, at)
-	} else {
-		err = c.lookup(ctx, at, intent{use: func(n *inode) { attr = c.attr(n) }})
-	}
-	return attr.until(started.Add(MaxAge)), err
-}
-
-func (a Attr) until(expiry time.Time) Attr {
-	if expiry.Before(a.Expires) {
-		a.Expires = expiry
-	}
-	return a
-}
-
-// CachedLookup is a Recent lookup that asks nobody, and reports whether it has an answer.
-func (c *Client) CachedLookup(at Place) (Attr, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	to, ok := c.names[at.key()]
-	expiry := c.expiry(at.Dir, to.asOf)
-	if n := c.inodes[to.node]; ok && c.isRecent(n) && time.Now().Before(expiry) {
-		return c.attr(n).until(expiry), true
-	}
-	return Attr{}, false
-}
-
-// Renew brings directories and the edges to them into the cache, all at once. Each
-// directory's own shard vouches for both. What no longer holds is left out. The edge to
-// the root has no name.
-func (c *Client) Renew(ctx context.Context, edges []Edge) {
-	ctx, cancel := context.WithTimeout(ctx, MaxAge/2) // A stale edge may lead to a shard that is down.
-	defer cancel()
-	var group errgroup.Group
-	group.SetLimit(maxParallelStats)
-	for _, e := range edges {
-		at, ref := Place{Dir: e.Parent, Name: e.Name}, Ref{Node: e.Dir}
-		if e.Dir != Root {
-			ref.Trail = []Edge{e}
-		}
-		// One that is about to expire would have to be asked for by itself.
-		if attr, ok := c.CachedLookup(at); ok && time.Until(attr.Expires) > MaxAge/4 || !e.Dir.IsDir() || e.Dir.ReadOnly() {
-			continue
-		}
-		group.Go(func() error {
-			c.mu.Lock()
-			sent := c.stamp()
-			c.mu.Unlock()
-			return c.stat(ctx, ref, intent{use: func(*inode) {
-				if e.Dir != Root {
-					c.remember(at.key(), e.Dir, sent)
-				}
-			}})
-		})
-	}
-	_ = group.Wait() // Whoever then misses an edge asks for it, and hears why.
+	err = c.lookup(ctx, at, intent{use: func(n *inode) { attr = c.attr(n) }})
+	return attr, err
 }
 
 // inspect shows an inode to a function, under Client.mu.
-func (c *Client) inspect(ctx context.Context, ref Ref, fresh Freshness, use func(*inode)) error {
-	ref.Node.SnapDir = false
+func (c *Client) inspect(ctx context.Context, node Node, fresh Freshness, use func(*inode)) error {
+	node.SnapDir = false
 	if fresh == Recent {
 		c.mu.Lock()
-		n := c.inodes[ref.Node]
+		n := c.inodes[node]
 		recent := c.isRecent(n)
 		if recent {
 			use(n)
@@ -204,22 +146,22 @@ func (c *Client) inspect(ctx context.Context, ref Ref, fresh Freshness, use func
 			return nil
 		}
 	}
-	return c.stat(ctx, ref, intent{use: use})
+	return c.stat(ctx, node, intent{use: use})
 }
 
 // Stat returns a node's attributes. A .snap has those of its directory.
-func (c *Client) Stat(ctx context.Context, ref Ref, fresh Freshness) (attr Attr, err error) {
-	err = c.inspect(ctx, ref, fresh, func(n *inode) { attr = c.attr(n) })
-	if err == nil && ref.Node.SnapDir {
-		attr.Node, attr.Size = ref.Node, 0
+func (c *Client) Stat(ctx context.Context, node Node, fresh Freshness) (attr Attr, err error) {
+	err = c.inspect(ctx, node, fresh, func(n *inode) { attr = c.attr(n) })
+	if err == nil && node.SnapDir {
+		attr.Node, attr.Size = node, 0
 	}
 	return attr, err
 }
 
 // Readlink returns the target of a symbolic link.
-func (c *Client) Readlink(ctx context.Context, ref Ref) (string, error) {
+func (c *Client) Readlink(ctx context.Context, node Node) (string, error) {
 	var record *pb.Inode
-	if err := c.inspect(ctx, ref, len(ref.Trail) == 0, func(n *inode) { record = n.record }); err != nil {
+	if err := c.inspect(ctx, node, Recent, func(n *inode) { record = n.record }); err != nil {
 		return "", err
 	}
 	if record.Mode&syscall.S_IFMT != syscall.S_IFLNK {
@@ -246,14 +188,14 @@ type Page struct {
 
 // List returns the latest names after the given one, in byte order, without "."
 // and "..". It may return fewer than the limit, for which 0 picks a default.
-func (c *Client) List(ctx context.Context, dir Ref, after string, limit int, attrs bool) (page Page, err error) {
-	if !dir.Node.IsDir() {
+func (c *Client) List(ctx context.Context, dir Node, after string, limit int, attrs bool) (page Page, err error) {
+	if !dir.IsDir() {
 		return Page{}, syscall.ENOTDIR
 	}
 	if limit <= 0 {
 		limit = defaultListLimit
 	}
-	if dir.Node.SnapDir {
+	if dir.SnapDir {
 		page, err = c.listSnapshots(ctx, dir, after, limit)
 	} else {
 		page, err = c.list(ctx, dir, after, limit, attrs)
@@ -264,11 +206,11 @@ func (c *Client) List(ctx context.Context, dir Ref, after string, limit int, att
 	return page, err
 }
 
-func (c *Client) list(ctx context.Context, dir Ref, after string, limit int, attrs bool) (Page, error) {
-	reply, q, err := inquire(ctx, c, wire.List, dir.Node, false, func(h *pb.Header) *pb.ListRequest {
+func (c *Client) list(ctx context.Context, dir Node, after string, limit int, attrs bool) (Page, error) {
+	reply, q, err := inquire(ctx, c, wire.List, dir, false, func(h *pb.Header) *pb.ListRequest {
 		return &pb.ListRequest{
-			Header: h, Snapshot: dir.Node.Snapshot, Dir: dir.Node.Ino, After: []byte(after),
-			Limit: uint32(min(limit, maxCached/4)), Inodes: attrs, Trail: encodeTrail(dir.Trail),
+			Header: h, Snapshot: dir.Snapshot, Dir: dir.Ino, After: []byte(after),
+			Limit: uint32(min(limit, maxCached/4)), Inodes: attrs,
 		}
 	})
 	if err != nil {
@@ -276,24 +218,24 @@ func (c *Client) list(ctx context.Context, dir Ref, after string, limit int, att
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	n, err := c.learn(ctx, dir.Node, reply.Dir, q.stamp)
+	n, err := c.learn(ctx, dir, reply.Dir, q.stamp)
 	if err != nil {
 		return Page{}, err
 	}
-	page := Page{Entries: make([]Entry, len(reply.Entries)), More: reply.More, Dir: c.attr(n), Parent: dir.Node}
+	page := Page{Entries: make([]Entry, len(reply.Entries)), More: reply.More, Dir: c.attr(n), Parent: dir}
 	if parents := reply.Dir.Parents; len(parents) > 0 {
-		page.Parent = dir.Node.beside(parents[0])
+		page.Parent = dir.beside(parents[0])
 	}
 	found := make(map[uint64]*Attr, len(reply.Inodes))
 	for _, record := range reply.Inodes {
-		if n := c.inode(dir.Node.beside(record.Ino)); c.absorb(n, record, q.stamp) {
-			found[record.Ino] = new(c.attr(n).until(q.at.Add(MaxAge)))
+		if n := c.inode(dir.beside(record.Ino)); c.absorb(n, record, q.stamp) {
+			found[record.Ino] = new(c.attr(n))
 		}
 	}
 	for i, e := range reply.Entries {
-		entry := Entry{Name: string(e.Name), Node: dir.Node.beside(e.Ino), Type: e.Type, Attr: found[e.Ino]}
+		entry := Entry{Name: string(e.Name), Node: dir.beside(e.Ino), Type: e.Type, Attr: found[e.Ino]}
 		if page.Entries[i] = entry; attrs {
-			c.remember(name{dir.Node, entry.Name}, entry.Node, q.stamp)
+			c.remember(name{dir, entry.Name}, entry.Node, q.stamp)
 		}
 	}
 	return page, nil
@@ -306,7 +248,7 @@ func (c *Client) fillAttrs(ctx context.Context, entries []Entry) error {
 	for i := range entries {
 		if entry := &entries[i]; entry.Attr == nil {
 			group.Go(func() error {
-				attr, err := c.Stat(ctx, Ref{Node: entry.Node}, Latest)
+				attr, err := c.Stat(ctx, entry.Node, Latest)
 				if err == nil {
 					entry.Attr = &attr
 				} else if errors.Is(err, syscall.ESTALE) {

@@ -67,11 +67,11 @@ func (c *Client) Make(ctx context.Context, at Place, spec Spec) (Attr, error) {
 		spec.Mode |= syscall.S_IFREG
 	case syscall.S_IFDIR:
 		if at.Dir.SnapDir {
-			snapshot, err := c.CreateSnapshot(ctx, at.dir(), at.Name, SnapshotOptions{UID: spec.UID})
+			snapshot, err := c.CreateSnapshot(ctx, at.Dir, at.Name, SnapshotOptions{UID: spec.UID})
 			if err != nil {
 				return Attr{}, err
 			}
-			return c.Stat(ctx, Ref{Node: Node{Snapshot: snapshot.Sequence, Ino: at.Dir.Ino}}, Latest)
+			return c.Stat(ctx, Node{Snapshot: snapshot.Sequence, Ino: at.Dir.Ino}, Latest)
 		}
 	case syscall.S_IFLNK:
 		if spec.Target == "" {
@@ -140,7 +140,7 @@ func (c *Client) Link(ctx context.Context, node Node, at Place) (Attr, error) {
 // statChanged returns the attributes of a node after a change that succeeded. If
 // the node is gone already, the last that were known must do.
 func (c *Client) statChanged(ctx context.Context, node Node) (Attr, error) {
-	attr, err := c.Stat(ctx, Ref{Node: node}, Recent)
+	attr, err := c.Stat(ctx, node, Recent)
 	if Errno(err) != syscall.ESTALE {
 		return attr, err
 	}
@@ -156,7 +156,7 @@ func (c *Client) statChanged(ctx context.Context, node Node) (Attr, error) {
 // a .snap deletes that snapshot.
 func (c *Client) Remove(ctx context.Context, at Place, dir bool) error {
 	if at.Dir.SnapDir && dir {
-		return c.DeleteSnapshot(ctx, at.dir(), at.Name)
+		return c.DeleteSnapshot(ctx, at.Dir, at.Name)
 	}
 	if err := c.checkChange(at, syscall.EPERM); err != nil {
 		return err
@@ -242,7 +242,7 @@ func own[T any](value *T) *T {
 }
 
 func (c *Client) truncate(ctx context.Context, node Node, size uint64) error {
-	f, err := c.OpenNode(ctx, Ref{Node: node}, OpenOptions{Flags: os.O_WRONLY})
+	f, err := c.OpenNode(ctx, node, OpenOptions{Flags: os.O_WRONLY})
 	if err != nil {
 		return err
 	}

@@ -31,43 +31,13 @@ func (n Node) shard() realm.Shard { return realm.Ino(n.Ino).Shard() }
 // beside returns another inode of the same tree.
 func (n Node) beside(ino uint64) Node { return Node{Snapshot: n.Snapshot, Ino: ino} }
 
-// Edge is a caller's belief that directory Dir is called Name in Parent.
-type Edge struct {
-	Parent Node
-	Name   string
-	Dir    Node
-}
-
-// Ref is a node with the trail of cached edges by which the caller got there, in
-// any order. If one of them no longer holds, a call gives ESTALE.
-type Ref struct {
-	Node  Node
-	Trail []Edge
-}
-
-// Place is a name in a directory, with a trail as in Ref.
+// Place is a name in a directory.
 type Place struct {
-	Dir   Node
-	Name  string
-	Trail []Edge
+	Dir  Node
+	Name string
 }
 
-// encodeTrail keeps the live edges. Those in a snapshot hold while it exists.
-func encodeTrail(trail []Edge) []*pb.Edge {
-	var edges []*pb.Edge
-	for _, edge := range trail {
-		if !edge.Dir.ReadOnly() && edge.Dir.IsDir() {
-			edges = append(edges, &pb.Edge{Dir: edge.Dir.Ino, Parent: edge.Parent.Ino, Name: []byte(edge.Name)})
-		}
-	}
-	return edges
-}
-
-func (p Place) encode() *pb.Place {
-	return &pb.Place{Dir: p.Dir.Ino, Name: []byte(p.Name), Trail: encodeTrail(p.Trail)}
-}
-
-func (p Place) dir() Ref { return Ref{p.Dir, p.Trail} }
+func (p Place) encode() *pb.Place { return &pb.Place{Dir: p.Dir.Ino, Name: []byte(p.Name)} }
 
 // Freshness says how old an answer may be.
 type Freshness bool
@@ -75,8 +45,7 @@ type Freshness bool
 const (
 	// Latest asks the shard.
 	Latest Freshness = false
-	// Recent may be answered from the cache, up to MaxAge behind, and the trail is
-	// then not checked. That a name is missing is never cached.
+	// Recent may be answered from the cache, up to MaxAge behind.
 	Recent Freshness = true
 
 	// MaxAge is how far cached attributes, and open files, may lag.

@@ -48,31 +48,6 @@ func TestASaveWaitsForNoThirdCopy(t *testing.T) {
 	})
 }
 
-func TestATruncatingOpenAsksForTheLeaseBesideItsLookup(t *testing.T) {
-	run(t, func(w *world) {
-		const trip = 100 * time.Millisecond
-		w.save(w.b, "f", []byte("old"))
-		w.stat(w.a, "f")
-		w.Net.SetHook(func(call simnet.Call) simnet.Fate {
-			if id := call.Request.Method; call.From == "a" && (id == wire.Lookup.ID || id == wire.Acquire.ID) {
-				return delayed(trip)
-			}
-			return simnet.Fate{}
-		})
-		w.within(trip*3/2, func() { w.save(w.a, "f", []byte("new")) })
-
-		// The guess is wrong now, and must leave no trace on the file that it met.
-		w.ok(w.b.FS().Rename(w.ctx, "f", "moved", 0))
-		w.save(w.b, "f", []byte("other"))
-		w.save(w.a, "f", []byte("newer"))
-		time.Sleep(time.Second)
-		w.holds(w.b, "moved", []byte("new"))
-		w.holds(w.b, "f", []byte("newer"))
-		w.equal("being written", w.stat(w.b, "moved").Writing, false)
-		w.tidy()
-	})
-}
-
 func TestTwoSavesThatMeetTakeTurnsToWrite(t *testing.T) {
 	run(t, func(w *world) {
 		x, y := w.twoShards()

@@ -31,10 +31,10 @@ func decodeQuotas(encoded []*pb.Quota) (quotas []Quota) {
 
 // SetQuota replaces a directory's limits, and returns once what is there has been
 // counted. Two zeros remove the quota, or give ENODATA if there is none.
-func (c *Client) SetQuota(ctx context.Context, dir Ref, bytes, files uint64) error {
+func (c *Client) SetQuota(ctx context.Context, dir Node, bytes, files uint64) error {
 	_, err := c.withTicket(ctx, dir, "", func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		_, err := ask(ctx, c, wire.SetQuota, realm.Timeline,
-			&pb.SetQuotaRequest{Ticket: ticket, Quota: &pb.Quota{Dir: dir.Node.Ino, Bytes: bytes, Files: files}})
+			&pb.SetQuotaRequest{Ticket: ticket, Quota: &pb.Quota{Dir: dir.Ino, Bytes: bytes, Files: files}})
 		return nil, err
 	})
 	if err != nil {
@@ -44,7 +44,7 @@ func (c *Client) SetQuota(ctx context.Context, dir Ref, bytes, files uint64) err
 	var shards errgroup.Group
 	for shard := range c.router.Cluster().Open { // So that each knows what the others hold.
 		shards.Go(func() error {
-			_, err := c.exactQuotas(ctx, realm.Shard(shard+1), &pb.QuotasRequest{Ino: dir.Node.Ino})
+			_, err := c.exactQuotas(ctx, realm.Shard(shard+1), &pb.QuotasRequest{Ino: dir.Ino})
 			return err
 		})
 	}

@@ -25,7 +25,7 @@ func (w *world) limit(path string, bytes, files uint64) {
 
 func (w *world) uses(path string, bytes, files int) {
 	w.t.Helper()
-	dir := w.ref(path).Node
+	dir := w.ref(path)
 	quotas, err := w.b.Quotas(w.ctx, dir)
 	w.ok(err)
 	w.equal("the innermost quota", quotas[0].Dir, dir.Ino)
@@ -90,7 +90,7 @@ func TestQuotasNestAndHoldAcrossShardsAndClients(t *testing.T) {
 		w.save(w.a, x+"/f", noise(1, 700))
 		time.Sleep(10 * time.Millisecond)
 		w.fails(w.b.FS().WriteFile(w.ctx, y+"/f", noise(2, 301)), syscall.EDQUOT)
-		space, err := w.b.SpaceAt(w.ctx, w.ref(y).Node)
+		space, err := w.b.SpaceAt(w.ctx, w.ref(y))
 		w.ok(err)
 		w.equal("space", space, client.Space{FreeBytes: 300, CapacityBytes: 1000})
 		w.ok(w.a.FS().Unlink(w.ctx, x+"/f"))
@@ -123,10 +123,10 @@ func TestUsageFollowsRenamesLinksRollbacksAndClones(t *testing.T) {
 		w.mkdir(w.a, x+"/.snap/s")
 		w.ok(fs.RemoveAll(w.ctx, x+"/shot"))
 		w.uses(x, 20, 1)
-		snapshot, top := w.snapshotsOf(x)[0], client.Place{Dir: w.ref(x).Node}
+		snapshot, top := w.snapshotsOf(x)[0], client.Place{Dir: w.ref(x)}
 		w.ok(second(w.a.Rollback(w.ctx, top, snapshot, client.RestoreOptions{})))
 		w.uses(x, 120, 4)
-		w.ok(w.a.Clone(w.ctx, top, snapshot, client.Place{Dir: w.ref(y).Node, Name: "clone"}, client.RestoreOptions{}))
+		w.ok(w.a.Clone(w.ctx, top, snapshot, client.Place{Dir: w.ref(y), Name: "clone"}, client.RestoreOptions{}))
 		w.uses(y, 140, 6)
 		all, _, err := w.b.QuotasBelow(w.ctx, client.Root, 0)
 		w.ok(err)
@@ -221,13 +221,13 @@ func TestOnlyAdministratorsSetQuotasAndSubtreesHideThem(t *testing.T) {
 		w.limit("/", 100, 0)
 		w.limit(theirs, 50, 0)
 		w.Net.SetHolder("c", credential.Holder{
-			Name: "c", Serial: 7, Role: credential.Supervisor, Subtrees: []realm.Ino{realm.Ino(w.ref(mine).Node.Ino)},
+			Name: "c", Serial: 7, Role: credential.Supervisor, Subtrees: []realm.Ino{realm.Ino(w.ref(mine).Ino)},
 		})
 		w.Net.SetHolder("d", credential.Holder{Name: "d", Serial: 8, Role: credential.Supervisor})
 		w.fails(w.Connect("d").SetQuota(w.ctx, w.ref(theirs), 0, 0), syscall.EACCES)
 		c := w.Connect("c")
 		w.fails(c.SetQuota(w.ctx, w.ref(mine), 1000, 0), syscall.EACCES)
-		w.fails(second(c.Quotas(w.ctx, w.ref(theirs).Node)), syscall.ESTALE)
+		w.fails(second(c.Quotas(w.ctx, w.ref(theirs))), syscall.ESTALE)
 		seen, _, err := c.QuotasBelow(w.ctx, client.Root, 0)
 		w.ok(err)
 		w.equal("quotas that it sees", seen, []client.Quota{{Dir: client.Root.Ino, Path: "/", Bytes: 100, UsedFiles: 2}})

@@ -50,7 +50,7 @@ func (c *Client) Rollback(ctx context.Context, at Place, to Snapshot, options Re
 		name := cmp.Or(options.UndoName, UndoPrefix+TimeName(now))
 		job.Undo = &pb.Snapshot{Name: []byte(name), Created: now.UnixNano(), Uid: options.UID}
 		// Another has taken the name of the target, or that of the snapshot.
-		reply, err := c.restore(ctx, Ref{Node: at.Dir}, job, options)
+		reply, err := c.restore(ctx, at.Dir, job, options)
 		if errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.EEXIST) && options.UndoName == "" {
 			continue
 		} else if err != nil {
@@ -67,7 +67,7 @@ func (c *Client) checkRollback(ctx context.Context, at Place, to Snapshot) (occu
 		return 0, err
 	}
 	if occupant = at.Dir.Ino; at.Name != "" {
-		attr, err := c.Lookup(ctx, at, Latest)
+		attr, err := c.Lookup(ctx, at)
 		if occupant = attr.Node.Ino; err != nil && !errors.Is(err, syscall.ENOENT) {
 			return 0, err
 		}
@@ -80,7 +80,7 @@ func (c *Client) checkRollback(ctx context.Context, at Place, to Snapshot) (occu
 			if _, stays, err := difference.Old.Locate(ctx, e.Ino); stays || err != nil {
 				return err
 			}
-			holders, err := c.Snapshots(ctx, Ref{Node: Node{Ino: e.Ino}})
+			holders, err := c.Snapshots(ctx, Node{Ino: e.Ino})
 			for _, holder := range holders {
 				if holder.Dir == e.Ino {
 					return &InTheWay{e.Path}
@@ -98,7 +98,7 @@ func (c *Client) checkSource(ctx context.Context, at Place, in Snapshot) error {
 	}
 	err := c.checkHeld(ctx, at, in.Sequence)
 	if err == nil && at.Name != "" {
-		_, err = c.Lookup(ctx, Place{Dir: Node{Snapshot: in.Sequence, Ino: at.Dir.Ino}, Name: at.Name}, Latest)
+		_, err = c.Lookup(ctx, Place{Dir: Node{Snapshot: in.Sequence, Ino: at.Dir.Ino}, Name: at.Name})
 	}
 	return err
 }
@@ -117,12 +117,12 @@ func (c *Client) Clone(ctx context.Context, source Place, from Snapshot, destina
 	if err := c.checkSource(ctx, source, from); err != nil {
 		return err
 	}
-	if _, err := c.Lookup(ctx, destination, Latest); err == nil {
+	if _, err := c.Lookup(ctx, destination); err == nil {
 		return syscall.EEXIST
 	} else if !errors.Is(err, syscall.ENOENT) {
 		return err
 	}
-	_, err := c.restore(ctx, destination.dir(), &pb.Restore{
+	_, err := c.restore(ctx, destination.Dir, &pb.Restore{
 		Snapshot: &pb.Snapshot{Sequence: from.Sequence, Dir: from.Dir},
 		Source:   &pb.Place{Dir: source.Dir.Ino, Name: []byte(source.Name)},
 		Target:   &pb.Place{Dir: destination.Dir.Ino, Name: []byte(destination.Name)},
@@ -130,7 +130,7 @@ func (c *Client) Clone(ctx context.Context, source Place, from Snapshot, destina
 	return err
 }
 
-func (c *Client) restore(ctx context.Context, dir Ref, job *pb.Restore, options RestoreOptions) (*pb.SnapshotReply, error) {
+func (c *Client) restore(ctx context.Context, dir Node, job *pb.Restore, options RestoreOptions) (*pb.SnapshotReply, error) {
 	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, "", func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		for {
 			reply, err := ask(ctx, c, wire.Restore, realm.Timeline, &pb.RestoreRequest{Ticket: ticket, Restore: job})

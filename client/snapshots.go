@@ -57,12 +57,12 @@ type SnapshotOptions struct {
 
 // CreateSnapshot takes a snapshot of a directory, or of the one whose .snap is
 // given. It holds all that this client wrote before.
-func (c *Client) CreateSnapshot(ctx context.Context, dir Ref, name string, options SnapshotOptions) (Snapshot, error) {
+func (c *Client) CreateSnapshot(ctx context.Context, dir Node, name string, options SnapshotOptions) (Snapshot, error) {
 	if errno := realm.CheckSnapshotName([]byte(name)); errno != 0 {
 		return Snapshot{}, errno
 	}
 	c.awaitFinished(ctx)
-	snapshot := &pb.Snapshot{Dir: dir.Node.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID}
+	snapshot := &pb.Snapshot{Dir: dir.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID}
 	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		// A repeat must not start the wait for writers afresh.
 		for until := time.Now().Add(options.Flush); ; {
@@ -78,11 +78,11 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Ref, name string, optio
 	if err != nil {
 		return Snapshot{}, err
 	}
-	return describe(reply.Snapshot, dir.Node.Ino), nil
+	return describe(reply.Snapshot, dir.Ino), nil
 }
 
 // DeleteSnapshot deletes one of a directory's own snapshots. One that is held gives EPERM.
-func (c *Client) DeleteSnapshot(ctx context.Context, dir Ref, name string) error {
+func (c *Client) DeleteSnapshot(ctx context.Context, dir Node, name string) error {
 	if errno := realm.CheckSnapshotName([]byte(name)); errno != 0 {
 		if _, err := c.findSnapshot(ctx, dir, name); err != nil {
 			return err
@@ -91,7 +91,7 @@ func (c *Client) DeleteSnapshot(ctx context.Context, dir Ref, name string) error
 	}
 	reply, err := c.withTicket(ctx, dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		return ask(ctx, c, wire.DeleteSnapshot, realm.Timeline,
-			&pb.DeleteSnapshotRequest{Ticket: ticket, Dir: dir.Node.Ino, Name: []byte(name)})
+			&pb.DeleteSnapshotRequest{Ticket: ticket, Dir: dir.Ino, Name: []byte(name)})
 	})
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -102,19 +102,14 @@ func (c *Client) DeleteSnapshot(ctx context.Context, dir Ref, name string) error
 // withTicket sends a request to the timeline, to be carried out exactly once, when the log
 // before it is committed. Its caller waits, so what is logged meanwhile may fall on either side.
 func (c *Client) withTicket(
-	ctx context.Context, dir Ref, snapshot string, send func(context.Context, *pb.Ticket) (*pb.SnapshotReply, error),
+	ctx context.Context, dir Node, snapshot string, send func(context.Context, *pb.Ticket) (*pb.SnapshotReply, error),
 ) (*pb.SnapshotReply, error) {
-	live := Node{Snapshot: dir.Node.Snapshot, Ino: dir.Node.Ino}
+	live := Node{Snapshot: dir.Snapshot, Ino: dir.Ino}
 	if err := c.checkLive(live); err != nil {
 		return nil, err
 	}
 	if !live.IsDir() {
 		return nil, syscall.ENOTDIR
-	}
-	if len(encodeTrail(dir.Trail)) > 0 {
-		if _, err := c.Stat(ctx, dir, Latest); err != nil {
-			return nil, err
-		}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -160,29 +155,29 @@ func (c *Client) admitAfterLog(ctx context.Context) (*session, error) {
 
 // Snapshots returns the snapshots that hold a live directory, oldest first: its
 // own, and those of its present and past ancestors.
-func (c *Client) Snapshots(ctx context.Context, dir Ref) ([]Snapshot, error) {
+func (c *Client) Snapshots(ctx context.Context, dir Node) ([]Snapshot, error) {
 	return c.snapshotsNamed(ctx, dir, "")
 }
 
-func (c *Client) snapshotsNamed(ctx context.Context, dir Ref, name string) ([]Snapshot, error) {
-	if !dir.Node.IsDir() {
+func (c *Client) snapshotsNamed(ctx context.Context, dir Node, name string) ([]Snapshot, error) {
+	if !dir.IsDir() {
 		return nil, syscall.ENOTDIR
 	}
-	if dir.Node.Snapshot != 0 {
+	if dir.Snapshot != 0 {
 		return nil, nil
 	}
-	reply, _, err := inquire(ctx, c, wire.Snapshots, dir.Node, false, func(h *pb.Header) *pb.SnapshotsRequest {
-		return &pb.SnapshotsRequest{Header: h, Dir: dir.Node.Ino, Name: []byte(name), Trail: encodeTrail(dir.Trail)}
+	reply, _, err := inquire(ctx, c, wire.Snapshots, dir, false, func(h *pb.Header) *pb.SnapshotsRequest {
+		return &pb.SnapshotsRequest{Header: h, Dir: dir.Ino, Name: []byte(name)}
 	})
 	var snapshots []Snapshot
 	for _, snapshot := range reply.GetSnapshots() {
-		snapshots = append(snapshots, describe(snapshot, dir.Node.Ino))
+		snapshots = append(snapshots, describe(snapshot, dir.Ino))
 	}
 	return snapshots, err
 }
 
 // findSnapshot returns what a name in a directory's .snap stands for.
-func (c *Client) findSnapshot(ctx context.Context, dir Ref, name string) (Snapshot, error) {
+func (c *Client) findSnapshot(ctx context.Context, dir Node, name string) (Snapshot, error) {
 	own := name
 	if last := strings.LastIndexByte(name, '_'); last > 0 && name[0] == '_' {
 		own = name[1:last]
@@ -201,32 +196,26 @@ func (c *Client) findSnapshot(ctx context.Context, dir Ref, name string) (Snapsh
 }
 
 func (c *Client) lookupSnapshot(ctx context.Context, at Place) (attr Attr, err error) {
-	c.mu.Lock()
-	sent := c.stamp()
-	c.mu.Unlock()
-	snapshot, err := c.findSnapshot(ctx, at.dir(), at.Name)
+	snapshot, err := c.findSnapshot(ctx, at.Dir, at.Name)
 	if err != nil {
 		return Attr{}, err
 	}
-	err = c.inspect(ctx, Ref{Node: Node{Snapshot: snapshot.Sequence, Ino: at.Dir.Ino}}, Recent, func(n *inode) {
-		attr = c.attr(n)
-		c.remember(at.key(), n.node, sent)
-	})
+	err = c.inspect(ctx, Node{Snapshot: snapshot.Sequence, Ino: at.Dir.Ino}, Recent, func(n *inode) { attr = c.attr(n) })
 	if errors.Is(err, syscall.ESTALE) {
 		err = syscall.ENOENT // It has just been deleted.
 	}
 	return attr, err
 }
 
-func (c *Client) listSnapshots(ctx context.Context, dir Ref, after string, limit int) (Page, error) {
+func (c *Client) listSnapshots(ctx context.Context, dir Node, after string, limit int) (Page, error) {
 	snapshots, err := c.Snapshots(ctx, dir)
 	if err != nil {
 		return Page{}, err
 	}
-	page := Page{Parent: Node{Ino: dir.Node.Ino}}
+	page := Page{Parent: Node{Ino: dir.Ino}}
 	for _, s := range snapshots {
 		if s.Name > after {
-			page.Entries = append(page.Entries, Entry{Name: s.Name, Node: Node{Snapshot: s.Sequence, Ino: dir.Node.Ino}, Type: syscall.S_IFDIR})
+			page.Entries = append(page.Entries, Entry{Name: s.Name, Node: Node{Snapshot: s.Sequence, Ino: dir.Ino}, Type: syscall.S_IFDIR})
 		}
 	}
 	slices.SortFunc(page.Entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })

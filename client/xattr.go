@@ -15,17 +15,17 @@ const (
 	xattrReplace = 2
 )
 
-func (c *Client) xattrs(ctx context.Context, ref Ref, fresh Freshness) (xattrs []*pb.Xattr, err error) {
-	if ref.Node.SnapDir {
+func (c *Client) xattrs(ctx context.Context, node Node, fresh Freshness) (xattrs []*pb.Xattr, err error) {
+	if node.SnapDir {
 		return nil, nil
 	}
-	err = c.inspect(ctx, ref, fresh, func(n *inode) { xattrs = n.record.Xattrs })
+	err = c.inspect(ctx, node, fresh, func(n *inode) { xattrs = n.record.Xattrs })
 	return xattrs, err
 }
 
 // GetXattr returns the value of an extended attribute, or ENODATA.
-func (c *Client) GetXattr(ctx context.Context, ref Ref, name string, fresh Freshness) ([]byte, error) {
-	xattrs, err := c.xattrs(ctx, ref, fresh)
+func (c *Client) GetXattr(ctx context.Context, node Node, name string, fresh Freshness) ([]byte, error) {
+	xattrs, err := c.xattrs(ctx, node, fresh)
 	if err != nil {
 		return nil, err
 	}
@@ -38,8 +38,8 @@ func (c *Client) GetXattr(ctx context.Context, ref Ref, name string, fresh Fresh
 }
 
 // ListXattrs returns the names of a node's extended attributes.
-func (c *Client) ListXattrs(ctx context.Context, ref Ref, fresh Freshness) ([]string, error) {
-	xattrs, err := c.xattrs(ctx, ref, fresh)
+func (c *Client) ListXattrs(ctx context.Context, node Node, fresh Freshness) ([]string, error) {
+	xattrs, err := c.xattrs(ctx, node, fresh)
 	var names []string
 	for _, xattr := range xattrs {
 		names = append(names, string(xattr.Name))

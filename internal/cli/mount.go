@@ -61,7 +61,6 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags.Var((*byteCount)(&connect.CacheBytes), "cache", "memory for cached file data and inodes, besides the kernel's (default 128M)")
 	flags.Var((*byteCount)(&connect.DirtyBytes), "dirty", "memory for writes that are not yet committed (default 64M)")
 	flags.StringSliceVarP(&config.Options, "options", "o", nil, "mount `OPTIONS`, such as suid and dev, which are off by default")
-	flags.BoolVar(&config.StrictPaths, "strict-paths", false, "cache no names, so that stat and cd never lag; much slower")
 	flags.DurationVar(&m.patience, "connect-timeout", time.Minute, "give up if the cluster has not answered after this long")
 	flags.BoolVar(&m.keepTrying, "keep-trying", false, "mount after that time all the same, and let calls wait for the cluster")
 	flags.StringVar(&config.Source, "source", "realmfs", "the `NAME` that df and the table of mounts show")

@@ -45,7 +45,7 @@ func (c *console) linked(handle func(context.Context, *link, *http.Request) (any
 type subject struct {
 	*link
 	client.Snapshot
-	dir     client.Ref
+	dir     client.Node
 	request *http.Request
 }
 
@@ -58,7 +58,7 @@ func (c *console) onSnapshot(handle func(context.Context, subject) (any, error))
 		if badDir != nil || badSequence != nil {
 			return nil, problem{http.StatusBadRequest, "The call needs the numbers dir and sequence."}
 		}
-		dir := client.Ref{Node: client.Node{Ino: ino}}
+		dir := client.Node{Ino: ino}
 		all, err := l.Snapshots(ctx, dir)
 		i := slices.IndexFunc(all, func(s client.Snapshot) bool { return s.Sequence == sequence && s.Dir == ino })
 		if i < 0 {
@@ -144,7 +144,7 @@ func survey(ctx context.Context, s subject) (any, error) {
 		if names > maxSurveyed {
 			return nil, false, frames.ErrEnough
 		}
-		listed, err := s.List(ctx, client.Ref{Node: dirs[dir]}, after, 0, true)
+		listed, err := s.List(ctx, dirs[dir], after, 0, true)
 		for _, e := range listed.Entries {
 			if e.Attr == nil {
 				return nil, false, syscall.ESTALE
@@ -178,7 +178,7 @@ func diff(ctx context.Context, s subject) (any, error) {
 	if err != nil {
 		return nil, problem{http.StatusBadRequest, "The argument to must be a sequence."}
 	}
-	changes, err := s.Diff(ctx, client.Place{Dir: s.dir.Node}, s.Sequence, to, client.DiffOptions{})
+	changes, err := s.Diff(ctx, client.Place{Dir: s.dir}, s.Sequence, to, client.DiffOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -218,5 +218,5 @@ func (c *console) release(ctx context.Context, s subject) (any, error) {
 }
 
 func (c *console) rollback(ctx context.Context, s subject) (any, error) {
-	return changed(s.Rollback(ctx, client.Place{Dir: s.dir.Node}, s.Snapshot, client.RestoreOptions{UID: c.UID}))
+	return changed(s.Rollback(ctx, client.Place{Dir: s.dir}, s.Snapshot, client.RestoreOptions{UID: c.UID}))
 }

@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	version    = 2
+	version    = 3
 	bufferSize = 16000 // An ioctl's number has 14 bits for it.
 	pageSize   = 24    // So many snapshots fit, with the longest names.
 
@@ -66,6 +66,7 @@ const (
 // travel as bytes, since JSON would mend those that are not UTF-8.
 type message struct {
 	Operation operation
+	Groups    uint64 // The token under which the caller has proved its groups.
 	Name      []byte // Of a snapshot, or in the directory.
 	More      bool   // The reply is a page, and not the last.
 
@@ -104,6 +105,8 @@ func (s snapshot) unpack() client.Snapshot {
 
 // Directory is the mount's side: an open directory, as its caller may use it.
 type Directory interface {
+	// UseGroups gives the caller the groups that were proved under a token.
+	UseGroups(token uint64)
 	CreateSnapshot(name string, options client.SnapshotOptions) (client.Snapshot, error)
 	Snapshots() ([]client.Snapshot, error)
 	Counters() client.Counters
@@ -117,6 +120,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	if decode(request, &in) != nil || in.Flush < 0 || len(in.Numbers) > maxSequences {
 		return syscall.EINVAL
 	}
+	dir.UseGroups(in.Groups)
 	switch name := string(in.Name); in.Operation {
 	case opCreate:
 		out.Snapshot.Snapshot, err = dir.CreateSnapshot(name, client.SnapshotOptions{Flush: in.Flush})
@@ -224,6 +228,7 @@ func exchange(dir string, in message, out *message) error {
 	} else if fs.Type != unix.FUSE_SUPER_MAGIC {
 		return ErrNotMounted
 	}
+	in.Groups = proveGroups(file)
 	buffer := make([]byte, bufferSize)
 	if err := encode(buffer, in); err != nil {
 		return err

@@ -2,8 +2,6 @@ package mount
 
 import (
 	"math"
-	"slices"
-	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -65,32 +63,40 @@ func joinTime(t time.Time) *int64 {
 	return new(t.UnixNano())
 }
 
-// tell fills in an answer's attributes, and returns how long the kernel may keep them.
-func (t *table) tell(n *node, attr client.Attr, now time.Time, out *fuse.Attr) time.Duration {
+// tickSlack covers the kernel's rounding timeouts up to its clock tick.
+const tickSlack = 25 * time.Millisecond
+
+// tellLocked fills in an answer's attributes, and returns how long the kernel may keep them.
+func (t *table) tellLocked(n *node, attr client.Attr, out *fuse.Attr) time.Duration {
 	*out = kernelAttr(attr)
-	if n.attr != *out && n.attr.Mode != 0 {
-		n.unsureUntil = now.Add(client.MaxAge)
-	}
 	n.attr = *out
-	if !n.pages.vet(attr, out) {
+	switch {
+	case !n.pages.vet(attr, out):
 		return 0
+	case n.id.Snapshot != 0:
+		return forever
+	case !n.id.IsDir() && t.hasTwinLocked(n):
+		return 0 // The kernel does not know that a write to the twin changes this node too.
 	}
-	return max(tickSlack, attr.Expires.Sub(now)) - tickSlack
+	return max(tickSlack, time.Until(attr.Expires)) - tickSlack
 }
 
 func (t *table) answer(n *node, attr client.Attr, out *fuse.AttrOut) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := time.Now()
-	lifetime := t.tell(n, attr, now, &out.Attr)
-	// The kernel refuses by itself to link a file that has no links, although the
-	// cached name that led there may be another file's by now. An fstat may lag only
-	// for as long as the kernel follows that name.
-	named := func(e *edge) bool { return now.Before(e.expires) || n.opens == 0 && t.isSuspect(e) }
-	if out.Nlink == 0 && slices.ContainsFunc(n.edges, named) {
-		out.Nlink, lifetime = 1, 0
+	out.SetTimeout(t.tellLocked(n, attr, &out.Attr))
+}
+
+// refreshAttr makes sure that the kernel goes on with no attributes older than these. Putting
+// them in an answer is not enough, because the kernel drops the second of two answers that cross.
+func (f *fileSystem) refreshAttr(n *node, attr client.Attr) {
+	n.floorMu.Lock()
+	defer n.floorMu.Unlock()
+	latest := kernelAttr(attr)
+	if n.floor != latest {
+		f.forgetAttr(n)
+		n.floor = latest
 	}
-	out.SetTimeout(lifetime)
 }
 
 func (t *table) lastAttr(n *node) fuse.Attr {
@@ -99,22 +105,12 @@ func (t *table) lastAttr(n *node) fuse.Attr {
 	return n.attr
 }
 
-func (t *table) isOpen(n *node) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return n.opens > 0
-}
-
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	if r.node.id == client.Root {
-		r.enterRoot()
-	}
-	attr, err := f.client.Stat(r.ctx, client.Ref{Node: r.node.id}, client.Recent)
+	attr, err := f.client.Stat(r.ctx, r.node.id, client.Recent)
 	if isGone(err) {
-		// This may be fstat, which is not retried, of a removed directory. If it
-		// is part of an open, that is turned back at its next step.
+		// This may be fstat of a removed directory, which must succeed.
 		out.Attr = f.table.lastAttr(r.node)
 		out.Nlink = 0
 		return fuse.OK
@@ -122,11 +118,15 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	if err != nil {
 		return r.status(err)
 	}
-	if !attr.IsDir() && f.table.isOpen(r.node) {
+	// The kernel names a handle when it asks before a read. Dropping pages also makes it
+	// discard this answer, so that must not happen before an open, or if the size is news.
+	// A new size makes the kernel drop the pages by itself.
+	beforeRead := in.Flags()&fuse.FUSE_GETATTR_FH != 0
+	if beforeRead && !attr.IsDir() && attr.Size == f.table.lastAttr(r.node).Size {
 		f.refreshPages(r.node, attr)
 	}
 	f.table.answer(r.node, attr, out)
-	if in.Flags()&fuse.FUSE_GETATTR_FH == 0 { // The kernel names a handle when it asks for its own use.
+	if !beforeRead {
 		r.revealMtime(attr, out)
 	}
 	return fuse.OK
@@ -138,50 +138,28 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	attr, err := r.setAttr(in)
 	if err == nil {
 		f.table.answer(r.node, attr, out)
-	} else if _, byHandle := in.GetFh(); !byHandle {
-		err = orMissing(err)
 	}
-	return r.finish(err)
+	return r.status(err)
 }
 
 func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
 	change := attrChange(in)
 	handle, byHandle := in.GetFh()
-	if change.Size != nil && !byHandle { // Only truncate(2) is surely by path.
-		err = r.verify(r.node)
-	} else {
-		err = r.verifyIfByPath()
-	}
-	if err != nil {
-		return attr, err
-	}
 	// Before a fallocate or a cached write, the kernel asks for this by asking for nothing.
 	onlyDrop := in.Valid&^fuse.FATTR_FH == 0
 	if onlyDrop || in.Valid&fuse.FATTR_KILL_SUIDGID != 0 {
 		r.dropPrivileges()
 	}
 	if file := r.files.get(handle); byHandle && file != nil && change.Size != nil {
-		r.table.wrote(r.node, 0)
 		if err := file.Truncate(r.ctx, *change.Size); err != nil {
 			return attr, err
 		}
 		change.Size = nil
 	}
 	if change == (client.AttrChange{}) && !onlyDrop && !r.node.id.ReadOnly() {
-		return r.client.Stat(r.ctx, client.Ref{Node: r.node.id}, client.Recent)
+		return r.client.Stat(r.ctx, r.node.id, client.Recent)
 	}
 	return r.client.SetAttr(r.ctx, r.node.id, change)
-}
-
-// verifyIfByPath checks the way to the node unless the caller may have a
-// descriptor: fchmod looks just like chmod, and is not retried. The kernel opens
-// special files without saying so.
-func (r *request) verifyIfByPath() error {
-	kind := r.table.lastAttr(r.node).Mode & syscall.S_IFMT
-	if r.table.isOpen(r.node) || kind != syscall.S_IFREG && kind != syscall.S_IFDIR {
-		return nil
-	}
-	return r.verify(r.node)
 }
 
 func attrChange(in *fuse.SetAttrIn) (change client.AttrChange) {

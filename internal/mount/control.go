@@ -10,7 +10,7 @@ import (
 )
 
 // Ioctl answers package control. The kernel has checked that the caller may read
-// the directory, and OpenDir that it came the right way.
+// the directory.
 func (f *fileSystem) Ioctl(interrupt <-chan struct{}, in *fuse.IoctlIn, message []byte, _ *fuse.IoctlOut, answer []byte) fuse.Status {
 	if in.Flags&fuse.IOCTL_DIR == 0 {
 		return fuse.Status(syscall.ENOTTY)
@@ -20,7 +20,7 @@ func (f *fileSystem) Ioctl(interrupt <-chan struct{}, in *fuse.IoctlIn, message 
 	}
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	return r.status(orMissing(f.desk.Serve(message, answer, controlled{&r})))
+	return r.status(f.desk.Serve(message, answer, controlled{&r}))
 }
 
 // controlled implements control.Directory, and checks the permissions.
@@ -31,14 +31,14 @@ func (r controlled) CreateSnapshot(name string, options client.SnapshotOptions) 
 		return client.Snapshot{}, err
 	}
 	options.UID = r.caller.Uid
-	return r.client.CreateSnapshot(r.ctx, client.Ref{Node: r.node.id}, name, options)
+	return r.client.CreateSnapshot(r.ctx, r.node.id, name, options)
 }
 
 func (r controlled) Snapshots() ([]client.Snapshot, error) {
 	if r.node.id.ReadOnly() {
 		return nil, syscall.EROFS
 	}
-	return r.client.Snapshots(r.ctx, client.Ref{Node: r.node.id})
+	return r.client.Snapshots(r.ctx, r.node.id)
 }
 
 func (r controlled) Counters() client.Counters {

@@ -51,7 +51,6 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 	if err != nil {
 		return 0, r.status(err)
 	}
-	f.table.wrote(r.node, in.Offset+uint64(len(data)))
 	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		r.doubtPrivileges()
 	}

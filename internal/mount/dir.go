@@ -3,20 +3,14 @@ package mount
 import (
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
 )
 
-const (
-	// dots counts "." and "..", with which every listing starts.
-	dots = 2
-	// maxOffered is how many entries come with attributes. Programs read the names
-	// first, and by the time that they stat later ones, those would have expired.
-	maxOffered = 20_000
-)
+// dots counts "." and "..", with which every listing starts.
+const dots = 2
 
 // listing is an open directory. It keeps every name that it has fetched, so that
 // an offset, which counts the entries before it, always means the same place.
@@ -25,12 +19,7 @@ type listing struct {
 	names   []byte
 	entries []listed
 	more    bool
-	read    bool // Reading offset 0 again is rewinddir, which must see the latest.
-
-	// The last page has attributes, for readdirplus. They are of no use once this
-	// mount has changed the directory.
-	page    []client.Entry
-	changes uint64
+	page    []client.Entry // The last of the entries. In a snapshot they have attributes.
 }
 
 type listed struct {
@@ -54,41 +43,33 @@ func (l *listing) entry(index int) fuse.DirEntry {
 }
 
 // fetch adds the next page.
-func (l *listing) fetch(r *request, dir client.Ref, attrs bool) error {
+func (l *listing) fetch(r *request, attrs bool) error {
 	after := ""
 	if len(l.entries) > dots {
 		after = l.entry(len(l.entries) - 1).Name
 	}
-	changes := r.table.changes(r.node)
-	attrs = attrs && len(l.entries) < maxOffered && !dir.Node.SnapDir // There, each costs a call.
-	page, err := r.client.List(r.ctx, dir, after, 0, attrs)
+	page, err := r.client.List(r.ctx, r.node.id, after, 0, attrs)
 	if err != nil {
 		return err
 	}
 	if len(l.entries) == 0 {
-		l.add(".", dir.Node, syscall.S_IFDIR)
+		l.add(".", r.node.id, syscall.S_IFDIR)
 		l.add("..", page.Parent, syscall.S_IFDIR)
 		r.refreshAttr(r.node, page.Dir)
 	}
 	for _, e := range page.Entries {
 		l.add(e.Name, e.Node, e.Type)
 	}
-	l.page, l.changes, l.more = page.Entries, changes, page.More
+	l.page, l.more = page.Entries, page.More
 	return nil
 }
 
-// OpenDir fetches the first page, which checks the path in the same round trip.
-func (f *fileSystem) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	r := f.begin(interrupt, &in.InHeader)
-	defer r.end()
-	r.arrive(place{})
-	l := &listing{}
-	err := r.checked(func() error { return l.fetch(&r, r.ref(r.node), true) }, r.node)
-	if err == nil {
-		f.table.countOpens(r.node, 1)
-		out.Fh = f.dirs.add(l)
-	}
-	return r.finish(err)
+// OpenDir fetches nothing. Many programs open a directory only to work in it, and a listing
+// must show the directory as it is when it is read.
+func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	f.table.countOpens(f.table.node(in.NodeId), 1)
+	out.Fh = f.dirs.add(&listing{more: true})
+	return fuse.OK
 }
 
 func (f *fileSystem) ReadDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
@@ -105,19 +86,18 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 	l := f.dirs.get(in.Fh)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if in.Offset == 0 && (l.read || l.changes != f.table.changes(r.node)) {
+	if in.Offset == 0 { // This is the first read, or follows rewinddir.
 		l.names, l.entries, l.more = nil, nil, true
 	}
-	l.read = true
+	// The kernel would have to look up a live name again before using it, so only the
+	// entries of a snapshot are worth offering.
+	offering := plus && r.node.id.Snapshot != 0
 	for l.more && in.Offset >= uint64(len(l.entries)) {
-		if err := l.fetch(&r, client.Ref{Node: r.node.id}, plus); err != nil {
-			return r.status(orMissing(err)) // The C library takes ENOENT for the end.
+		if err := l.fetch(&r, offering); err != nil {
+			return r.status(err) // The C library takes ENOENT for the end.
 		}
 	}
-	pageStart := len(l.entries)
-	if l.changes == f.table.changes(r.node) {
-		pageStart -= len(l.page)
-	}
+	pageStart := len(l.entries) - len(l.page)
 	for index := int(min(in.Offset, uint64(len(l.entries)))); index < len(l.entries); index++ {
 		if !plus {
 			if !out.AddDirEntry(l.entry(index)) {
@@ -129,30 +109,12 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 		if answer == nil {
 			break
 		}
-		if index >= pageStart {
-			r.offer(l.page[index-pageStart], answer)
+		if offering && index >= pageStart && l.page[index-pageStart].Attr != nil {
+			entry := l.page[index-pageStart]
+			f.table.enter(place{r.node, entry.Name}, *entry.Attr, linkState{}, answer)
 		}
 	}
 	return fuse.OK
-}
-
-// offer spares the kernel a lookup.
-func (r *request) offer(entry client.Entry, out *fuse.EntryOut) {
-	if entry.Attr != nil && time.Now().Before(entry.Attr.Expires) && r.table.agrees(r.node, entry.Name, *entry.Attr) {
-		r.table.enter(walker{}, r.node, entry.Name, *entry.Attr, out)
-	}
-}
-
-// agrees reports whether a listed entry contradicts nothing that the kernel has
-// been told. If it does, the page may be the older of the two.
-func (t *table) agrees(dir *node, name string, attr client.Attr) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	n := t.byKey[dir.keyOf(attr.Node)]
-	if held := dir.dentries[name]; held != nil && held.child != n {
-		return false
-	}
-	return n == nil || n.attr == kernelAttr(attr) && !time.Now().Before(n.unsureUntil)
 }
 
 func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {

@@ -10,7 +10,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 )
 
-func (r controlled) here() client.Ref { return client.Ref{Node: r.node.id} }
+func (r controlled) here() client.Node { return r.node.id }
 
 func (r controlled) isRootOr(uid uint32) bool { return r.caller.Uid == 0 || r.caller.Uid == uid }
 

@@ -1,8 +1,8 @@
 package mount
 
 import (
+	"context"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -33,16 +33,17 @@ func (l *lobby) isOpen() bool {
 
 // after answers once there is a client. As in any outage, only death ends the wait.
 func (l *lobby) after(interrupt <-chan struct{}, in *fuse.InHeader, answer func() fuse.Status) fuse.Status {
-	for !l.isOpen() {
+	if !l.isOpen() {
+		waiting, cancel := context.WithCancel(l.ctx)
+		defer cancel()
+		go func() {
+			awaitDeath(waiting, in.Pid, interrupt, false)
+			cancel()
+		}()
 		select {
 		case <-l.open:
-		case <-l.ctx.Done():
-			return fuse.Status(syscall.ESHUTDOWN)
-		case <-interrupt:
-			if thread(in.Pid).IsDying() {
-				return fuse.EINTR
-			}
-			time.Sleep(killPoll)
+		case <-waiting.Done():
+			return fuse.EINTR
 		}
 	}
 	return answer()

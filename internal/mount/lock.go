@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"context"
 	"math"
 	"syscall"
 	"time"
@@ -49,11 +48,11 @@ func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.L
 func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	err := r.lock(r.ctx, in, false)
+	err := r.lock(in, nil)
 	if in.LkFlags&fuse.LK_FLOCK != 0 {
 		for pause := releaseLag / 16; pause < releaseLag && client.Errno(err) == syscall.EAGAIN; pause *= 2 {
 			time.Sleep(pause)
-			err = r.lock(r.ctx, in, false)
+			err = r.lock(in, nil)
 		}
 	}
 	return r.status(err)
@@ -64,31 +63,22 @@ func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status
 func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	// A lock that is free is taken whatever signals come.
-	if err := r.lock(r.ctx, in, false); client.Errno(err) != syscall.EAGAIN {
-		return r.status(err)
-	}
-	// This wait holds up no walk.
-	f.table.walks.end(r.round)
-	defer func() { r.round = f.table.walks.begin() }()
-	waiting, stop := context.WithCancel(r.ctx)
-	defer stop()
-	go func() {
-		select {
-		case <-interrupt:
-			stop()
-		case <-waiting.Done():
-		}
-	}()
-	return r.status(r.lock(waiting, in, true))
+	return r.status(r.lock(in, interrupt))
 }
 
-func (r *request) lock(waiting context.Context, in *fuse.LkIn, wait bool) error {
+// lock waits for a conflicting lock if it is given a channel, until that is closed.
+func (r *request) lock(in *fuse.LkIn, signalled <-chan struct{}) error {
 	if r.node.id.ReadOnly() {
 		return nil // There is no writer to keep out.
 	}
 	file, lock := r.files.get(in.Fh), lockOf(in)
-	if err := file.SetLock(waiting, lock, wait); err != nil || lock.Kind == client.Unlocked {
+	var err error
+	if signalled != nil {
+		err = file.AwaitLock(r.ctx, lock, signalled)
+	} else {
+		err = file.SetLock(r.ctx, lock)
+	}
+	if r.noteInterrupt(file, err) != nil || lock.Kind == client.Unlocked {
 		return err
 	}
 	// Whoever takes a lock must see what the last holder wrote.
@@ -104,5 +94,5 @@ func (r *request) unlockAll(file *client.File, owner uint64) error {
 	if r.node.id.ReadOnly() {
 		return nil
 	}
-	return file.SetLock(r.ctx, client.Lock{Kind: client.Unlocked, End: math.MaxInt64, Owner: owner}, false)
+	return file.SetLock(r.ctx, client.Lock{Kind: client.Unlocked, End: math.MaxInt64, Owner: owner})
 }

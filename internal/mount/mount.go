@@ -3,9 +3,9 @@
 // and turns requests into calls of the client and errors into errnos. Nothing
 // here survives a crash, and the kernel checks the permissions.
 //
-// The kernel may keep names and attributes for under a second, counted from
-// when the shard gave them, and never that a name is missing. Whatever opens or
-// changes something by path has the names on that path checked (check.go).
+// The kernel keeps no name of the live tree, so every call by path sees the latest state
+// (lookup.go). It may keep attributes for under a second, counted from when the shard gave
+// them. What lies in a snapshot never changes, and the kernel may keep all of that.
 package mount
 
 import (
@@ -17,15 +17,12 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/control"
 	"github.com/realmfs/realmfs/internal/mount/device"
-	"github.com/realmfs/realmfs/internal/mount/procfs"
 )
 
 // Config says what to mount, and where.
@@ -37,9 +34,6 @@ type Config struct {
 	// Options are further mount options, such as "suid". Without any, the mount
 	// is nosuid and nodev. Root's mounts are always open to other users.
 	Options []string
-	// StrictPaths keeps the kernel from caching names, so that even stat, chdir
-	// and O_PATH see the latest. Each step of each path then asks a shard.
-	StrictPaths bool
 	// TableBytes is the memory for inodes that the kernel knows and does not use.
 	TableBytes int64
 	Trace      bool // Log every request of the kernel.
@@ -57,12 +51,11 @@ type fileSystem struct {
 	log    *slog.Logger
 	table  *table
 	desk   control.Desk
+	proofs proofs
 	files  handles[client.File]
 	dirs   handles[listing]
 
-	dir          string                    // The mount point.
-	sawExclusive atomic.Bool               // Some caller has used O_EXCL, so it pays to look for the next.
-	saved        atomic.Pointer[time.Time] // When a new file was last closed.
+	interrupted sync.Map // Has a key for each *client.File whose latest fsync or lock gave up.
 }
 
 // Run mounts the file system and serves it, until ctx ends or somebody unmounts
@@ -80,12 +73,8 @@ func Run(ctx context.Context, config Config) error {
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		ctx:           serving,
-		dir:           dir,
 		log:           config.Log,
-		table:         newTable(!config.StrictPaths, procfs.IsOpen()),
-	}
-	if !f.table.cacheDirs {
-		config.Log.Warn("procfs does not show this user the stacks of callers, so each directory on a path costs a round trip")
+		table:         newTable(),
 	}
 	entrance := &lobby{f, make(chan struct{})}
 	if len(config.Client) > 0 {
@@ -125,7 +114,7 @@ func options(config Config) fuse.MountOptions {
 		// With KILLPRIV_V2, the kernel does not ask for security.capability
 		// before each write.
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
-			fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_IOCTL_DIR,
+			fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_IOCTL_DIR | fuse.CAP_NO_EXPORT_SUPPORT,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 		Debug:                config.Trace,
 		Logger:               slog.NewLogLogger(config.Log.Handler(), slog.LevelInfo),

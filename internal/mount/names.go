@@ -1,80 +1,12 @@
 package mount
 
 import (
-	"errors"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/mount/procfs"
 )
-
-// Lookup asks the shard. The kernel is the cache, and asks only when its time is up
-// or it needs the truth. ahead.go, exclusive.go and replace.go have the exceptions.
-func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	r := f.begin(interrupt, in)
-	defer r.end()
-	r.step(place{r.node, name})
-	if r.precedesCreate(name) {
-		return fuse.ENOENT
-	}
-	if r.precedesRename(name) {
-		if status, ok := f.table.repeat(r.node, name, out); ok {
-			return status
-		}
-	}
-	held := f.table.dentry(r.node, name)
-	if attr, ok := r.passThrough(held); ok {
-		r.unasked = true
-		f.table.enter(r.walker, r.node, name, attr, out)
-		return fuse.OK
-	}
-	var attr client.Attr
-	err := r.checked(func() (err error) {
-		attr, err = f.client.Lookup(r.ctx, r.place(r.node, name), client.Latest)
-		return err
-	}, r.node)
-
-	if _, wrong := errors.AsType[*wrongWay](err); wrong {
-		// Calls that make a name pass on ESTALE from their last lookup. They do retry
-		// after ESTALE for the change itself, so let them get that far.
-		switch call, purpose := r.thread.Call(), r.thread.Purpose(); {
-		case call.Makes() && !purpose.Walking:
-			f.table.endRetry(r.thread)
-			r.retry, err = nil, syscall.ENOENT
-		case purpose.Rechecking:
-			if held != nil {
-				f.table.evicted(held)
-			}
-			return fuse.Status(syscall.ESTALE)
-		}
-	}
-	if err == nil && f.table.hasOtherName(r.node, name, attr.Node) && needsApart(r.thread.Call(), attr) {
-		f.table.enterApart(r.walker, r.node, name, attr, out)
-	} else if err == nil {
-		f.table.enter(r.walker, r.node, name, attr, out)
-	} else if isGone(err) {
-		f.table.missing(r.walker, r.node, name)
-	}
-	return r.status(err)
-}
-
-// needsApart reports whether the call would go wrong if the kernel took this node for
-// the one that it knows by another name, which may be stale.
-func needsApart(call procfs.Call, attr client.Attr) bool {
-	switch call.Kind {
-	case procfs.Renaming: // From one inode to the same, it reports success and asks nobody.
-		return true
-	case procfs.Linking: // What the second path has led to must not vouch for the first.
-		return attr.IsDir()
-	case procfs.Unlinking: // It would count no links, and refuse by itself to link the other name.
-		return attr.Links <= 1
-	}
-	return !call.IsKnown()
-}
-
-func (f *fileSystem) Forget(number, lookups uint64) { f.table.forget(number, lookups) }
 
 func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
 	return f.make(interrupt, &in.InHeader, name, client.Spec{Mode: in.Mode | syscall.S_IFDIR}, out)
@@ -91,33 +23,25 @@ func (f *fileSystem) Symlink(interrupt <-chan struct{}, in *fuse.InHeader, targe
 func (f *fileSystem) make(interrupt <-chan struct{}, in *fuse.InHeader, name string, spec client.Spec, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	r.arrive(place{r.node, name})
+	at := place{r.node, name}
 	spec.UID, spec.GID = in.Uid, in.Gid
-	return r.finish(r.checked(func() error {
-		attr, err := f.client.Make(r.ctx, r.place(r.node, name), spec)
-		if err == nil {
-			f.table.enter(r.walker, r.node, name, attr, out)
-		}
-		return err
-	}, r.node))
+	attr, err := f.client.Make(r.ctx, at.byID(), spec)
+	if err == nil {
+		f.table.enter(at, attr, linkState{}, out)
+	}
+	return r.status(err)
 }
 
 func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	r.arrive(place{r.node, name})
-	source := f.table.node(in.Oldnodeid)
-	// Both ways are examined together, since the caller can be turned back only once.
-	return r.finish(r.againIfGone(r.checked(func() error {
-		if err := r.checkNames(source); err != nil {
-			return err
-		}
-		attr, err := f.client.Link(r.ctx, source.id, r.place(r.node, name))
-		if err == nil {
-			f.table.enter(r.walker, r.node, name, attr, out)
-		}
-		return err
-	}, source, r.node)))
+	at := place{r.node, name}
+	r.node = f.table.node(in.Oldnodeid) // ESTALE is about the file.
+	attr, err := f.client.Link(r.ctx, r.node.id, at.byID())
+	if err == nil {
+		f.table.enter(at, attr, linkState{}, out)
+	}
+	return r.status(err)
 }
 
 func (f *fileSystem) Unlink(interrupt <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
@@ -131,53 +55,38 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, in *fuse.InHeader, name st
 func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name string, dir bool) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	r.arrive(place{})
-	change := f.table.change(place{r.node, name})
-	err := r.checked(func() error { return f.client.Remove(r.ctx, r.place(r.node, name), dir) }, r.node)
-	change.finish(err == nil, 0)
-	f.outdateTwins(change)
-	return r.finish(err)
+	at := place{r.node, name}
+	victim := f.table.dentry(at)
+	err := f.client.Remove(r.ctx, at.byID(), dir)
+	if err == nil {
+		f.table.move(victim, place{})
+	}
+	return r.status(err)
 }
 
-func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
+func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	flags, moved := client.RenameFlags(in.Flags), 1
-	if flags&^(client.NoReplace|client.Exchange) != 0 {
-		return r.finish(syscall.EINVAL)
-	} else if flags&client.Exchange != 0 {
-		moved = 2
+	flags := client.RenameFlags(in.Flags)
+	from, to := place{r.node, oldName}, place{f.table.node(in.Newdir), newName}
+	source, target := f.table.dentry(from), f.table.dentry(to)
+	if flags == 0 && from.byID() == to.byID() && f.table.spare(target) {
+		return fuse.Status(syscall.ESTALE)
 	}
-	toDir := f.table.node(in.Newdir)
-	r.arrive(place{toDir, to})
-	change := f.table.change(place{r.node, from}, place{toDir, to})
-	err := r.checked(func() error {
-		return f.client.Rename(r.ctx, r.place(r.node, from), r.place(toDir, to), flags)
-	}, r.node, toDir)
-	change.finish(err == nil, moved)
-	f.outdateTwins(change)
-	return r.finish(err)
-}
-
-// outdateTwins is for a change to inodes that the kernel knows twice (enterApart). It
-// counts the links, and renews the ctime, only of the one that the change named.
-func (f *fileSystem) outdateTwins(c change) {
-	for _, n := range c.twins() {
-		f.forgetAttr(n)
+	if err := f.client.Rename(r.ctx, from.byID(), to.byID(), flags); err != nil {
+		return r.status(err)
 	}
+	if flags != client.Exchange {
+		from = place{}
+	}
+	f.table.move(target, from)
+	f.table.move(source, to)
+	return fuse.OK
 }
 
 func (f *fileSystem) Readlink(interrupt <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	target, err := f.client.Readlink(r.ctx, client.Ref{Node: r.node.id})
-	return []byte(target), r.status(orMissing(err))
-}
-
-// orMissing is for requests that the kernel might not retry after ESTALE.
-func orMissing(err error) error {
-	if isGone(err) {
-		return syscall.ENOENT
-	}
-	return err
+	target, err := f.client.Readlink(r.ctx, r.node.id)
+	return []byte(target), r.status(err)
 }

@@ -4,7 +4,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -83,7 +82,6 @@ func (f *fileSystem) admit(n *node, handle uint64, flags uint32, attr client.Att
 		// write back the stores that the truncation must discard.
 		f.refreshAttr(n, attr)
 		p.mirror.Renew(attr)
-		f.table.wrote(n, 0)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -212,21 +210,7 @@ func (f *fileSystem) refreshPages(n *node, attr client.Attr) {
 	p.dropping = false
 }
 
-func (f *fileSystem) refreshAttr(n *node, attr client.Attr) {
-	if f.table.hasOldAttr(n, attr) {
-		f.forgetAttr(n)
-	}
-}
-
 func (f *fileSystem) forgetAttr(n *node) { f.kernel.ForgetAttr(n.number) }
-
-func (t *table) hasOldAttr(n *node, attr client.Attr) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	now := time.Now()
-	t.tell(n, attr, now, new(fuse.Attr))
-	return now.Before(n.unsureUntil)
-}
 
 // pagesOf gives a file its record of pages, when it is first opened.
 func (t *table) pagesOf(n *node) *pages {
@@ -236,27 +220,4 @@ func (t *table) pagesOf(n *node) *pages {
 		n.pages = &pages{handles: map[uint64]access{}}
 	}
 	return n.pages
-}
-
-// wrote notes a write, after which the kernel takes the file to reach `end` at least.
-func (t *table) wrote(n *node, end uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	n.unsureUntil = time.Now().Add(client.MaxAge)
-	n.attr.Size = max(n.attr.Size, end)
-}
-
-// misjudged reports whether an open should be turned back for the sake of the
-// lookup that follows. The kernel may have checked old permissions. And though it
-// can be made to doubt a size, sendfile and copy_file_range use it even so.
-func (t *table) misjudged(n *node, attr client.Attr, reads bool) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return n.attr.Mode != attr.Mode || n.attr.Uid != attr.UID || n.attr.Gid != attr.GID || reads && n.attr.Size != attr.Size
-}
-
-func (t *table) countOpens(n *node, more int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	n.opens += more
 }

@@ -18,7 +18,7 @@ import (
 // under memory pressure.
 
 const (
-	// nodeBytes is what a heap profile shows for a node, with an edge and their places in the maps.
+	// nodeBytes is what a heap profile shows for a node, with a dentry and their places in the maps.
 	nodeBytes = 800
 	minNodes  = 1024
 	// pruneSample is how many nodes are compared at a time, with the table locked.
@@ -48,7 +48,7 @@ type pruner struct {
 
 func (f *fileSystem) prune(tableBytes int64) {
 	exists := func(ctx context.Context, id client.Node) bool {
-		_, err := f.client.Stat(ctx, client.Ref{Node: id}, client.Latest)
+		_, err := f.client.Stat(ctx, id, client.Latest)
 		return !isGone(err)
 	}
 	pruner{f.table, f.kernel, exists, max(int(tableBytes/nodeBytes), minNodes)}.run(f.ctx)
@@ -96,7 +96,7 @@ func (p pruner) shed(ctx context.Context, idle, stubborn []*node) {
 func (t *table) count() (held, made int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return len(t.byNumber), int(t.last)
+	return len(t.byNumber), int(t.made)
 }
 
 // pickIdle returns the least recently used of a random sample, and those among
@@ -106,7 +106,7 @@ func (t *table) pickIdle() (idle, stubborn []*node) {
 	defer t.mu.Unlock()
 	now, looked := time.Now(), 0
 	for _, n := range t.byNumber {
-		if n.opens == 0 && len(n.dentries) == 0 && len(n.edges) > 0 {
+		if n.opens == 0 && len(n.children) == 0 && len(n.names) > 0 {
 			idle = append(idle, n)
 		}
 		if looked++; looked == pruneSample {
@@ -135,9 +135,9 @@ func (n *node) worth() time.Time {
 func (t *table) placesOf(n *node) (places []place) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, e := range n.edges {
-		if e.isHeld() {
-			places = append(places, place{e.parent, e.name})
+	for _, d := range n.names {
+		if d.isLatest() {
+			places = append(places, d.place)
 		}
 	}
 	return places

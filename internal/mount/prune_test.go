@@ -31,7 +31,7 @@ func (k toyKernel) PruneNotify(numbers []uint64) fuse.Status {
 }
 
 func (k toyKernel) EntryNotify(parent uint64, name string) fuse.Status {
-	k.table.forget(k.table.dentry(k.table.node(parent), name).child.number, 1)
+	k.table.forget(k.table.dentry(place{k.table.node(parent), name}).child.number, 1)
 	return fuse.OK
 }
 
@@ -39,7 +39,7 @@ func (k toyKernel) EntryNotify(parent uint64, name string) fuse.Status {
 func (k toyKernel) lookUp(snapshot uint64, count int) (nodes []*node) {
 	for i := range count {
 		attr := client.Attr{Node: client.Node{Snapshot: snapshot, Ino: uint64(i+1)<<11 | 1}, Mode: syscall.S_IFREG}
-		nodes = append(nodes, k.table.enter(walker{}, k.table.node(fuse.FUSE_ROOT_ID), fmt.Sprint(snapshot, "-", i), attr, &fuse.EntryOut{}))
+		nodes = append(nodes, k.table.enter(place{k.table.node(fuse.FUSE_ROOT_ID), fmt.Sprint(snapshot, "-", i)}, attr, linkState{}, &fuse.EntryOut{}))
 	}
 	return nodes
 }
@@ -55,7 +55,7 @@ func (k toyKernel) wantKept(t *testing.T, nodes []*node) {
 
 // startPruner takes all snapshots for deleted, and counts the questions to the shards.
 func startPruner(t *testing.T, old bool) (toyKernel, *atomic.Int64) {
-	kernel, asked := toyKernel{newTable(true, true), old}, new(atomic.Int64)
+	kernel, asked := toyKernel{newTable(), old}, new(atomic.Int64)
 	exists := func(_ context.Context, id client.Node) bool {
 		asked.Add(1)
 		return id.Snapshot == 0

@@ -3,7 +3,6 @@ package mount
 import (
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -20,7 +19,7 @@ func (r controlled) dir(want uint32) (client.Attr, error) {
 	if r.node.id.ReadOnly() {
 		return client.Attr{}, syscall.EROFS
 	}
-	attr, err := r.client.Stat(r.ctx, client.Ref{Node: r.node.id}, client.Latest)
+	attr, err := r.client.Stat(r.ctx, r.node.id, client.Latest)
 	if err == nil && !mayAccess(r.caller, attr, want) {
 		err = syscall.EACCES
 	}
@@ -31,11 +30,11 @@ func (r controlled) FindSnapshot(name string) (client.Snapshot, error) {
 	if _, err := r.dir(fuse.X_OK); err != nil {
 		return client.Snapshot{}, err
 	}
-	return r.client.FindSnapshot(r.ctx, client.Ref{Node: r.node.id}, name)
+	return r.client.FindSnapshot(r.ctx, r.node.id, name)
 }
 
 func (r controlled) snapshot(sequence uint64) (client.Snapshot, error) {
-	holders, err := r.client.Snapshots(r.ctx, client.Ref{Node: r.node.id})
+	holders, err := r.client.Snapshots(r.ctx, r.node.id)
 	if i := slices.IndexFunc(holders, func(s client.Snapshot) bool { return s.Sequence == sequence }); i >= 0 {
 		return holders[i], nil
 	} else if err == nil {
@@ -74,7 +73,7 @@ func (r controlled) Rollback(name string, to uint64, progress func(uint64)) (cli
 	if err != nil {
 		return client.Snapshot{}, err
 	}
-	defer r.outdate(r.node)
+	defer r.forgetAttr(r.node)
 	return r.client.Rollback(r.ctx, r.at(name), snapshot, client.RestoreOptions{UID: r.caller.Uid, Progress: progress})
 }
 
@@ -87,7 +86,7 @@ func (r controlled) Offer(name string, from uint64) (source control.Source, err 
 	if source.Snapshot, err = r.snapshot(from); err != nil {
 		return source, err
 	}
-	then, err := r.client.Stat(r.ctx, client.Ref{Node: client.Node{Snapshot: from, Ino: r.node.id.Ino}}, client.Latest)
+	then, err := r.client.Stat(r.ctx, client.Node{Snapshot: from, Ino: r.node.id.Ino}, client.Latest)
 	if source.At = r.at(name); err == nil && !mayAccess(r.caller, then, fuse.X_OK) {
 		err = syscall.EACCES
 	}
@@ -100,43 +99,4 @@ func (r controlled) Clone(source control.Source, name string, progress func(uint
 	}
 	defer r.forgetAttr(r.node)
 	return r.client.Clone(r.ctx, source.At, source.Snapshot, r.at(name), client.RestoreOptions{UID: r.caller.Uid, Progress: progress})
-}
-
-// outdate makes the kernel ask again about all that it has cached below a directory,
-// so that a stat seldom lags behind this mount's own rollback. A directory that is
-// still there keeps its dentry, which may be somebody's working directory.
-func (r controlled) outdate(top *node) {
-	r.forgetAttr(top)
-	for _, e := range r.table.followedBelow(top) {
-		if e.child.id.IsDir() {
-			attr, err := r.client.Lookup(r.ctx, client.Place{Dir: e.parent.id, Name: e.name}, client.Latest)
-			if r.forgetAttr(e.child); err == nil && attr.Node == e.child.id {
-				continue
-			}
-		}
-		r.kernel.EntryNotify(e.parent.number, e.name)
-		r.table.evicted(e)
-	}
-}
-
-// followedBelow returns the live edges under a directory that the kernel follows
-// without asking.
-func (t *table) followedBelow(top *node) (edges []*edge) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	now, seen := time.Now(), map[*node]bool{top: true} // Stale edges can form a loop.
-	for dirs := []*node{top}; len(dirs) > 0; dirs = dirs[1:] {
-		for _, e := range dirs[0].dentries {
-			if e.child.id.ReadOnly() {
-				continue
-			}
-			if now.Before(e.expires) {
-				edges = append(edges, e)
-			}
-			if e.child.id.IsDir() && !seen[e.child] {
-				seen[e.child], dirs = true, append(dirs, e.child)
-			}
-		}
-	}
-	return edges
 }

@@ -2,83 +2,48 @@ package mount
 
 import (
 	"fmt"
-	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/control"
 )
 
-const (
-	// tickSlack covers the kernel's rounding timeouts up to its clock tick.
-	tickSlack = 25 * time.Millisecond
-	// hotTime is how long the kernel may not cache a name that another client changed.
-	hotTime = 2 * time.Second
-)
-
-// nodeKey makes a directory that turns up under another parent a new inode to the
-// kernel. Otherwise the kernel would move the one that it has, and fail the lookup
-// if it could not take the locks for that at once. This also keeps apart the ways
-// into one snapshot, DIR/.snap/NAME/sub and DIR/sub/.snap/_NAME_INODE.
-type nodeKey struct {
-	id     client.Node
-	parent *node // Of a directory. The table's lock guards it.
-}
+// forever is the kernel's timeout for what lies in a snapshot, which never changes.
+const forever = 365 * 24 * time.Hour
 
 // node is an inode that the kernel knows.
+//
+// One file or directory can be several nodes. A directory has one for each name under
+// which the kernel has found it. Otherwise the kernel would move the one that it has, and
+// fail the lookup if it could not take the locks for that at once. A file has a second
+// node only in the two cases that lookup.go explains.
 type node struct {
-	nodeKey
-	number uint64 // The kernel's name for it.
+	id     client.Node
+	number uint64         // The kernel's name for it. No number is used twice.
+	claim  *control.Claim // Set for a made-up file, whose id is that of its .snap (access.go).
 
-	// The table's lock guards the rest.
-	lookups  uint64           // The kernel's references.
-	opens    int              // Handles not yet released.
-	edges    []*edge          // The names by which the kernel may reach it, or lately could.
-	dentries map[string]*edge // Of a directory: the names in it that the kernel holds.
-	changes  uint64           // Of a directory: how often this mount has changed its entries.
-	hotUntil time.Time
-	attr     fuse.Attr // What the kernel was told last.
-	// Until then the kernel may believe earlier attributes, since it drops the
-	// second of two answers that cross.
-	unsureUntil time.Time
-	pages       *pages    // Set for good when a file is first opened.
-	used        time.Time // When it was last looked up, or picked (prune.go).
-	picked      bool
-}
+	// The table's lock guards these.
+	lookups uint64 // The kernel's references.
+	opens   int    // Handles not yet released.
+	// names are those under which the kernel has been given the node. One that has proved
+	// stale stays, because a rename that is under way may still hold it.
+	names      []*dentry
+	namesAdded uint64             // Counts the additions to names.
+	children   map[string]*dentry // Of a directory: the latest answer for each name in it.
+	spared     string             // Of a directory: the name for which spare expects a second try.
+	attr       fuse.Attr          // What the kernel was told last.
+	pages      *pages             // Set for good when a file is first opened.
+	used       time.Time          // When it was last looked up, or picked (prune.go).
+	picked     bool
 
-func (n *node) keyOf(child client.Node) nodeKey {
-	if child.IsDir() {
-		return nodeKey{child, n}
-	}
-	return nodeKey{id: child}
-}
-
-// edge is a name that the kernel was given for a node.
-type edge struct {
-	parent *node
-	name   string
-	child  *node
-
-	// The table's lock guards the rest.
-	cached, expires time.Time // From when until when the kernel follows it without asking.
-	// Threads that have since looked up the directory to which it leads.
-	cleared []thread
-}
-
-// isSuspect reports whether a request that comes now may have relied on the edge.
-func (t *table) isSuspect(e *edge) bool { return !t.walks.hasPassed(e.expires) }
-
-func (e *edge) isHeld() bool { return e.parent.dentries[e.name] == e }
-
-func (e *edge) expire(now time.Time) {
-	if e.expires.After(now) {
-		e.expires = now
-	}
+	// The kernel holds no attributes that are older than floor, and will accept none.
+	floorMu sync.Mutex
+	floor   fuse.Attr
 }
 
 type place struct {
@@ -86,30 +51,41 @@ type place struct {
 	name string
 }
 
-// table mirrors the kernel's inodes and dentries. It does no I/O.
-type table struct {
-	cacheNames, cacheDirs bool
-	walks                 horizon
-
-	mu       sync.Mutex
-	last     uint64
-	byNumber map[uint64]*node
-	byKey    map[nodeKey]*node
-	hot      map[place]time.Time // Until when.
-	retries  map[thread]*retry
-	swept    time.Time
+// dentry is a name under which the kernel has been given a node. The table's lock guards it.
+type dentry struct {
+	place
+	child *node
+	// checked is the state in which the child's other names were last found to be true.
+	checked linkState
 }
 
-func newTable(cacheNames, cacheDirs bool) *table {
-	root := &node{nodeKey: nodeKey{id: client.Root}, number: fuse.FUSE_ROOT_ID, lookups: 1}
+func (d *dentry) isLatest() bool { return d.dir.children[d.name] == d }
+
+func (d *dentry) detach() {
+	if d.isLatest() {
+		delete(d.dir.children, d.name)
+	}
+}
+
+// table mirrors the kernel's inodes and dentries. It does no I/O.
+type table struct {
+	mu       sync.Mutex
+	first    uint64 // The nodes other than the root are numbered after this.
+	made     uint64
+	byNumber map[uint64]*node
+	files    map[client.Node]*node   // The node that a lookup of each file gives.
+	open     map[client.Node][]*node // The nodes that have handles.
+}
+
+func newTable() *table {
+	root := &node{id: client.Root, number: fuse.FUSE_ROOT_ID, lookups: 1}
 	return &table{
-		cacheNames: cacheNames,
-		cacheDirs:  cacheDirs,
-		hot:        map[place]time.Time{},
-		retries:    map[thread]*retry{},
-		last:       root.number,
-		byNumber:   map[uint64]*node{root.number: root},
-		byKey:      map[nodeKey]*node{root.nodeKey: root},
+		// Before Linux 6.9 we cannot refuse name_to_handle_at, whose handles hold these
+		// numbers. A random start keeps an earlier mount's handles from matching.
+		first:    1<<62 + rand.Uint64N(1<<62),
+		byNumber: map[uint64]*node{root.number: root},
+		files:    map[client.Node]*node{},
+		open:     map[client.Node][]*node{},
 	}
 }
 
@@ -127,261 +103,168 @@ func (t *table) forget(number, lookups uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := t.byNumber[number]
-	if n.lookups -= lookups; n.lookups > 0 || number == fuse.FUSE_ROOT_ID {
+	n.lookups -= lookups
+	if n.lookups > 0 || number == fuse.FUSE_ROOT_ID {
 		return
 	}
 	delete(t.byNumber, number)
-	t.unlist(n)
-	for _, e := range n.edges {
-		if e.isHeld() {
-			delete(e.parent.dentries, e.name)
-		}
+	t.retireLocked(n)
+	for _, d := range n.names {
+		d.detach()
 	}
 }
 
-func (t *table) unlist(n *node) {
-	if t.byKey[n.nodeKey] == n {
-		delete(t.byKey, n.nodeKey)
-	}
-}
-
-// enter tells the kernel that a name in dir leads to attr's node. For a listing,
-// the walker is nobody.
-func (t *table) enter(w walker, dir *node, name string, attr client.Attr, out *fuse.EntryOut) *node {
+// retire makes the next lookup of a file give a new node.
+func (t *table) retire(n *node) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := time.Now()
-	child := t.reference(dir.keyOf(attr.Node))
-	w.retry.found(dir, child, dir.dentries[name])
-	if old := dir.dentries[name]; old != nil && old.child != child {
-		t.heat(old, now)
-		t.drop(old, now)
-	}
-	if attr.Node.IsDir() { // The kernel moves a directory's one dentry.
-		for _, other := range child.edges {
-			if other.parent != dir || other.name != name {
-				t.drop(other, now)
-			}
-		}
-	}
-	child.edges = slices.DeleteFunc(child.edges, func(e *edge) bool { return !e.isHeld() && !t.isSuspect(e) })
-	e := dir.dentries[name]
-	if e == nil {
-		e = t.hold(dir, name, child)
-	}
-	t.passed(w, e)
-	*out = fuse.EntryOut{NodeId: child.number}
-	lifetime := t.tell(child, attr, now, &out.Attr)
-	out.SetAttrTimeout(lifetime)
-	if lifetime > 0 && w.retry == nil && t.mayCache(e, now) {
-		out.SetEntryTimeout(lifetime)
-		e.cached, e.expires = now, now.Add(lifetime+tickSlack)
-		t.walks.await(e.expires)
-	} else if w.unasked && e.expires.Before(now) { // It is as suspect as a cached one.
-		e.cached, e.expires = now, now
-		t.walks.await(now)
-	}
-	return child
+	t.retireLocked(n)
 }
 
-// passed notes that a walker has asked for an edge, and so has followed no other to
-// that node. A file's other names stay in the kernel, for the thread's next call.
-func (t *table) passed(w walker, e *edge) {
-	if w.retry != nil {
-		w.retry.reached[e.child] = true
-		w.retry.excuse(e.child.edges)
-	}
-	if w.thread == 0 || !e.child.id.IsDir() {
-		return
-	}
-	for _, other := range e.child.edges {
-		if other != e && t.isSuspect(other) && !slices.Contains(other.cleared, w.thread) {
-			other.cleared = append(other.cleared, w.thread)
-		}
+func (t *table) retireLocked(n *node) {
+	if t.files[n.id] == n {
+		delete(t.files, n.id)
 	}
 }
 
-// enterApart is enter with an inode of its own, which the kernel may not cache.
-// needsApart says when.
-func (t *table) enterApart(w walker, dir *node, name string, attr client.Attr, out *fuse.EntryOut) {
+// enter fills in the answer that a name leads to attr's file or directory.
+func (t *table) enter(at place, attr client.Attr, checked linkState, out *fuse.EntryOut) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := time.Now()
-	t.last++
-	child := &node{nodeKey: dir.keyOf(attr.Node), number: t.last, lookups: 1}
-	w.retry.found(dir, child, dir.dentries[name])
-	if old := dir.dentries[name]; old != nil {
-		t.drop(old, now)
+	n := t.files[attr.Node]
+	known := at.dir.children[at.name]
+	if attr.IsDir() && known != nil && known.child.id == attr.Node {
+		n = known.child
 	}
-	t.byNumber[child.number] = child
-	t.passed(w, t.hold(dir, name, child))
-	*out = fuse.EntryOut{NodeId: child.number}
-	t.tell(child, attr, now, &out.Attr)
-}
-
-func (t *table) reference(key nodeKey) *node {
-	n := t.byKey[key]
 	if n == nil {
-		t.last++
-		n = &node{nodeKey: key, number: t.last}
-		t.byKey[key], t.byNumber[n.number] = n, n
+		n = t.newNodeLocked(attr)
 	}
-	n.lookups++
-	n.used, n.picked = time.Now(), false
+	if !attr.IsDir() {
+		t.files[n.id] = n
+	}
+	t.enterLocked(at, n, attr, out).checked = checked
 	return n
 }
 
-func (t *table) mayCache(e *edge, now time.Time) bool {
-	switch kind := e.child.attr.Mode & syscall.S_IFMT; {
-	case kind == syscall.S_IFLNK:
-		// A walk through a link leaves no trace in the request that follows.
-		return false
-	case !t.cacheNames, kind == syscall.S_IFDIR && !t.cacheDirs:
-		return false
-	case now.Before(t.hot[place{e.parent, e.name}]), now.Before(e.child.hotUntil):
-		// What is not cached cannot go stale, and so turns nobody back.
-		return false
-	}
-	// An exchange of two cached names looks up neither, so enterApart could not help.
-	return !slices.ContainsFunc(e.child.edges, func(other *edge) bool { return other != e && t.isSuspect(other) })
+// enterAlone is enter with a node that no other lookup will give.
+func (t *table) enterAlone(at place, attr client.Attr, out *fuse.EntryOut) *node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n := t.newNodeLocked(attr)
+	t.enterLocked(at, n, attr, out)
+	return n
 }
 
-func (t *table) hold(dir *node, name string, child *node) *edge {
-	e := &edge{parent: dir, name: name, child: child}
-	if dir.dentries == nil {
-		dir.dentries = map[string]*edge{}
-	}
-	dir.dentries[name] = e
-	child.edges = append(child.edges, e)
-	return e
+func (t *table) newNodeLocked(attr client.Attr) *node {
+	t.made++
+	n := &node{id: attr.Node, number: t.first + t.made, floor: kernelAttr(attr)}
+	t.byNumber[n.number] = n
+	return n
 }
 
-// drop notes that the kernel gives up a dentry. Its edge stays suspect for a
-// while, because some thread may have passed it already.
-func (t *table) drop(e *edge, now time.Time) {
-	if e.isHeld() {
-		delete(e.parent.dentries, e.name)
+func (t *table) enterLocked(at place, n *node, attr client.Attr, out *fuse.EntryOut) *dentry {
+	n.lookups++
+	n.used, n.picked = time.Now(), false
+	*out = fuse.EntryOut{NodeId: n.number}
+	out.SetAttrTimeout(t.tellLocked(n, attr, &out.Attr))
+	if at.dir.id.Snapshot != 0 {
+		out.SetEntryTimeout(forever)
 	}
-	e.expire(now)
+	return n.name(at)
 }
 
-func (t *table) heat(e *edge, now time.Time) {
-	t.sweep(now)
-	t.hot[place{e.parent, e.name}] = now.Add(hotTime)
-	e.child.hotUntil = now.Add(hotTime)
+// name makes the node the latest answer for a place.
+func (n *node) name(at place) *dentry {
+	d := at.dir.children[at.name]
+	if d != nil && d.child == n {
+		return d
+	}
+	n.unname(at)
+	d = &dentry{place: at, child: n}
+	if at.dir.children == nil {
+		at.dir.children = map[string]*dentry{}
+	}
+	at.dir.children[at.name] = d
+	n.names = append(n.names, d)
+	n.namesAdded++
+	return d
+}
+
+func (n *node) unname(at place) {
+	if n.id.Snapshot == 0 { // A name in a snapshot has one answer, and a file there may have very many.
+		n.names = slices.DeleteFunc(n.names, func(d *dentry) bool { return d.place == at })
+	}
 }
 
 // missing notes that the kernel is told that a name does not exist.
-func (t *table) missing(w walker, dir *node, name string) {
+func (t *table) missing(at place) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if w.retry != nil {
-		w.retry.found(dir, nil, dir.dentries[name])
-		w.retry.missing = place{dir, name}
-	}
-	if e := dir.dentries[name]; e != nil {
-		now := time.Now()
-		t.heat(e, now)
-		t.drop(e, now)
-	}
+	delete(at.dir.children, at.name)
 }
 
-// pathTo returns the names by which the kernel reaches a name from the top of the mount.
-func (t *table) pathTo(dir *node, name string) []string {
+// dentry returns the latest answer for a name, or nil.
+func (t *table) dentry(at place) *dentry {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	names := []string{name}
-	for ; len(dir.edges) > 0 && len(names) < unix.PathMax; dir = dir.edges[len(dir.edges)-1].parent {
-		names = append(names, dir.edges[len(dir.edges)-1].name)
-	}
-	slices.Reverse(names)
-	return names
+	return at.dir.children[at.name]
 }
 
-// dentry returns the edge that the kernel holds under a name, or nil.
-func (t *table) dentry(dir *node, name string) *edge {
+// move mirrors what the kernel does to a dentry, which may be nil, after this mount's
+// own rename. Without a directory to move to, it mirrors a removal.
+func (t *table) move(d *dentry, to place) {
+	if d == nil {
+		return
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return dir.dentries[name]
+	d.detach()
+	d.child.unname(d.place)
+	if to.dir != nil && d.child.lookups > 0 {
+		d.child.name(to)
+	}
 }
 
-// change is a rename or a removal that this mount has under way. The kernel
-// keeps the directories locked meanwhile.
-type change struct {
-	table  *table
-	places []place
-	edges  []*edge // For each place; nil if the kernel holds nothing there.
-}
-
-func (t *table) change(places ...place) change {
+// spare is for a rename that does nothing, because its two paths lead to one name by two
+// nodes of one directory. If its target is a directory, the kernel would mark that node as
+// removed, though it may be somebody's working directory. So spare reports that the caller
+// must walk again, and sees to it that the second try gets a node that nobody else uses.
+func (t *table) spare(target *dentry) (walkAgain bool) {
+	if target == nil || !target.child.id.IsDir() {
+		return false
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	c := change{table: t, places: places}
-	for _, at := range places {
-		c.edges = append(c.edges, at.dir.dentries[at.name])
+	if target.dir.spared == target.name {
+		target.dir.spared = ""
+		return false
 	}
-	return c
+	target.dir.spared = target.name
+	target.detach()
+	return true
 }
 
-// finish mirrors what the kernel does to its dentries after a change that is
-// done: it drops them all, except that the first `moved` go to the other place.
-func (c change) finish(done bool, moved int) {
-	c.table.mu.Lock()
-	defer c.table.mu.Unlock()
-	for i, e := range c.edges {
-		c.places[i].dir.changes++
-		if e == nil || !done {
-			continue
-		}
-		if i >= moved {
-			// A walk may have passed it, and it may have been stale by then.
-			c.table.drop(e, time.Now())
-			continue
-		}
-		if e.isHeld() {
-			delete(e.parent.dentries, e.name)
-		}
-		e.child.edges = slices.DeleteFunc(e.child.edges, func(other *edge) bool { return other == e })
-	}
-	for i, e := range c.edges[:moved] {
-		if done && e != nil && e.child.lookups > 0 {
-			to := c.places[1-i]
-			successor := c.table.hold(to.dir, to.name, e.child)
-			successor.cached, successor.expires = e.cached, e.expires
-			if e.child.id.IsDir() {
-				c.table.unlist(e.child)
-				e.child.parent = to.dir
-				c.table.byKey[e.child.nodeKey] = e.child
-			}
-		}
-	}
-}
-
-func (c change) twins() (twins []*node) {
-	c.table.mu.Lock()
-	defer c.table.mu.Unlock()
-	for _, e := range c.edges {
-		if e != nil {
-			if n := c.table.byKey[e.child.nodeKey]; n != nil && n != e.child {
-				twins = append(twins, n)
-			}
-		}
-	}
-	return twins
-}
-
-func (t *table) changes(dir *node) uint64 {
+// countOpens notes a new handle, or with -1 the end of one. It returns the open nodes
+// of that file if there are several.
+func (t *table) countOpens(n *node, more int) (twins []*node) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return dir.changes
+	n.opens += more
+	open := slices.DeleteFunc(t.open[n.id], func(other *node) bool { return other == n })
+	if n.opens > 0 {
+		open = append(open, n)
+	}
+	t.open[n.id] = open
+	if len(open) == 0 {
+		delete(t.open, n.id)
+	}
+	if len(open) < 2 {
+		return nil
+	}
+	return slices.Clone(open)
 }
 
-// sweep removes, now and then, the names that have cooled and the retries that have
-// ended in silence.
-func (t *table) sweep(now time.Time) {
-	if now.Sub(t.swept) > hotTime {
-		maps.DeleteFunc(t.hot, func(_ place, until time.Time) bool { return until.Before(now) })
-		maps.DeleteFunc(t.retries, func(_ thread, r *retry) bool { return t.walks.hasPassed(r.began) })
-		t.swept = now
-	}
+// hasTwinLocked reports whether the node's file is open as another node.
+func (t *table) hasTwinLocked(n *node) bool {
+	return slices.ContainsFunc(t.open[n.id], func(other *node) bool { return other != n })
 }

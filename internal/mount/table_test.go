@@ -10,9 +10,9 @@ import (
 )
 
 func TestAttributesInDoubtAreNotCached(t *testing.T) {
-	table := newTable(true, true)
+	table := newTable()
 	var out fuse.EntryOut
-	table.enter(walker{}, table.node(fuse.FUSE_ROOT_ID), "f", client.Attr{Node: client.Node{Ino: 2049}, Mode: syscall.S_IFREG}, &out)
+	table.enter(place{table.node(fuse.FUSE_ROOT_ID), "f"}, client.Attr{Node: client.Node{Ino: 2049}, Mode: syscall.S_IFREG}, linkState{}, &out)
 	if out.EntryTimeout() != 0 || out.AttrTimeout() != 0 {
 		t.Errorf("the kernel may keep the name for %v, and the attributes for %v", out.EntryTimeout(), out.AttrTimeout())
 	}

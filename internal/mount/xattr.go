@@ -24,9 +24,9 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name
 	}
 	r := f.begin(interrupt, in)
 	defer r.end()
-	value, err := f.client.GetXattr(r.ctx, client.Ref{Node: r.node.id}, name, client.Recent)
+	value, err := f.client.GetXattr(r.ctx, r.node.id, name, client.Recent)
 	if err != nil {
-		return 0, r.status(orMissing(err))
+		return 0, r.status(err)
 	}
 	return fill(dest, value)
 }
@@ -34,9 +34,9 @@ func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name
 func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	names, err := f.client.ListXattrs(r.ctx, client.Ref{Node: r.node.id}, client.Recent)
+	names, err := f.client.ListXattrs(r.ctx, r.node.id, client.Recent)
 	if err != nil {
-		return 0, r.status(orMissing(err))
+		return 0, r.status(err)
 	}
 	var list []byte
 	for _, name := range names {
@@ -62,7 +62,7 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 		// The request's buffer is used again once this returns.
 		err = f.client.SetXattr(r.ctx, r.node.id, name, append([]byte{}, value...), int(in.Flags))
 	}
-	return r.finish(orMissing(err))
+	return r.status(err)
 }
 
 func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
@@ -72,12 +72,12 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, n
 	if err == nil {
 		err = f.client.RemoveXattr(r.ctx, r.node.id, name)
 	}
-	return r.finish(orMissing(err))
+	return r.status(err)
 }
 
 func (r *request) mayChangeXattr(name string) error {
 	if !r.node.id.ReadOnly() && (isACL(name) || name == capabilityXattr) {
 		return syscall.ENOTSUP
 	}
-	return r.verifyIfByPath()
+	return nil
 }

@@ -139,7 +139,7 @@ func (v localView) Inode(ino realm.Ino) (*pb.Inode, error) {
 	if ino.Shard() != v.shard {
 		return nil, errAcross
 	}
-	return stat(v.Reader, ino, nil, realm.Live)
+	return stat(v.Reader, ino, realm.Live)
 }
 
 // prepare checks a part and locks what it touches, until the timeline decides (R4).

@@ -59,10 +59,12 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 			l.reviewUsage()
 		}
 	})
-	for _, outcome := range done.outcomes {
-		for _, inode := range outcome.Inodes {
-			if inode.Writer == request.Header.Session {
-				_ = l.guests.pin(request.Header, realm.Ino(inode.Ino), realm.Live) // A leased file is not being reaped.
+	for i, outcome := range done.outcomes[:min(len(done.outcomes), len(request.Steps))] {
+		for j, inode := range outcome.Inodes {
+			made := j == 0 && request.Steps[i].GetMake() != nil
+			if made || inode.Writer == request.Header.Session {
+				// This fails only if the commit is a late repeat, and its file is gone by now.
+				_ = l.guests.pin(request.Header, realm.Ino(inode.Ino), realm.Live)
 			}
 		}
 	}

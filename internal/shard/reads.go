@@ -82,8 +82,6 @@ func (l *leader) barrier(ctx context.Context) error {
 func lookup(r records.Reader, place *pb.Place, at realm.Position) (*pb.Entry, error) {
 	dir := realm.Ino(place.GetDir())
 	switch {
-	case !r.Follows(place.GetTrail()):
-		return nil, wire.Refused(syscall.ESTALE)
 	case !dir.IsDir():
 		return nil, wire.Refused(syscall.ENOTDIR)
 	case len(place.Name) > realm.MaxName:
@@ -98,9 +96,9 @@ func lookup(r records.Reader, place *pb.Place, at realm.Position) (*pb.Entry, er
 	return entry, nil
 }
 
-func stat(r records.Reader, ino realm.Ino, trail []*pb.Edge, at realm.Position) (*pb.Inode, error) {
+func stat(r records.Reader, ino realm.Ino, at realm.Position) (*pb.Inode, error) {
 	inode := r.Inode(ino, at)
-	if inode == nil || !r.Follows(trail) {
+	if inode == nil {
 		return nil, wire.Refused(syscall.ESTALE)
 	}
 	return inode, nil
@@ -123,7 +121,7 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 		reply.Crowded = l.readers.crowded(request.Place.GetDir())
 		reply.Entry, err = s.lookup(request.Place, at)
 		if ino := realm.Ino(reply.Entry.GetIno()); ino.Shard() == l.machine.id {
-			if reply.Inode, err = s.stat(0, ino, nil, at); err != nil {
+			if reply.Inode, err = s.stat(0, ino, at); err != nil {
 				return err
 			}
 			reply.Objects = objects(r, reply.Inode, 0, request.Objects, at)
@@ -140,7 +138,7 @@ func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.S
 	ino, at := realm.Ino(request.Ino), realm.Position(request.Snapshot)
 	reply.Position, err = l.readInTurn(ctx, request.Ino, request.Snapshot, func(r records.Reader) (err error) {
 		reply.Crowded = l.readers.crowded(request.Ino)
-		if reply.Inode, err = scopeOf(ctx, r).stat(request.Header.Session, ino, request.Trail, at); err != nil {
+		if reply.Inode, err = scopeOf(ctx, r).stat(request.Header.Session, ino, at); err != nil {
 			return err
 		}
 		reply.Objects = objects(r, reply.Inode, request.FirstObject, request.Objects, at)
@@ -159,7 +157,7 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 	limit := int(min(request.Limit-1, maxListEntries-1)) + 1 // No limit means the largest.
 	reply.Position, err = l.readInTurn(ctx, request.Dir, request.Snapshot, func(r records.Reader) (err error) {
 		s := scopeOf(ctx, r)
-		if reply.Dir, err = s.stat(0, dir, request.Trail, at); err != nil {
+		if reply.Dir, err = s.stat(0, dir, at); err != nil {
 			return err
 		}
 		entries, size := r.Entries(dir, request.After, at), 0
@@ -172,7 +170,7 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 			}
 			reply.Entries = append(reply.Entries, entry)
 			if ino := realm.Ino(entry.Ino); request.Inodes && ino.Shard() == l.machine.id {
-				inode, err := s.stat(0, ino, nil, at)
+				inode, err := s.stat(0, ino, at)
 				if err != nil {
 					return err
 				}
@@ -190,9 +188,6 @@ func (l *leader) snapshots(ctx context.Context, request *pb.SnapshotsRequest) (r
 		s, dir := scopeOf(ctx, r), realm.Ino(request.Dir)
 		if request.For != nil && wire.Trusted(s.Holder) {
 			s.Holder = wire.DecodeHolder(request.For)
-		}
-		if !r.Follows(request.Trail) || s.checkTrail(request.Trail) != nil {
-			return wire.Refused(syscall.ESTALE)
 		}
 		reply.Snapshots = slices.DeleteFunc(r.Holders(dir, request.Name), func(snapshot *pb.Snapshot) bool {
 			return !s.hasDir(dir, realm.Position(snapshot.Sequence))

@@ -86,18 +86,10 @@ func (s scope) seesDir(dir realm.Ino, at realm.Position) bool {
 	return s.hasDir(dir, at) || at == realm.Live && slices.ContainsFunc(s.Subtrees, func(top realm.Ino) bool { return s.Under(top, dir) })
 }
 
-// checkTrail keeps a trail from being used to test guesses at hidden names.
-func (s scope) checkTrail(trail []*pb.Edge) error {
-	if !s.all() && slices.ContainsFunc(trail, func(edge *pb.Edge) bool { return !s.seesDir(realm.Ino(edge.Dir), realm.Live) }) {
-		return errHidden
-	}
-	return nil
-}
-
 // lookup is function lookup, for this caller.
 func (s scope) lookup(place *pb.Place, at realm.Position) (*pb.Entry, error) {
 	dir := realm.Ino(place.GetDir())
-	if s.checkTrail(place.GetTrail()) != nil || !s.seesDir(dir, at) {
+	if !s.seesDir(dir, at) {
 		return nil, errHidden
 	}
 	entry, err := lookup(s.Reader, place, at)
@@ -108,13 +100,11 @@ func (s scope) lookup(place *pb.Place, at realm.Position) (*pb.Entry, error) {
 }
 
 // stat is function stat, for this caller.
-func (s scope) stat(session uint64, ino realm.Ino, trail []*pb.Edge, at realm.Position) (*pb.Inode, error) {
-	inode, err := stat(s.Reader, ino, trail, at)
+func (s scope) stat(session uint64, ino realm.Ino, at realm.Position) (*pb.Inode, error) {
+	inode, err := stat(s.Reader, ino, at)
 	switch {
 	case err != nil || s.all():
 		return inode, err
-	case s.checkTrail(trail) != nil:
-		return nil, errHidden
 	case s.hasOrWrites(session, inode, at):
 		return s.shown(inode), nil
 	case s.seesDir(ino, at):
@@ -169,9 +159,6 @@ func (s scope) allow(step *pb.Step, subject *pb.Inode) error {
 	for _, place := range []*pb.Place{
 		step.GetMake().GetPlace(), step.GetLink().GetPlace(), step.GetRemove().GetPlace(), step.GetRename().GetFrom(), step.GetRename().GetTo(),
 	} {
-		if err := s.checkTrail(place.GetTrail()); err != nil {
-			return err
-		}
 		if place != nil && !s.hasDir(realm.Ino(place.Dir), realm.Live) {
 			return outside(realm.Ino(place.Dir))
 		}

@@ -118,7 +118,7 @@ func (w *world) Entry(place *pb.Place) (*pb.Entry, error) {
 
 // Inode implements namespace.View.
 func (w *world) Inode(ino realm.Ino) (*pb.Inode, error) {
-	return stat(w.read(ino), ino, nil, realm.Live)
+	return stat(w.read(ino), ino, realm.Live)
 }
 
 // find follows a path down from a directory, and returns 0 if it leads nowhere.

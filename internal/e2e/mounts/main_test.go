@@ -50,6 +50,7 @@ type scenario struct {
 var slowScenarios = []scenario{
 	{"posixtest OpenSymlinkRace", func(t *testing.T, d dirs) { posixtest.OpenSymlinkRace(t, d.a) }},
 	{"a listing keeps its place", testListing},
+	{"an open file grows", testOpenFileGrows},
 	{"an unlinked file stays readable", testUnlinkedButOpen},
 }
 

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -18,13 +17,9 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/realmfs/realmfs/internal/control"
-	"github.com/realmfs/realmfs/internal/lab/labtest"
-	"github.com/realmfs/realmfs/internal/mount/procfs"
 )
 
-// These change names through mount A while mount B's kernel has them cached.
+// These change names through mount A just after mount B has used them.
 var pathScenarios = []scenario{
 	{"first call after an ancestor is swapped", testFirstCallAfterSwap},
 	{"descriptors follow a renamed directory", testDescriptorsFollow},
@@ -43,11 +38,12 @@ var pathScenarios = []scenario{
 	{"random calls that race", testRacingCalls},
 	{"a new name is never missing", testNeverMissing},
 	{"two clients create one name", testCreateRace},
-	{"a path that has changed since it expired", testExpiredPath},
-	{"what was confirmed ahead is still checked", testConfirmedAhead},
-	{"exclusive creates ask once", testExclusiveCreates},
-	{"saves by rename ask once", testSavesByRename},
-	{"stat storms stay at the client", testStatStorm},
+	{"two clients rename one name", testClaimsByRename},
+	{"one file, open under its old name and its new one", testOneFileUnderTwoNames},
+	{"a descriptor's first listing is the latest", testFirstListing},
+	{"exclusive creates", testExclusiveCreates},
+	{"saves by rename", testSavesByRename},
+	{"stat sees the latest close", testStatSeesLatestClose},
 }
 
 const hammerTime = 1500 * time.Millisecond
@@ -152,8 +148,6 @@ func readAt(dir *os.File, name string) (string, error) {
 }
 
 func testDescriptorsFollow(t *testing.T, d dirs) {
-	runtime.LockOSThread() // What a mount remembers, it remembers by thread.
-	defer runtime.UnlockOSThread()
 	for name, call := range map[string]func(dir, file *os.File) error{
 		"openat":  func(dir, _ *os.File) error { _, err := readAt(dir, "old"); return err },
 		"mkdirat": func(dir, _ *os.File) error { return unix.Mkdirat(int(dir.Fd()), "new", 0o755) },
@@ -283,17 +277,11 @@ func testStaleHardLink(t *testing.T, d dirs) {
 	wantFile(t, d.b+"/two", "old")
 	write(t, d.a+"/tmp", "new")
 	check(t, os.Rename(d.a+"/tmp", d.a+"/two"))
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	wantFile(t, d.b+"/one", "old")
 	wantFile(t, d.b+"/two", "new")
 }
 
-// testOldAndNewName has each open that is turned back followed at once by one that
-// must be turned back too.
 func testOldAndNewName(t *testing.T, d dirs) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	for i := range 40 {
 		old, now := fmt.Sprint("/old", i), fmt.Sprint("/new", i)
 		write(t, d.a+old, "pixels")
@@ -369,8 +357,6 @@ func testTwoPaths(t *testing.T, d dirs) {
 }
 
 func testInsideAndThrough(t *testing.T, d dirs) {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	// B holds the old shot/sub open, and its kernel still has the way there.
 	swap := func(name string) (inside int, a, b string) {
 		a, b = d.a+name, d.b+name
@@ -390,16 +376,13 @@ func testInsideAndThrough(t *testing.T, d dirs) {
 	check(t, unix.Renameat(inside, "old", unix.AT_FDCWD, b+"/shot/sub/sub"))
 	wantFile(t, a+"/shot/sub/sub", "old")
 
-	// The kernel does not try bind again, so the program must.
+	// The kernel does not try bind again.
 	_, a, b = swap("/b")
 	socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	check(t, err)
 	defer unix.Close(socket)
 	address := &unix.SockaddrUnix{Name: fmt.Sprintf("/proc/self/fd/%d/shot/sub/socket", open(t, b, os.O_RDONLY).Fd())} // Short enough.
-	if err = unix.Bind(socket, address); err == unix.ESTALE {
-		err = unix.Bind(socket, address)
-	}
-	check(t, errors.Join(err, lists(a+"/shot/sub", "[new socket]")))
+	check(t, errors.Join(unix.Bind(socket, address), lists(a+"/shot/sub", "[new socket]")))
 
 	// As in C, both calls have the same arguments.
 	inside, _, b = swap("/stat")
@@ -448,33 +431,22 @@ func testCreateRace(t *testing.T, d dirs) {
 	}
 }
 
-func testStatStorm(t *testing.T, d dirs) {
-	if !procfs.IsOpen() {
-		labtest.Skip(t, "a mount caches directories only if procfs shows it stacks, which takes root")
-	}
+func testStatSeesLatestClose(t *testing.T, d dirs) {
 	check(t, os.MkdirAll(d.a+"/x/y", 0o755))
-	write(t, d.a+"/x/y/asset", "1")
-	before, err := control.Counters(d.b)
-	check(t, err)
-	began := time.Now()
-	var changed atomic.Pointer[time.Time]
-	together(t, func() error {
-		time.Sleep(100 * time.Millisecond) // Just after B has cached it is the worst time.
-		defer func() { changed.Store(new(time.Now())) }()
-		return os.WriteFile(d.a+"/x/y/asset", []byte("22"), 0o644)
-	}, repeat(hammerTime, func(int) error {
-		asked, since := time.Now(), changed.Load()
+	write(t, d.a+"/x/y/asset", "")
+	var confirmed atomic.Int64
+	stats := repeat(hammerTime, func(int) error {
+		least := confirmed.Load()
 		info, err := os.Stat(d.b + "/x/y/asset")
-		if err == nil && since != nil && info.Size() != 2 && asked.Sub(*since) > time.Second {
-			return fmt.Errorf("stat is %v behind", asked.Sub(*since))
+		if err == nil && info.Size() < least {
+			return fmt.Errorf("stat gave %d bytes after %d were confirmed", info.Size(), least)
 		}
 		return err
+	})
+	together(t, stats, stats, stats, stats, repeat(hammerTime, func(i int) error {
+		defer confirmed.Store(int64(i))
+		return os.Truncate(d.a+"/x/y/asset", int64(i))
 	}))
-	after, err := control.Counters(d.b)
-	check(t, err)
-	if reads, seconds := after.MetaReads-before.MetaReads, time.Since(began).Seconds(); float64(reads) > 20*(seconds+1) {
-		t.Errorf("a storm of %.1f s asked the shards %d times", seconds, reads)
-	}
 }
 
 func testListing(t *testing.T, d dirs) {
@@ -539,8 +511,6 @@ func testRenameOntoMoved(t *testing.T, d dirs) {
 }
 
 func testRenameOfLinks(t *testing.T, d dirs) {
-	runtime.LockOSThread() // The mount tells callers apart by thread.
-	defer runtime.UnlockOSThread()
 	link := func(text string, names ...string) {
 		write(t, d.a+names[0], text)
 		for _, name := range names[1:] {
@@ -610,25 +580,4 @@ func testExclusiveCreates(t *testing.T, d dirs) {
 	wantFile(t, d.b+"/taken", "mine")
 	check(t, exclusive(d.b+"/dir/link/x")) // The way leads through two more of that name.
 	wantFile(t, d.a+"/dir/x/x/x", "")
-	if os.Geteuid() != 0 {
-		return // Procfs may be closed to the mount.
-	}
-	reads := func(path string) uint64 {
-		before, err := control.Counters(d.b)
-		if check(t, err); path != "" {
-			check(t, exclusive(path))
-		}
-		after, err := control.Counters(d.b)
-		check(t, err)
-		return after.MetaReads - before.MetaReads
-	}
-	counting := min(reads(""), reads(""), reads(""))
-	// A caller that has yet to fall asleep cannot be inspected, so some creates do ask.
-	for i, spared := 0, 0; spared < 10; i++ {
-		if reads(fmt.Sprint(d.b, "/", i)) <= counting {
-			spared++
-		} else if i == 1000 {
-			t.Fatal("nearly every create looked its name up")
-		}
-	}
 }

@@ -25,7 +25,7 @@ import (
 // starts would wait to close its copy.
 const writerVariable = "REALMFS_TEST_WRITER"
 
-// runWriter takes "sync", "close" or text to write, and answers with the error.
+// runWriter takes "sync", "lock", "close" or text to write, and answers with the error.
 func runWriter() {
 	file, err := os.Create(os.Getenv(writerVariable))
 	if err != nil {
@@ -35,6 +35,8 @@ func runWriter() {
 		switch orders.Text() {
 		case "sync":
 			err = file.Sync()
+		case "lock":
+			err = unix.Flock(int(file.Fd()), unix.LOCK_EX)
 		case "close":
 			err = file.Close()
 		default:
@@ -47,6 +49,7 @@ type writer struct {
 	t       *testing.T
 	orders  io.Writer
 	answers *bufio.Scanner
+	process *os.Process
 }
 
 func startWriter(t *testing.T, path string) writer {
@@ -59,7 +62,7 @@ func startWriter(t *testing.T, path string) writer {
 		orders.Close()
 		go cmd.Wait() // If its mount is still paused, it ends with the cluster.
 	})
-	return writer{t, orders, bufio.NewScanner(answers)}
+	return writer{t, orders, bufio.NewScanner(answers), cmd.Process}
 }
 
 func (w writer) do(order, answer string) {

@@ -7,8 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"path"
-	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -79,27 +77,14 @@ func (t tree) read(s spot) (any, error) {
 	})
 }
 
-// link gives EEXIST where ENOENT applies too, as POSIX lets it.
-func (t tree) link(source, name spot) error {
-	fromDir, from := t.at(source)
-	toDir, to := t.at(name)
-	err := unix.Linkat(fromDir, from, toDir, to, 0)
-	if err == unix.ENOENT {
-		if _, there := t.read(name); there == nil {
-			return unix.EEXIST
-		}
-	}
-	return err
-}
-
 // pathCall is a system call by path, which can be made in any tree.
 type pathCall struct {
 	text string
 	run  func(tree) (any, error)
 }
 
-// randomSpot draws from so few names that the kernel has most of them cached. A name
-// is always a file's or always a directory's, and directories keep their depth.
+// randomSpot draws from so few names that the kernel has seen most of them. Directories
+// keep their depth.
 func randomSpot(random *rand.Rand, depth int, file bool) (s spot) {
 	s.from = max(0, random.IntN(2*len(planted))-len(planted))
 	below := depth - strings.Count(planted[s.from], "/")
@@ -115,14 +100,22 @@ func randomSpot(random *rand.Rand, depth int, file bool) (s spot) {
 	return s
 }
 
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func describeAt(dir int, path string) (any, error) {
+	var stat unix.Stat_t
+	err := unix.Fstatat(dir, path, &stat, 0)
+	if stat.Mode&unix.S_IFMT == unix.S_IFDIR {
+		return fmt.Sprintf("%o", stat.Mode), err // File systems differ in the rest.
+	}
+	return fmt.Sprintf("%o, %d bytes, %d links", stat.Mode, stat.Size, stat.Nlink), err
+}
+
 func randomCall(random *rand.Rand, step int) pathCall {
 	depth := 1 + random.IntN(2)
 	f, g := randomSpot(random, random.IntN(3), true), randomSpot(random, random.IntN(3), true)
 	d, e := randomSpot(random, depth, false), randomSpot(random, depth, false)
-	other := e // An exchange of what it takes for one name never leaves the kernel (docs/semantics.md).
-	for path.Base(other.path) == path.Base(d.path) && (other.from != d.from || other.path == d.path) {
-		other = randomSpot(random, depth, false)
-	}
+	either := pick(random, f, f, f, d) // So that names change between files and directories.
 	call := func(verb string, s spot, run func(dir int, path string) error) pathCall {
 		return pathCall{fmt.Sprint(verb, " ", s), func(t tree) (any, error) { return nil, run(t.at(s)) }}
 	}
@@ -136,7 +129,7 @@ func randomCall(random *rand.Rand, step int) pathCall {
 			return nil, unix.Renameat2(fromDir, fromPath, toDir, toPath, flags)
 		}}
 	}
-	read := pathCall{fmt.Sprint("read ", f), func(t tree) (any, error) { return t.read(f) }}
+	read := pathCall{fmt.Sprint("read ", either), func(t tree) (any, error) { return t.read(either) }}
 	calls := []pathCall{
 		read, read, read, read,
 		call("mkdir", d, func(dir int, path string) error { return unix.Mkdirat(dir, path, 0o755) }),
@@ -144,15 +137,24 @@ func randomCall(random *rand.Rand, step int) pathCall {
 			names, err := dir.Readdirnames(0)
 			return slices.Sorted(slices.Values(names)), err
 		}),
-		call("stat", f, func(dir int, path string) error { return unix.Fstatat(dir, path, &unix.Stat_t{}, 0) }),
-		use("write", f, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC, func(file *os.File) (any, error) { return fmt.Fprint(file, step) }),
+		{fmt.Sprint("stat ", either), func(t tree) (any, error) {
+			dir, path := t.at(either)
+			return describeAt(dir, path)
+		}},
+		use("stat in", d, unix.O_PATH, func(dir *os.File) (any, error) { return describeAt(int(dir.Fd()), "f0") }),
+		call("chmod", either, func(dir int, path string) error { return unix.Fchmodat(dir, path, 0o700|uint32(step%64), 0) }),
+		use("write", either, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC, func(file *os.File) (any, error) { return fmt.Fprint(file, step) }),
 		call("truncate", spot{path: planted[f.from] + f.path}, func(_ int, path string) error { return unix.Truncate(path, 1) }),
-		call("unlink", f, func(dir int, path string) error { return unix.Unlinkat(dir, path, 0) }),
-		{fmt.Sprint("link ", f, " ", g), func(t tree) (any, error) { return nil, t.link(f, g) }},
+		call("unlink", either, func(dir int, path string) error { return unix.Unlinkat(dir, path, 0) }),
+		{fmt.Sprint("link ", f, " ", g), func(t tree) (any, error) {
+			fromDir, from := t.at(f)
+			toDir, to := t.at(g)
+			return nil, unix.Linkat(fromDir, from, toDir, to, 0)
+		}},
 		call("rmdir", d, func(dir int, path string) error { return unix.Unlinkat(dir, path, unix.AT_REMOVEDIR) }),
-		rename("rename", f, g, 0), rename("move", d, e, 0), rename("move", d, other, unix.RENAME_EXCHANGE),
+		rename("rename", f, g, 0), rename("move", d, e, 0), rename("move", d, e, unix.RENAME_EXCHANGE),
 	}
-	return calls[random.IntN(len(calls))]
+	return pick(random, calls...)
 }
 
 func outcome(result any, err error) string {
@@ -172,10 +174,8 @@ func plant(root string) (err error) {
 }
 
 // compareCalls makes one call at a time, through either mount and on a local disk,
-// and wants the same answers. It stops soon: names that have changed are not cached.
+// and wants the same answers.
 func compareCalls(seed uint64, d dirs, local string) error {
-	runtime.LockOSThread() // The mount tells callers apart by thread.
-	defer runtime.UnlockOSThread()
 	if err := errors.Join(plant(d.a), plant(local)); err != nil {
 		return err
 	}
@@ -194,7 +194,7 @@ func compareCalls(seed uint64, d dirs, local string) error {
 			_, _ = os.Stat(d.b + dir + "/f0")
 		}
 	}
-	for step := range 20 {
+	for step := range 60 {
 		call, mount := randomCall(random, step), random.IntN(2)
 		// Half of the seeds go straight to the hardest case: two paths, after a directory has moved.
 		for seed%2 == 1 && step < 6 && !strings.HasPrefix(call.text, []string{"move", "link", "rename"}[step%3]) {
@@ -202,8 +202,7 @@ func compareCalls(seed uint64, d dirs, local string) error {
 		}
 		got, want := outcome(call.run(trees[mount])), outcome(call.run(trees[2]))
 		story += fmt.Sprintf("\n%s on %d: %s", call.text, mount, got)
-		// A stat may still find what has gone.
-		if lags := strings.HasPrefix(call.text, "stat") && got == outcome(nil, nil); got != want && !lags {
+		if got != want {
 			return fmt.Errorf("seed %d wanted %s at the end of:%s", seed, want, story)
 		}
 	}
@@ -229,7 +228,7 @@ func testRandomCalls(t *testing.T, d dirs) {
 // testRacingCalls makes the same calls all at once. None may show the kernel's
 // walking again, as ESTALE, or fail in any way that a local disk would not.
 func testRacingCalls(t *testing.T, d dirs) {
-	usual := []syscall.Errno{syscall.ENOENT, syscall.EEXIST, syscall.ENOTEMPTY}
+	usual := []syscall.Errno{syscall.ENOENT, syscall.EEXIST, syscall.ENOTEMPTY, syscall.ENOTDIR, syscall.EISDIR}
 	check(t, plant(d.a+"/top"))
 	var tasks []func() error
 	for seed, mount := range []string{d.a, d.a, d.a, d.b, d.b, d.b} {

@@ -5,8 +5,6 @@ import (
 	"os"
 	"syscall"
 	"testing"
-
-	"github.com/realmfs/realmfs/internal/control"
 )
 
 // testSavesByRename has B rename new files onto names about which its kernel is wrong.
@@ -46,31 +44,8 @@ func testSavesByRename(t *testing.T, d dirs) {
 	check(t, syscall.Rename(d.b+"/link/temp", d.b+"/link/x")) // The way leads through two more of that name.
 	wantFile(t, d.a+"/x/x/x", "deep")
 
-	if os.Geteuid() == 0 { // Else procfs is closed to the mount.
-		wantRenamesUnasked(t, d.b)
-	}
 	check(t, os.Link(d.a+"/elsewhere", d.a+"/second"))
-	rest()
 	wantLinks(d.b+"/elsewhere", 2)
 	check(t, save("second"))
 	wantLinks(d.b+"/elsewhere", 1)
-}
-
-func wantRenamesUnasked(t *testing.T, dir string) {
-	reads := func() uint64 {
-		counters, err := control.Counters(dir)
-		check(t, err)
-		return counters.MetaReads
-	}
-	// A caller that is held up, or has yet to fall asleep, does ask.
-	for i, spared := 0, 0; spared < 10; i++ {
-		write(t, dir+"/temp", "new")
-		first, before := reads(), reads()
-		check(t, syscall.Rename(dir+"/temp", fmt.Sprint(dir, "/", i)))
-		if reads()-before <= before-first {
-			spared++
-		} else if i == 1000 {
-			t.Fatal("nearly every rename looked its new name up")
-		}
-	}
 }

@@ -70,7 +70,7 @@ func fillDir(ctx context.Context, c *client.Client, name string, count int, size
 	for lane := range fillWidth {
 		lanes.Go(func() (err error) {
 			for frame := lane; frame < count && err == nil; frame += fillWidth {
-				err = fillFile(ctx, c, client.Place{Dir: dir.Node, Name: fmt.Sprintf("beauty_v003.%04d.exr", 1001+frame)}, size)
+				err = fillFile(ctx, c, client.Place{Dir: dir, Name: fmt.Sprintf("beauty_v003.%04d.exr", 1001+frame)}, size)
 			}
 			return err
 		})

@@ -95,7 +95,7 @@ func (s *studio) abort(number uint64) error {
 
 // startRollback rolls the shot back, and returns a function that waits for the outcome.
 func (s *studio) startRollback(to client.Snapshot) (wait func() error) {
-	place, outcome := at(s.ref(shot).Node, ""), make(chan error, 1)
+	place, outcome := at(s.ref(shot), ""), make(chan error, 1)
 	go func() { outcome <- second(s.owner.Rollback(s.ctx, place, to, client.RestoreOptions{UndoName: "undo"})) }()
 	time.Sleep(time.Second)
 	return func() error { return <-outcome }

@@ -39,7 +39,7 @@ func (s *studio) chain(parent client.Node, name string, levels int) (dirs []clie
 // descend follows the name "d" for as long as it can, and returns the directories on the way.
 func (s *studio) descend(dir client.Node) (dirs []client.Node) {
 	for {
-		attr, err := s.owner.Lookup(s.ctx, at(dir, "d"), client.Latest)
+		attr, err := s.owner.Lookup(s.ctx, at(dir, "d"))
 		if err != nil {
 			return dirs
 		}
@@ -51,7 +51,7 @@ func (s *studio) descend(dir client.Node) (dirs []client.Node) {
 // room for i more levels. Most are clones of the first few, which is quicker than mkdir.
 func (s *studio) deepest() (room []client.Node) {
 	const pieces = 31
-	dirs := s.chain(s.ref(shot).Node, "d", (realm.MaxDepth-shotDepth)/pieces)
+	dirs := s.chain(s.ref(shot), "d", (realm.MaxDepth-shotDepth)/pieces)
 	taken := s.snapshot(shot+"/d", "s")
 	for range pieces - 1 {
 		bottom := dirs[len(dirs)-1]
@@ -78,7 +78,7 @@ func TestNoDirectoryGetsDeeperThanTheLimit(t *testing.T) {
 }
 
 func (s *studio) renamesKeepTheLimit(room []client.Node) {
-	top := s.ref(shot).Node
+	top := s.ref(shot)
 	tall := s.chain(top, "tall", 3)
 	s.refused("rename", s.owner.Rename(s.ctx, at(top, "tall"), at(room[2], "tall"), 0), syscall.ENAMETOOLONG)
 	s.refused("exchange", s.owner.Rename(s.ctx, at(room[1], "d"), at(top, "tall"), client.Exchange), syscall.ENAMETOOLONG)
@@ -92,7 +92,7 @@ func (s *studio) renamesKeepTheLimit(room []client.Node) {
 
 // Either rename alone is within the limit.
 func (s *studio) racingRenamesKeepTheLimit(room []client.Node) {
-	top := s.ref(shot).Node
+	top := s.ref(shot)
 	upper := s.chain(top, "upper", 2)
 	s.chain(top, "lower", 2)
 	moves := []*pb.Rename{
@@ -114,17 +114,17 @@ func (s *studio) racingRenamesKeepTheLimit(room []client.Node) {
 }
 
 func (s *studio) clonesKeepTheLimit(room []client.Node) {
-	source := s.chain(s.ref(shot).Node, "source", 3)[0]
+	source := s.chain(s.ref(shot), "source", 3)[0]
 	s.ok(s.fs.WriteFile(s.ctx, shot+"/source/d/d/file", []byte("data")))
 	taken := s.snapshot(shot+"/source", "s")
 	s.refused("clone", s.owner.Clone(s.ctx, at(source, ""), taken, at(room[2], "copy"), client.RestoreOptions{}), syscall.ENAMETOOLONG)
-	s.refused("finding that clone", second(s.owner.Lookup(s.ctx, at(room[2], "copy"), client.Latest)), syscall.ENOENT)
+	s.refused("finding that clone", second(s.owner.Lookup(s.ctx, at(room[2], "copy"))), syscall.ENOENT)
 	s.ok(s.owner.Clone(s.ctx, at(source, ""), taken, at(room[3], "copy"), client.RestoreOptions{}))
 	s.refused("moving the clone down", s.owner.Rename(s.ctx, at(room[3], "copy"), at(room[2], "copy"), 0), syscall.ENAMETOOLONG)
 }
 
 func (s *studio) rollbacksKeepTheLimit(room []client.Node) {
-	top := s.ref(shot).Node
+	top := s.ref(shot)
 	dirs := s.chain(top, "shrunk", 3)
 	taken := s.snapshot(shot+"/shrunk", "s")
 	s.ok(s.owner.Remove(s.ctx, at(dirs[1], "d"), true), s.owner.Rename(s.ctx, at(top, "shrunk"), at(room[2], "shrunk"), 0))
@@ -133,9 +133,9 @@ func (s *studio) rollbacksKeepTheLimit(room []client.Node) {
 	// A directory that must move back down has grown, but the rollback also takes that away.
 	s.ok(s.owner.Rename(s.ctx, at(room[2], "shrunk"), at(room[3], "shrunk"), 0))
 	s.ok(second(s.owner.Rollback(s.ctx, at(dirs[0], ""), taken, client.RestoreOptions{})))
-	taken, err := s.owner.CreateSnapshot(s.ctx, client.Ref{Node: dirs[0]}, "again", client.SnapshotOptions{})
+	taken, err := s.owner.CreateSnapshot(s.ctx, dirs[0], "again", client.SnapshotOptions{})
 	s.ok(err, s.owner.Rename(s.ctx, at(dirs[1], "d"), at(dirs[0], "raised"), 0))
-	raised, err := s.owner.Lookup(s.ctx, at(dirs[0], "raised"), client.Latest)
+	raised, err := s.owner.Lookup(s.ctx, at(dirs[0], "raised"))
 	s.ok(err, second(s.mkdir(raised.Node, "grown")))
 	s.ok(second(s.owner.Rollback(s.ctx, at(dirs[0], ""), taken, client.RestoreOptions{})))
 }
@@ -145,11 +145,11 @@ func (s *studio) allWorksAtTheBottom(bottom client.Node) {
 	s.ok(s.owner.SetQuota(s.ctx, top, 1<<30, 0))
 	before := s.snapshot(shot, "before")
 	s.ok(second(s.owner.Make(s.ctx, at(bottom, "file"), client.Spec{Mode: syscall.S_IFREG | 0o666})))
-	changes, err := s.owner.Diff(s.ctx, at(top.Node, ""), before.Sequence, 0, client.DiffOptions{})
+	changes, err := s.owner.Diff(s.ctx, at(top, ""), before.Sequence, 0, client.DiffOptions{})
 	if s.ok(err); len(changes) != 1 {
 		s.t.Errorf("the diff has %d lines, not one", len(changes))
 	}
-	s.ok(second(s.owner.Rollback(s.ctx, at(top.Node, ""), before, client.RestoreOptions{})))
-	s.refused("finding the file", second(s.owner.Lookup(s.ctx, at(bottom, "file"), client.Latest)), syscall.ENOENT)
+	s.ok(second(s.owner.Rollback(s.ctx, at(top, ""), before, client.RestoreOptions{})))
+	s.refused("finding the file", second(s.owner.Lookup(s.ctx, at(bottom, "file"))), syscall.ENOENT)
 	s.ok(s.owner.DeleteSnapshot(s.ctx, top, "before"))
 }

@@ -82,7 +82,7 @@ func (b *babbler) fill(message protoreflect.Message) {
 	fields := message.Descriptor().Fields()
 	for _, i := range b.random.Perm(fields.Len()) { // So each choice of a oneof gets to be the last.
 		switch field := fields.Get(i); {
-		case b.random.IntN(10) == 0, field.Name() == "trail" && b.random.IntN(10) > 0:
+		case b.random.IntN(10) == 0:
 		case field.IsList():
 			list := message.Mutable(field).List()
 			for range b.random.IntN(4) {

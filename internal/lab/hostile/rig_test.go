@@ -86,14 +86,14 @@ func (s *studio) refused(what string, err error, want syscall.Errno) {
 	}
 }
 
-func (s *studio) ref(path string) client.Ref {
+func (s *studio) ref(path string) client.Node {
 	s.t.Helper()
 	ref, err := s.fs.Resolve(s.ctx, path)
 	s.ok(err)
 	return ref
 }
 
-func (s *studio) ino(path string) uint64 { return s.ref(path).Node.Ino }
+func (s *studio) ino(path string) uint64 { return s.ref(path).Ino }
 
 func (s *studio) shardOf(path string) realm.Shard { return realm.Ino(s.ino(path)).Shard() }
 
@@ -119,7 +119,7 @@ func (s *studio) holds(path, want string) {
 // versionOf tells an attacker what it could otherwise guess.
 func (s *studio) versionOf(path string) *pb.Version {
 	s.t.Helper()
-	node, shard := s.ref(path).Node, s.shardOf(path)
+	node, shard := s.ref(path), s.shardOf(path)
 	reply, err := wire.Stat.Ask(s.ctx, s.Router, shard,
 		&pb.StatRequest{Header: &pb.Header{Shard: uint32(shard)}, Snapshot: node.Snapshot, Ino: node.Ino, Objects: 1})
 	s.ok(err)

@@ -93,8 +93,8 @@ func TestARenderNodeCanTakeSnapshotsAndNoMore(t *testing.T) {
 			"delete":   c.DeleteSnapshot(s.ctx, dir, "s"),
 			"hold":     second(c.Hold(s.ctx, dir, "s", 0)),
 			"release":  second(c.Release(s.ctx, dir, "s")),
-			"rollback": second(c.Rollback(s.ctx, client.Place{Dir: dir.Node}, taken, client.RestoreOptions{})),
-			"clone":    c.Clone(s.ctx, client.Place{Dir: dir.Node}, taken, client.Place{Dir: dir.Node, Name: "copy"}, client.RestoreOptions{}),
+			"rollback": second(c.Rollback(s.ctx, client.Place{Dir: dir}, taken, client.RestoreOptions{})),
+			"clone":    c.Clone(s.ctx, client.Place{Dir: dir}, taken, client.Place{Dir: dir, Name: "copy"}, client.RestoreOptions{}),
 			"schedule": second(c.AddSchedule(s.ctx, dir, client.Schedule{Every: time.Hour, Last: 1})),
 		} {
 			s.refused(what, err, syscall.EACCES)
@@ -140,7 +140,7 @@ func TestAReadOnlyCredentialChangesNothing(t *testing.T) {
 		}
 		file, err := fs.Open(s.ctx, frame, os.O_RDONLY, 0)
 		s.ok(err)
-		s.ok(file.SetLock(s.ctx, client.Lock{Kind: client.Shared, Flock: true}, false), file.Close(s.ctx))
+		s.ok(file.SetLock(s.ctx, client.Lock{Kind: client.Shared, Flock: true}), file.Close(s.ctx))
 		if got, err := fs.ReadFile(s.ctx, frame); string(got) != frame || c.Counters().SessionsLost != 0 {
 			t.Errorf("read %q (%v), with %+v", got, err, c.Counters())
 		}
@@ -151,12 +151,12 @@ func TestTheRecordSaysWhoDidWhat(t *testing.T) {
 	inStudio(t, func(s *studio) {
 		render, boss, dir := s.honest("r1", s.holder(credential.Render)), s.honest("desk", s.holder(credential.Supervisor, shot)), s.ref(shot)
 		taken, err := render.CreateSnapshot(s.ctx, dir, "s", client.SnapshotOptions{UID: 1})
-		here := client.Place{Dir: dir.Node}
+		here := client.Place{Dir: dir}
 		s.ok(err, second(boss.Hold(s.ctx, dir, "s", 2)))
 		s.refused("deleting what is held", boss.DeleteSnapshot(s.ctx, dir, "s"), syscall.EPERM)
 		s.ok(second(boss.Release(client.AsUser(s.ctx, 3), dir, "s")),
 			second(boss.Rollback(s.ctx, here, taken, client.RestoreOptions{UID: 4, UndoName: "undo"})),
-			boss.Clone(s.ctx, here, taken, client.Place{Dir: dir.Node, Name: "copy"}, client.RestoreOptions{UID: 5}),
+			boss.Clone(s.ctx, here, taken, client.Place{Dir: dir, Name: "copy"}, client.RestoreOptions{UID: 5}),
 			boss.DeleteSnapshot(client.AsUser(s.ctx, 6), dir, "s"))
 		for _, server := range s.Servers() {
 			server.CutPower(1)

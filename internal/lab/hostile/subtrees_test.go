@@ -129,16 +129,6 @@ func TestHiddenNamesDoNotLeak(t *testing.T) {
 		if reply, err := a.stat(0, ino); err != nil || len(reply.Inode.Name) > 0 {
 			t.Errorf("a file with a hidden link shows %v (%v)", reply, err)
 		}
-		guess := []*pb.Edge{{Dir: s.ino(hidden), Parent: s.ino("show"), Name: []byte("hidden")}}
-		place := &pb.Place{Dir: s.ino(shot), Name: []byte("new"), Trail: guess}
-		for what, err := range map[string]error{
-			"stat":      second(askShard(a, wire.Stat, &pb.StatRequest{Header: a.header(ino), Ino: ino, Trail: guess})),
-			"lookup":    second(askShard(a, wire.Lookup, &pb.LookupRequest{Header: a.header(ino), Place: place})),
-			"snapshots": second(askShard(a, wire.Snapshots, &pb.SnapshotsRequest{Header: a.header(ino), Dir: place.Dir, Trail: guess})),
-			"create":    second(a.commit(makeStep(place, syscall.S_IFREG))),
-		} {
-			s.refused(what+" with a right guess", err, syscall.ESTALE)
-		}
 	})
 }
 
@@ -240,7 +230,7 @@ func TestALimitedSupervisorStaysInside(t *testing.T) {
 func TestALimitedSupervisorRollsBackToAnAncestorsSnapshot(t *testing.T) {
 	inStudio(t, func(s *studio) {
 		s.ok(s.fs.Rename(s.ctx, frame, far+"/left", 0), s.fs.Rename(s.ctx, hidden, shot+"/arrived", 0))
-		c, here := s.honest("desk", s.holder(credential.Supervisor, shot)), client.Place{Dir: s.ref(shot).Node}
+		c, here := s.honest("desk", s.holder(credential.Supervisor, shot)), client.Place{Dir: s.ref(shot)}
 		changes, err := c.Diff(s.ctx, here, s.all.Sequence, 0, client.DiffOptions{})
 		if got := fmt.Sprint(changes); err != nil || got != "[{added arrived  true} {added arrived/secret  false} {removed frame  false}]" {
 			t.Errorf("the diff is %s (%v)", got, err)

@@ -218,9 +218,9 @@ func (w *worker) planLink() call {
 	}
 	return call{
 		text: fmt.Sprintf("link %v to %v", from, to), confirms: true, refusal: w.model.link(from.id, to.place),
-		do: w.onNode(from, func(ctx context.Context, ref client.Ref) error {
+		do: w.onNode(from, func(ctx context.Context, ref client.Node) error {
 			return w.onPlace(to, func(ctx context.Context, at client.Place) error {
-				_, err := w.client.Link(ctx, ref.Node, at)
+				_, err := w.client.Link(ctx, ref, at)
 				return err
 			})(ctx)
 		}),
@@ -277,8 +277,8 @@ func (w *worker) planSetAttr() call {
 	}
 	return call{
 		text: fmt.Sprintf("set the %s of %v to %d", what, s, value), confirms: true,
-		do: w.onNode(s, func(ctx context.Context, ref client.Ref) error {
-			_, err := w.client.SetAttr(ctx, ref.Node, change)
+		do: w.onNode(s, func(ctx context.Context, ref client.Node) error {
+			_, err := w.client.SetAttr(ctx, ref, change)
 			return err
 		}),
 	}
@@ -297,11 +297,11 @@ func (w *worker) planXattr() call {
 	} else if c.refusal == nil {
 		w.model.nodes.edit(s.id).xattrs[name] = value
 	}
-	c.do = w.onNode(s, func(ctx context.Context, ref client.Ref) error {
+	c.do = w.onNode(s, func(ctx context.Context, ref client.Node) error {
 		if how == remove {
-			return w.client.RemoveXattr(ctx, ref.Node, name)
+			return w.client.RemoveXattr(ctx, ref, name)
 		}
-		return w.client.SetXattr(ctx, ref.Node, name, []byte(value), how)
+		return w.client.SetXattr(ctx, ref, name, []byte(value), how)
 	})
 	return c
 }
@@ -315,7 +315,7 @@ func (w *worker) planCreateSnapshot() call {
 	return call{
 		text: fmt.Sprintf("snapshot %v as %s, flush %v", dir, name, flush), confirms: true,
 		refusal: w.model.createSnapshot(dir.id, name),
-		do: w.onNode(dir, func(ctx context.Context, ref client.Ref) error {
+		do: w.onNode(dir, func(ctx context.Context, ref client.Node) error {
 			if flush == 0 {
 				if err := w.syncOthers(ctx); err != nil {
 					return err
@@ -340,7 +340,7 @@ func (w *worker) snapshotRemoval(i id, name string) call {
 	dir := dirs[slices.IndexFunc(dirs, func(s spot) bool { return s.id == i })]
 	return call{
 		text: fmt.Sprintf("delete snapshot %s of %v", name, dir), confirms: true, refusal: w.model.deleteSnapshot(i, name),
-		do: w.onNode(dir, func(ctx context.Context, ref client.Ref) error { return w.client.DeleteSnapshot(ctx, ref, name) }),
+		do: w.onNode(dir, func(ctx context.Context, ref client.Node) error { return w.client.DeleteSnapshot(ctx, ref, name) }),
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,7 +17,6 @@ import (
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
-	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/replica"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -80,12 +78,8 @@ func TestNewShardBeginsAgainWhenTheTimelinesLeaderDies(t *testing.T) {
 		victim.Start()
 
 		// One of these is on the new shard, which must know the tree above it.
-		var onNew uint64
 		for _, dir := range []string{"/a", "/b"} {
 			must(fs.Mkdir(ctx, long(dirs-1)+dir, 0o755))
-			if ref, _ := fs.Resolve(ctx, long(dirs-1)+dir); realm.Ino(ref.Node.Ino).Shard() == 2 {
-				onNew = ref.Node.Ino
-			}
 			must(fs.WriteFile(ctx, long(dirs-1)+dir+"/frame", []byte("old")))
 		}
 		must(fs.Mkdir(ctx, "/.snap/new", 0o755))
@@ -98,12 +92,9 @@ func TestNewShardBeginsAgainWhenTheTimelinesLeaderDies(t *testing.T) {
 		if must(err); status.Inodes != 2 {
 			t.Errorf("the new shard has %d inodes, not 2", status.Inodes)
 		}
-		edge := &pb.Edge{Dir: gone.Node.Ino, Parent: uint64(realm.Root), Name: []byte(long(0)[1:])}
-		_, err = wire.Lookup.Ask(ctx, c.Router, 2, &pb.LookupRequest{
-			Header: &pb.Header{Shard: 2}, Place: &pb.Place{Dir: onNew, Name: []byte("frame"), Trail: []*pb.Edge{edge}},
-		})
-		if !errors.Is(err, syscall.ESTALE) {
-			t.Errorf("a path through the removed directory gave %v", err)
+		holders, err := wire.Snapshots.Ask(ctx, c.Router, 2, &pb.SnapshotsRequest{Header: &pb.Header{Shard: 2}, Dir: gone.Ino})
+		if must(err); len(holders.Snapshots) > 0 {
+			t.Errorf("the new shard still has the removed directory in its tree, under %v", holders.Snapshots)
 		}
 		must(Await(ctx, c.Tidy))
 	})

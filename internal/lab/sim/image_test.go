@@ -104,7 +104,7 @@ type reader struct {
 
 func read(ctx context.Context, c *client.Client, top client.Node) (*reader, error) {
 	r := &reader{client: c, seen: image{}}
-	attr, err := c.Stat(ctx, client.Ref{Node: top}, client.Latest)
+	attr, err := c.Stat(ctx, top, client.Latest)
 	if err != nil {
 		return nil, fmt.Errorf("stat of %+v: %w", top, err)
 	}
@@ -118,7 +118,7 @@ func (r *reader) visit(ctx context.Context, path string, attr client.Attr) error
 	}
 	r.seen[path] = s
 	for after, more := "", attr.IsDir(); more; {
-		page, err := r.client.List(ctx, client.Ref{Node: attr.Node}, after, 4, true)
+		page, err := r.client.List(ctx, attr.Node, after, 4, true)
 		if err != nil {
 			return fmt.Errorf("listing %q, %+v: %w", path, attr.Node, err)
 		}
@@ -137,7 +137,7 @@ func (r *reader) visit(ctx context.Context, path string, attr client.Attr) error
 }
 
 func (r *reader) see(ctx context.Context, path string, attr client.Attr) (s sight, err error) {
-	ref := client.Ref{Node: attr.Node}
+	ref := attr.Node
 	s = sight{id: attr.UID, mode: attr.Mode, gid: attr.GID, links: attr.Links, stamps: [3]int64{int64(attr.Node.Ino), attr.Mtime, attr.Ctime}}
 	if attr.Atime < chosenTimes {
 		s.atime = attr.Atime
@@ -172,8 +172,8 @@ func (r *reader) see(ctx context.Context, path string, attr client.Attr) (s sigh
 	return s, err
 }
 
-func (r *reader) ownSnapshots(ctx context.Context, dir client.Ref) (list string, err error) {
-	if dir.Node.ReadOnly() {
+func (r *reader) ownSnapshots(ctx context.Context, dir client.Node) (list string, err error) {
+	if dir.ReadOnly() {
 		return "", nil
 	}
 	holders, err := r.client.Snapshots(ctx, dir)
@@ -186,7 +186,7 @@ func (r *reader) ownSnapshots(ctx context.Context, dir client.Ref) (list string,
 	return list, err
 }
 
-func (r *reader) contents(ctx context.Context, ref client.Ref, size uint64) ([]byte, error) {
+func (r *reader) contents(ctx context.Context, ref client.Node, size uint64) ([]byte, error) {
 	file, err := r.client.OpenNode(ctx, ref, client.OpenOptions{Flags: os.O_RDONLY})
 	if err != nil {
 		return nil, err

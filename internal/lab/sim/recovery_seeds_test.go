@@ -167,7 +167,7 @@ func (s *studio) snapshot(ctx context.Context, c *client.Client, dir, name strin
 		return err
 	}
 	seen := &walked{}
-	if err := seen.walk(ctx, c, client.Node{Snapshot: snapshot.Sequence, Ino: ref.Node.Ino}, "/"); err != nil {
+	if err := seen.walk(ctx, c, client.Node{Snapshot: snapshot.Sequence, Ino: ref.Ino}, "/"); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -176,7 +176,7 @@ func (s *studio) snapshot(ctx context.Context, c *client.Client, dir, name strin
 	if !clone {
 		return nil
 	}
-	return c.Clone(ctx, client.Place{Dir: ref.Node}, snapshot, client.Place{Dir: client.Root, Name: "clone-" + name}, client.RestoreOptions{})
+	return c.Clone(ctx, client.Place{Dir: ref}, snapshot, client.Place{Dir: client.Root, Name: "clone-" + name}, client.RestoreOptions{})
 }
 
 // walked is what a client sees of a tree.
@@ -193,7 +193,7 @@ func (s *walked) walk(ctx context.Context, c *client.Client, dir client.Node, at
 		s.contents, s.unnamed = map[string]string{}, map[uint64]int{}
 	}
 	s.contents[at], s.dirs = aDirectory, append(s.dirs, dir)
-	page, err := c.List(ctx, client.Ref{Node: dir}, "", 0, true)
+	page, err := c.List(ctx, dir, "", 0, true)
 	if err != nil || page.More {
 		return fmt.Errorf("listing all of %s: %w", at, errors.Join(err, syscall.EIO))
 	}
@@ -219,7 +219,7 @@ func (s *walked) walk(ctx context.Context, c *client.Client, dir client.Node, at
 }
 
 func readNode(ctx context.Context, c *client.Client, node client.Node) (string, error) {
-	file, err := c.OpenNode(ctx, client.Ref{Node: node}, client.OpenOptions{})
+	file, err := c.OpenNode(ctx, node, client.OpenOptions{})
 	if err != nil {
 		return "", err
 	}
@@ -289,7 +289,7 @@ func (s *studio) checkSnapshots(ctx context.Context, c *client.Client, live *wal
 
 func eachSnapshot(ctx context.Context, c *client.Client, live *walked, do func(client.Node, client.Snapshot) error) error {
 	for _, dir := range live.dirs {
-		snapshots, err := c.Snapshots(ctx, client.Ref{Node: dir})
+		snapshots, err := c.Snapshots(ctx, dir)
 		for _, snapshot := range snapshots {
 			if err == nil && snapshot.Dir == dir.Ino {
 				err = do(dir, snapshot)
@@ -308,7 +308,7 @@ func (s *studio) clear(ctx context.Context) error {
 		return err
 	}
 	err := eachSnapshot(ctx, c, live, func(dir client.Node, snapshot client.Snapshot) error {
-		return c.DeleteSnapshot(ctx, client.Ref{Node: dir}, snapshot.Name)
+		return c.DeleteSnapshot(ctx, dir, snapshot.Name)
 	})
 	for _, p := range slices.Sorted(maps.Keys(live.contents)) {
 		if err == nil && p != "/" && path.Dir(p) == "/" {

@@ -114,7 +114,7 @@ func TestForcedRecoveryUsesNoNameAgain(t *testing.T) {
 			must(fs.Mkdir(ctx, history, 0o755))
 			must(frames(ctx, fs, history+"/", 60))
 			must(holdsFrames(ctx, c.Connect("viewer"+history).FS(), history+"/", 60))
-			snapshot, err := render.CreateSnapshot(ctx, client.Ref{Node: client.Root}, "take", client.SnapshotOptions{})
+			snapshot, err := render.CreateSnapshot(ctx, client.Root, "take", client.SnapshotOptions{})
 			must(err)
 			must(render.Clone(ctx, client.Place{Dir: client.Root, Name: history[1:]}, snapshot, client.Place{Dir: client.Root, Name: "clone"}, client.RestoreOptions{}))
 			names := []uint64{render.Session(), snapshot.Sequence}

@@ -104,7 +104,7 @@ func TestOnlyOneOfTwoEqualRenamesSucceeds(t *testing.T) {
 		looking, proceed := make(chan struct{}), make(chan struct{})
 		s.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
 			var lookup pb.LookupRequest
-			if call.Request.Method == wire.Lookup.ID && proto.Unmarshal(call.Request.Message, &lookup) == nil && lookup.Place.Dir == y.Node.Ino {
+			if call.Request.Method == wire.Lookup.ID && proto.Unmarshal(call.Request.Message, &lookup) == nil && lookup.Place.Dir == y.Ino {
 				first.Do(func() { fate.HoldRequest = proceed; close(looking) })
 			}
 			return fate

@@ -160,7 +160,7 @@ func (w *worker) realSnapshot(ctx context.Context, s snapshot, owner spot) (clie
 func (w *worker) onPast(dir spot, p place, s snapshot, do func(context.Context, client.Place, client.Snapshot) error) func(context.Context) error {
 	dirs := w.spots((*node).isDir)
 	owner := dirs[slices.IndexFunc(dirs, func(o spot) bool { return o.id == s.dir })]
-	return w.onNode(dir, func(ctx context.Context, ref client.Ref) error {
+	return w.onNode(dir, func(ctx context.Context, ref client.Node) error {
 		found, err := w.realSnapshot(ctx, s, owner)
 		if err == nil {
 			err = w.syncOthers(ctx)
@@ -168,7 +168,7 @@ func (w *worker) onPast(dir spot, p place, s snapshot, do func(context.Context, 
 		if err != nil {
 			return err
 		}
-		return do(ctx, client.Place{Dir: ref.Node, Name: p.name, Trail: ref.Trail}, found)
+		return do(ctx, client.Place{Dir: ref, Name: p.name}, found)
 	})
 }
 

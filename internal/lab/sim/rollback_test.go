@@ -39,12 +39,12 @@ func (s supervised) dir(p string) client.Place {
 	s.t.Helper()
 	ref, err := s.boss.FS().Resolve(s.ctx, p)
 	s.must(err)
-	return client.Place{Dir: ref.Node}
+	return client.Place{Dir: ref}
 }
 
 func (s supervised) snapshot(p, name string) client.Snapshot {
 	s.t.Helper()
-	snapshot, err := s.boss.CreateSnapshot(s.ctx, client.Ref{Node: s.dir(p).Dir}, name, client.SnapshotOptions{})
+	snapshot, err := s.boss.CreateSnapshot(s.ctx, s.dir(p).Dir, name, client.SnapshotOptions{})
 	s.must(err)
 	return snapshot
 }
@@ -150,7 +150,7 @@ func TestRollbackCostsAnIdleWriterNothing(t *testing.T) {
 				s.snapshot("x", "first")
 			}
 		}
-		first, err := s.boss.FindSnapshot(s.ctx, client.Ref{Node: s.dir("x").Dir}, "first")
+		first, err := s.boss.FindSnapshot(s.ctx, s.dir("x").Dir, "first")
 		s.must(err)
 		replay := s.record(wire.Acquire.ID)
 		elsewhere := s.dirty("y/log", []byte("unconfirmed"))

@@ -103,7 +103,7 @@ func TestShardThatIsDownDelaysOnlyItsOwnSnapshots(t *testing.T) {
 			must(fs.Mkdir(ctx, dir, 0o755))
 			ref, err := fs.Resolve(ctx, dir)
 			must(err)
-			dirs[realm.Ino(ref.Node.Ino).Shard()] = dir
+			dirs[realm.Ino(ref.Ino).Shard()] = dir
 		}
 		for _, meta := range c.Metas[6:] { // The crew of shard 2.
 			meta.Kill()

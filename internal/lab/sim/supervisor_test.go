@@ -52,7 +52,7 @@ func (s *shared) build(ctx context.Context, fs *client.FS) error {
 		if err != nil {
 			return err
 		}
-		s.dirs[path.Base(dir)] = ref.Node
+		s.dirs[path.Base(dir)] = ref
 	}
 	s.register("m0", "s1", true)
 	s.register("m1", "s2", true)
@@ -120,7 +120,7 @@ func (s *supervisor) take(ctx context.Context) error {
 		s.note("%s takes %v", s.name, t)
 		dir, options := s.shared.dirs[t.dir], client.SnapshotOptions{Flush: pick(s.random, 0, 0, 0, 100*time.Millisecond)}
 		t.confirmed, _ = s.progress()
-		made, err := s.client.CreateSnapshot(ctx, client.Ref{Node: dir}, t.name, options)
+		made, err := s.client.CreateSnapshot(ctx, dir, t.name, options)
 		_, t.issued = s.progress()
 		if err != nil {
 			return fmt.Errorf("taking %v: %w", t, err)
@@ -180,7 +180,7 @@ func (s *supervisor) drop(ctx context.Context) error {
 	t := pick(s.random, s.live...)
 	s.note("%s deletes %v", s.name, t)
 	s.live, t.deleted = slices.DeleteFunc(s.live, func(other *taken) bool { return other == t }), true
-	return s.client.DeleteSnapshot(ctx, client.Ref{Node: s.shared.dirs[t.dir]}, t.name)
+	return s.client.DeleteSnapshot(ctx, s.shared.dirs[t.dir], t.name)
 }
 
 // move may lose a race with the other supervisor, or try to make a loop.

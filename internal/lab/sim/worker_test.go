@@ -93,7 +93,7 @@ func (w *worker) adopt(ctx context.Context, path, name string, fixed bool) error
 	if err != nil {
 		return err
 	}
-	h, mode := home{id: w.newID(), node: ref.Node, name: name}, uint32(0o755)
+	h, mode := home{id: w.newID(), node: ref, name: name}, uint32(0o755)
 	if fixed {
 		h.path = path
 	}
@@ -179,24 +179,24 @@ func (w *worker) someEntry(filter func(*node) bool) spot {
 	return pick(w.random, all...)
 }
 
-// resolve goes by path where it can, which tries the client's cached trails.
-func (w *worker) resolve(ctx context.Context, h *home, path string) (client.Ref, error) {
+// resolve goes by path where it can.
+func (w *worker) resolve(ctx context.Context, h *home, path string) (client.Node, error) {
 	if h.path != "" {
 		return w.client.FS().Resolve(ctx, h.path+path)
 	}
-	ref := client.Ref{Node: h.node}
+	ref := h.node
 	for _, name := range strings.Split(path, "/")[1:] {
-		attr, err := w.client.Lookup(ctx, client.Place{Dir: ref.Node, Name: name}, client.Latest)
+		attr, err := w.client.Lookup(ctx, client.Place{Dir: ref, Name: name})
 		if err != nil {
 			return ref, err
 		}
-		ref.Node = attr.Node
+		ref = attr.Node
 	}
 	return ref, nil
 }
 
 // onNode returns a call's action on the node at a spot.
-func (w *worker) onNode(s spot, do func(context.Context, client.Ref) error) func(context.Context) error {
+func (w *worker) onNode(s spot, do func(context.Context, client.Node) error) func(context.Context) error {
 	return func(ctx context.Context) error {
 		ref, err := w.resolve(ctx, s.home, s.path)
 		if err != nil {
@@ -209,8 +209,8 @@ func (w *worker) onNode(s spot, do func(context.Context, client.Ref) error) func
 // onPlace returns a call's action on the name at a spot.
 func (w *worker) onPlace(s spot, do func(context.Context, client.Place) error) func(context.Context) error {
 	dir := spot{home: s.home, path: strings.TrimSuffix(s.path, "/"+s.name)}
-	return w.onNode(dir, func(ctx context.Context, ref client.Ref) error {
-		return do(ctx, client.Place{Dir: ref.Node, Name: s.name, Trail: ref.Trail})
+	return w.onNode(dir, func(ctx context.Context, ref client.Node) error {
+		return do(ctx, client.Place{Dir: ref, Name: s.name})
 	})
 }
 
@@ -288,13 +288,13 @@ func (w *worker) compareSnapshot(ctx context.Context, through *client.Client, di
 		if err != nil {
 			return err
 		}
-		name = fmt.Sprintf("_%s_%d", name, ref.Node.Ino)
+		name = fmt.Sprintf("_%s_%d", name, ref.Ino)
 	}
 	ref, err := w.resolve(ctx, dir.home, dir.path+"/.snap/"+name)
 	if err != nil {
 		return fmt.Errorf("finding %v/.snap/%s: %w", dir, name, err)
 	}
-	r, err := read(ctx, through, ref.Node)
+	r, err := read(ctx, through, ref)
 	if err == nil {
 		err = r.seen.differ(s.nodes.image(dir.id), false)
 	}
@@ -302,7 +302,7 @@ func (w *worker) compareSnapshot(ctx context.Context, through *client.Client, di
 		return fmt.Errorf("in %v/.snap/%s, %w", dir, name, err)
 	}
 	w.count("snapshot reads compared", 1)
-	return w.unchanged(ref.Node, r.seen)
+	return w.unchanged(ref, r.seen)
 }
 
 // closeAll closes every handle as a call of its own.

@@ -72,14 +72,6 @@ func (r Reader) Parent(dir realm.Ino, at realm.Position) realm.Ino {
 // NameOf returns a directory's present name, which the caller must not change.
 func (r Reader) NameOf(dir realm.Ino) []byte { return r.link(dir).GetName() }
 
-// Follows reports whether every edge of a trail is in the present tree.
-func (r Reader) Follows(trail []*pb.Edge) bool {
-	return !slices.ContainsFunc(trail, func(edge *pb.Edge) bool {
-		l := r.link(realm.Ino(edge.Dir))
-		return l.TreeLink == nil || l.Parent != edge.Parent || !bytes.Equal(l.Name, edge.Name)
-	})
-}
-
 // Under reports whether a directory is now at or below another.
 func (r Reader) Under(dir, ancestor realm.Ino) bool {
 	for dir != ancestor && dir != 0 {

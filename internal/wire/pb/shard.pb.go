@@ -368,7 +368,6 @@ type StatRequest struct {
 	Ino           uint64                 `protobuf:"varint,3,opt,name=ino,proto3" json:"ino,omitempty"`
 	FirstObject   uint64                 `protobuf:"varint,4,opt,name=first_object,json=firstObject,proto3" json:"first_object,omitempty"` // Send the map for [first_object, first_object+objects),
 	Objects       uint32                 `protobuf:"varint,5,opt,name=objects,proto3" json:"objects,omitempty"`                            // at most wire.MaxObjectsPerPage indexes.
-	Trail         []*Edge                `protobuf:"bytes,6,rep,name=trail,proto3" json:"trail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,13 +435,6 @@ func (x *StatRequest) GetObjects() uint32 {
 		return x.Objects
 	}
 	return 0
-}
-
-func (x *StatRequest) GetTrail() []*Edge {
-	if x != nil {
-		return x.Trail
-	}
-	return nil
 }
 
 type StatReply struct {
@@ -521,7 +513,6 @@ type ListRequest struct {
 	After         []byte                 `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`  // Names come in byte order.
 	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"` // The shard may send fewer.
 	Inodes        bool                   `protobuf:"varint,6,opt,name=inodes,proto3" json:"inodes,omitempty"`
-	Trail         []*Edge                `protobuf:"bytes,7,rep,name=trail,proto3" json:"trail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,13 +587,6 @@ func (x *ListRequest) GetInodes() bool {
 		return x.Inodes
 	}
 	return false
-}
-
-func (x *ListRequest) GetTrail() []*Edge {
-	if x != nil {
-		return x.Trail
-	}
-	return nil
 }
 
 type ListReply struct {
@@ -688,8 +672,7 @@ type SnapshotsRequest struct {
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
 	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"` // If set, only those with this name.
-	Trail         []*Edge                `protobuf:"bytes,4,rep,name=trail,proto3" json:"trail,omitempty"`
-	For           *Holder                `protobuf:"bytes,70,opt,name=for,proto3" json:"for,omitempty"` // From a server: answer as to this caller.
+	For           *Holder                `protobuf:"bytes,70,opt,name=for,proto3" json:"for,omitempty"`  // From a server: answer as to this caller.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,13 +724,6 @@ func (x *SnapshotsRequest) GetDir() uint64 {
 func (x *SnapshotsRequest) GetName() []byte {
 	if x != nil {
 		return x.Name
-	}
-	return nil
-}
-
-func (x *SnapshotsRequest) GetTrail() []*Edge {
-	if x != nil {
-		return x.Trail
 	}
 	return nil
 }
@@ -3776,38 +3752,35 @@ const file_shard_proto_rawDesc = "" +
 	"\x05entry\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x05entry\x12$\n" +
 	"\x05inode\x18\x03 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12)\n" +
 	"\aobjects\x18\x04 \x03(\v2\x0f.realmfs.ObjectR\aobjects\x12\x18\n" +
-	"\acrowded\x18\x05 \x01(\bR\acrowded\"\xc6\x01\n" +
+	"\acrowded\x18\x05 \x01(\bR\acrowded\"\xa1\x01\n" +
 	"\vStatRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12!\n" +
 	"\ffirst_object\x18\x04 \x01(\x04R\vfirstObject\x12\x18\n" +
-	"\aobjects\x18\x05 \x01(\rR\aobjects\x12#\n" +
-	"\x05trail\x18\x06 \x03(\v2\r.realmfs.EdgeR\x05trail\"\x92\x01\n" +
+	"\aobjects\x18\x05 \x01(\rR\aobjects\"\x92\x01\n" +
 	"\tStatReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12)\n" +
 	"\aobjects\x18\x03 \x03(\v2\x0f.realmfs.ObjectR\aobjects\x12\x18\n" +
-	"\acrowded\x18\x04 \x01(\bR\acrowded\"\xcd\x01\n" +
+	"\acrowded\x18\x04 \x01(\bR\acrowded\"\xa8\x01\n" +
 	"\vListRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03dir\x18\x03 \x01(\x04R\x03dir\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06inodes\x18\x06 \x01(\bR\x06inodes\x12#\n" +
-	"\x05trail\x18\a \x03(\v2\r.realmfs.EdgeR\x05trail\"\xaf\x01\n" +
+	"\x06inodes\x18\x06 \x01(\bR\x06inodes\"\xaf\x01\n" +
 	"\tListReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.realmfs.EntryR\aentries\x12&\n" +
 	"\x06inodes\x18\x03 \x03(\v2\x0e.realmfs.InodeR\x06inodes\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12 \n" +
-	"\x03dir\x18\x05 \x01(\v2\x0e.realmfs.InodeR\x03dir\"\xa9\x01\n" +
+	"\x03dir\x18\x05 \x01(\v2\x0e.realmfs.InodeR\x03dir\"\x84\x01\n" +
 	"\x10SnapshotsRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\fR\x04name\x12#\n" +
-	"\x05trail\x18\x04 \x03(\v2\r.realmfs.EdgeR\x05trail\x12!\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\x12!\n" +
 	"\x03for\x18F \x01(\v2\x0f.realmfs.HolderR\x03for\"]\n" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
@@ -4125,13 +4098,12 @@ var file_shard_proto_goTypes = []any{
 	(*Entry)(nil),                   // 53: realmfs.Entry
 	(*Inode)(nil),                   // 54: realmfs.Inode
 	(*Object)(nil),                  // 55: realmfs.Object
-	(*Edge)(nil),                    // 56: realmfs.Edge
-	(*Holder)(nil),                  // 57: realmfs.Holder
-	(*Snapshot)(nil),                // 58: realmfs.Snapshot
-	(*Context)(nil),                 // 59: realmfs.Context
-	(*Quota)(nil),                   // 60: realmfs.Quota
-	(*Xattr)(nil),                   // 61: realmfs.Xattr
-	(*Version)(nil),                 // 62: realmfs.Version
+	(*Holder)(nil),                  // 56: realmfs.Holder
+	(*Snapshot)(nil),                // 57: realmfs.Snapshot
+	(*Context)(nil),                 // 58: realmfs.Context
+	(*Quota)(nil),                   // 59: realmfs.Quota
+	(*Xattr)(nil),                   // 60: realmfs.Xattr
+	(*Version)(nil),                 // 61: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	2,  // 0: realmfs.LookupRequest.header:type_name -> realmfs.Header
@@ -4140,80 +4112,77 @@ var file_shard_proto_depIdxs = []int32{
 	54, // 3: realmfs.LookupReply.inode:type_name -> realmfs.Inode
 	55, // 4: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	2,  // 5: realmfs.StatRequest.header:type_name -> realmfs.Header
-	56, // 6: realmfs.StatRequest.trail:type_name -> realmfs.Edge
-	54, // 7: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	55, // 8: realmfs.StatReply.objects:type_name -> realmfs.Object
-	2,  // 9: realmfs.ListRequest.header:type_name -> realmfs.Header
-	56, // 10: realmfs.ListRequest.trail:type_name -> realmfs.Edge
-	53, // 11: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	54, // 12: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	54, // 13: realmfs.ListReply.dir:type_name -> realmfs.Inode
-	2,  // 14: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	56, // 15: realmfs.SnapshotsRequest.trail:type_name -> realmfs.Edge
-	57, // 16: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	58, // 17: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
-	2,  // 18: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	54, // 19: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	55, // 20: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	59, // 21: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	60, // 22: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	2,  // 23: realmfs.AttendRequest.header:type_name -> realmfs.Header
-	2,  // 24: realmfs.FinishedRequest.header:type_name -> realmfs.Header
-	15, // 25: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
-	47, // 26: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
-	2,  // 27: realmfs.CommitRequest.header:type_name -> realmfs.Header
-	20, // 28: realmfs.CommitRequest.steps:type_name -> realmfs.Step
-	21, // 29: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	48, // 30: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	22, // 31: realmfs.Step.changes:type_name -> realmfs.Changes
-	26, // 32: realmfs.Step.make:type_name -> realmfs.Make
-	27, // 33: realmfs.Step.link:type_name -> realmfs.Link
-	28, // 34: realmfs.Step.remove:type_name -> realmfs.Remove
-	29, // 35: realmfs.Step.rename:type_name -> realmfs.Rename
-	30, // 36: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	31, // 37: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	33, // 38: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	54, // 39: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	59, // 40: realmfs.Outcome.context:type_name -> realmfs.Context
-	32, // 41: realmfs.Outcome.conflict:type_name -> realmfs.Lock
-	23, // 42: realmfs.Changes.files:type_name -> realmfs.FileChange
-	12, // 43: realmfs.Changes.claims:type_name -> realmfs.Claims
-	25, // 44: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	24, // 45: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	55, // 46: realmfs.Staged.object:type_name -> realmfs.Object
-	49, // 47: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	52, // 48: realmfs.Make.place:type_name -> realmfs.Place
-	52, // 49: realmfs.Link.place:type_name -> realmfs.Place
-	52, // 50: realmfs.Remove.place:type_name -> realmfs.Place
-	52, // 51: realmfs.Rename.from:type_name -> realmfs.Place
-	52, // 52: realmfs.Rename.to:type_name -> realmfs.Place
-	24, // 53: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	61, // 54: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,  // 55: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	32, // 56: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,  // 57: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	62, // 58: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,  // 59: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	2,  // 60: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	62, // 61: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	62, // 62: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 63: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 64: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,  // 65: realmfs.LossRequest.header:type_name -> realmfs.Header
-	62, // 66: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,  // 67: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	62, // 68: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	50, // 69: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,  // 70: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	51, // 71: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	59, // 72: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	60, // 73: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	53, // 74: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	54, // 6: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	55, // 7: realmfs.StatReply.objects:type_name -> realmfs.Object
+	2,  // 8: realmfs.ListRequest.header:type_name -> realmfs.Header
+	53, // 9: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	54, // 10: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	54, // 11: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	2,  // 12: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
+	56, // 13: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	57, // 14: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	2,  // 15: realmfs.AcquireRequest.header:type_name -> realmfs.Header
+	54, // 16: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	55, // 17: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	58, // 18: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	59, // 19: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	2,  // 20: realmfs.AttendRequest.header:type_name -> realmfs.Header
+	2,  // 21: realmfs.FinishedRequest.header:type_name -> realmfs.Header
+	15, // 22: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
+	47, // 23: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	2,  // 24: realmfs.CommitRequest.header:type_name -> realmfs.Header
+	20, // 25: realmfs.CommitRequest.steps:type_name -> realmfs.Step
+	21, // 26: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
+	48, // 27: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	22, // 28: realmfs.Step.changes:type_name -> realmfs.Changes
+	26, // 29: realmfs.Step.make:type_name -> realmfs.Make
+	27, // 30: realmfs.Step.link:type_name -> realmfs.Link
+	28, // 31: realmfs.Step.remove:type_name -> realmfs.Remove
+	29, // 32: realmfs.Step.rename:type_name -> realmfs.Rename
+	30, // 33: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	31, // 34: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	33, // 35: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	54, // 36: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	58, // 37: realmfs.Outcome.context:type_name -> realmfs.Context
+	32, // 38: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	23, // 39: realmfs.Changes.files:type_name -> realmfs.FileChange
+	12, // 40: realmfs.Changes.claims:type_name -> realmfs.Claims
+	25, // 41: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	24, // 42: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
+	55, // 43: realmfs.Staged.object:type_name -> realmfs.Object
+	49, // 44: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	52, // 45: realmfs.Make.place:type_name -> realmfs.Place
+	52, // 46: realmfs.Link.place:type_name -> realmfs.Place
+	52, // 47: realmfs.Remove.place:type_name -> realmfs.Place
+	52, // 48: realmfs.Rename.from:type_name -> realmfs.Place
+	52, // 49: realmfs.Rename.to:type_name -> realmfs.Place
+	24, // 50: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
+	60, // 51: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,  // 52: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	32, // 53: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,  // 54: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	61, // 55: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,  // 56: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	2,  // 57: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	61, // 58: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	61, // 59: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	2,  // 60: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 61: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,  // 62: realmfs.LossRequest.header:type_name -> realmfs.Header
+	61, // 63: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,  // 64: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	61, // 65: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	50, // 66: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,  // 67: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	51, // 68: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	58, // 69: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	59, // 70: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	53, // 71: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }

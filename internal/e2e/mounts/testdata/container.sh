@@ -1,0 +1,28 @@
+# Needs: root unshare flock
+# A mount in its own pid namespace cannot see its callers, and gives the same answers.
+mkdir "$T/mnt"
+unshare --pid --kill-child=TERM realmfs mount "$T/mnt" --metas "$METAS" 2>"$T/log" &
+mount=$!
+trap 'umount -l "$T/mnt"; kill -KILL $mount' EXIT
+C=$T/mnt/${A##*/}
+until [[ -e $C ]]; do kill -0 $mount && sleep 0.05; done
+
+for round in {1..10}; do
+  mkdir "$A/shot"
+  echo old >"$A/shot/frame"
+  is old cat "$C/shot/frame"
+  mv "$A/shot" "$A/retired$round"
+  mkdir "$A/shot"
+  echo new >"$A/shot/frame"
+  mv "$C/shot/frame" "$C/shot/final"
+  mkdir "$C/shot/frame"
+  is new cat "$A/shot/final"
+  is old cat "$A/retired$round/frame"
+  rm -r "$A/shot"
+done
+
+# The caller's other groups count too.
+install -d -m 2770 -g 500 "$A/team"
+as 1002:500 realmfs snapshot create "$C/team" s
+chmod 2775 "$A/team"
+fails 'permission denied' as 1002:501 realmfs snapshot create "$C/team" t

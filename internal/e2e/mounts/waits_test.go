@@ -1,0 +1,109 @@
+package mounts
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+)
+
+// within fails the test unless a task succeeds in time.
+func within(t *testing.T, limit time.Duration, what string, task func() error) {
+	t.Helper()
+	done := make(chan error, 1)
+	go func() { done <- task() }()
+	select {
+	case err := <-done:
+		check(t, err)
+	case <-time.After(limit):
+		t.Fatalf("%s took over %v", what, limit)
+	}
+}
+
+// TestAWriterThatWaitsForAPausedClientHoldsUpNobody is P5. The kernel keeps a file locked
+// during a write, and whoever removes that file waits for it with the directory locked.
+func TestAWriterThatWaitsForAPausedClientHoldsUpNobody(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 1, Stores: 3, Mounts: 2})
+	shot, paused := cluster.MountPath(0)+"/shot", local.Node{Kind: local.Mount, Index: 1}
+	check(t, os.Mkdir(shot, 0o755))
+	early := startWriter(t, shot+"/early")
+	early.do("sync", fine)
+	for _, name := range []string{"early", "late", "truncated"} {
+		startWriter(t, cluster.MountPath(1)+"/shot/"+name).do("held", fine)
+	}
+	check(t, cluster.Pause(paused))
+	defer cluster.Resume(paused)
+
+	// One writer opened its file before the paused client took the lease, and two open theirs now.
+	fmt.Fprintln(early.orders, "waits")
+	for _, script := range []string{`echo x >>"$0/late"`, `echo x >"$0/truncated"`} {
+		waiting := exec.Command("sh", "-c", script, shot)
+		check(t, waiting.Start())
+		go waiting.Wait() // It ends when the paused mount goes on.
+	}
+	time.Sleep(300 * time.Millisecond)
+	for _, name := range []string{"early", "late", "truncated"} {
+		go os.Remove(shot + "/" + name)
+		time.Sleep(300 * time.Millisecond)
+		within(t, 5*time.Second, "a snapshot and a save beside "+name, func() error {
+			return errors.Join(os.Mkdir(shot+"/.snap/"+name, 0o755), os.WriteFile(shot+"/"+name+".exr", nil, 0o644))
+		})
+	}
+}
+
+// TestCallersCanBeKilledDuringAnOutage also covers the close with which a killed process ends.
+func TestCallersCanBeKilledDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 1, Stores: 3, Mounts: 1})
+	dirs := []string{cluster.MountPath(0)}
+	if os.Geteuid() == 0 {
+		dirs = append(dirs, mountInPidNamespace(t, cluster))
+	}
+	var writers []writer
+	orders := []string{"sync", "lock"}
+	for i := range len(dirs) * len(orders) {
+		writers = append(writers, startWriter(t, fmt.Sprint(dirs[i/len(orders)], "/", i)))
+		writers[i].do("unconfirmed", fine)
+	}
+	meta := cluster.Nodes(local.Meta)[0]
+	check(t, cluster.Pause(meta))
+	defer cluster.Resume(meta)
+	for i, w := range writers {
+		fmt.Fprintln(w.orders, orders[i%len(orders)])
+	}
+	time.Sleep(300 * time.Millisecond)
+	for _, w := range writers {
+		check(t, w.process.Kill())
+	}
+	for i, w := range writers {
+		within(t, 15*time.Second, fmt.Sprintf("killing a caller of %s in %s", orders[i%len(orders)], dirs[i/len(orders)]), func() error {
+			_, err := w.process.Wait()
+			return err
+		})
+	}
+}
+
+// mountInPidNamespace makes a mount that cannot see its callers, as in a container.
+func mountInPidNamespace(t *testing.T, cluster *local.Cluster) string {
+	dir := labtest.Dir(t)
+	mount := exec.Command(labtest.Binary(t), "mount", dir, "--metas", cluster.MetaAddresses()[0])
+	mount.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID}
+	check(t, mount.Start())
+	t.Cleanup(func() {
+		check(t, errors.Join(syscall.Unmount(dir, syscall.MNT_DETACH), mount.Process.Kill()))
+		_ = mount.Wait() // It was killed.
+	})
+	labtest.Eventually(t, time.Minute, func() error {
+		_, err := os.Stat(filepath.Join(dir, ".snap"))
+		return err
+	})
+	return dir
+}

@@ -1,0 +1,98 @@
+package mount
+
+import (
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/control"
+)
+
+// The kernel checks permissions for all but the requests of package control, and for a file
+// that another client makes while a create is under way.
+
+// caller is who a request comes from.
+type caller struct {
+	fuse.Caller
+	groups []uint32 // Those of its other groups that it has proved.
+}
+
+// mayAccess checks permission bits (fuse.R_OK and so on). A caller can prove that it belongs
+// to a group but not that it does not, so a stranger needs the group's bits as well as the others'.
+func mayAccess(who caller, attr client.Attr, want uint32) bool {
+	granted := attr.Mode
+	switch {
+	case who.Uid == 0:
+		return true
+	case who.Uid == attr.UID:
+		granted >>= 6
+	case who.Gid == attr.GID || slices.Contains(who.groups, attr.GID):
+		granted >>= 3
+	default:
+		granted &= granted >> 3
+	}
+	return granted&want == want
+}
+
+// maxProofs bounds the tokens that one user has proved groups for and not yet used.
+const maxProofs = 64
+
+// proofs keeps the groups that callers have proved, from the proof until the message that
+// uses it (see control.Claim). The zero value is ready.
+type proofs struct {
+	mu     sync.Mutex
+	byUser map[uint32][]*proof // Oldest first.
+}
+
+type proof struct {
+	token  uint64
+	groups []uint32
+}
+
+func (p *proofs) add(uid uint32, claim control.Claim) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.byUser == nil {
+		p.byUser = map[uint32][]*proof{}
+	}
+	all := p.byUser[uid]
+	i := slices.IndexFunc(all, func(other *proof) bool { return other.token == claim.Token })
+	if i < 0 {
+		p.byUser[uid] = append(all[max(0, len(all)-maxProofs+1):], &proof{claim.Token, []uint32{claim.Group}})
+	} else if !slices.Contains(all[i].groups, claim.Group) {
+		all[i].groups = append(all[i].groups, claim.Group)
+	}
+}
+
+func (p *proofs) take(uid uint32, token uint64) []uint32 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	all := p.byUser[uid]
+	i := slices.IndexFunc(all, func(other *proof) bool { return other.token == token })
+	if i < 0 {
+		return nil
+	}
+	groups := all[i].groups
+	p.byUser[uid] = slices.Delete(all, i, i+1)
+	if len(all) == 1 {
+		delete(p.byUser, uid)
+	}
+	return groups
+}
+
+// enterClaim answers a lookup with a file that only the claim's group may open.
+func (t *table) enterClaim(at place, claim control.Claim, out *fuse.EntryOut) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	attr := client.Attr{Node: at.dir.id, Mode: syscall.S_IFREG | syscall.S_IWGRP, GID: claim.Group, Links: 1}
+	n := t.newNodeLocked(attr)
+	n.claim = &claim
+	t.enterLocked(at, n, attr, out)
+	out.SetAttrTimeout(forever)
+}
+
+// UseGroups implements control.Directory.
+func (r controlled) UseGroups(token uint64) { r.caller.groups = r.proofs.take(r.caller.Uid, token) }

@@ -1,0 +1,99 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// lockedPatience is how long a create may wait for another client's write lease. The kernel
+// keeps the directory locked meanwhile.
+const lockedPatience = time.Second
+
+// errWalkAgain makes the kernel start an open afresh. It does so only once.
+var errWalkAgain = errors.New("the open must start again")
+
+// Open is where a writer waits for another client's lease, since the kernel holds no lock here.
+// An open for reading and writing may never write, so it waits for nobody.
+func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	if r.node.claim != nil {
+		if in.Flags&syscall.O_ACCMODE == syscall.O_WRONLY {
+			f.proofs.add(in.Uid, *r.node.claim)
+		}
+		return fuse.EROFS
+	}
+	r.dropPrivilegesAtOpen(in.Mode)
+	file, err := f.client.OpenNode(r.ctx, r.node.id, client.OpenOptions{Flags: int(in.Flags) & openFlags})
+	if err != nil {
+		return r.status(err)
+	}
+	if in.Flags&syscall.O_ACCMODE == syscall.O_WRONLY {
+		_ = file.AwaitOtherWriter(r.ctx) // The first write meets the same error.
+	}
+	return r.status(r.opened(file, in.Flags, out))
+}
+
+// Create follows a lookup that found the name free. Another client may have taken it since.
+func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	at := place{r.node, name}
+	r.dropPrivilegesAtOpen(in.OpenFlags)
+	file, err := r.create(at, in)
+	if errors.Is(err, errWalkAgain) {
+		return fuse.Status(syscall.ESTALE)
+	} else if err != nil {
+		return r.status(err)
+	}
+	attr, err := file.Stat(r.ctx, client.Recent)
+	if err != nil {
+		_ = file.Close(f.ctx) // The first error is the one to tell.
+		return r.status(err)
+	}
+	r.node = f.table.enter(at, attr, linkState{}, &out.EntryOut)
+	if err = r.opened(file, in.Flags, &out.OpenOut); err != nil {
+		f.table.forget(r.node.number, 1)
+	}
+	return r.status(err)
+}
+
+func (r *request) create(at place, in *fuse.CreateIn) (*client.File, error) {
+	return r.client.Open(r.ctx, at.byID(), client.OpenOptions{
+		Flags: int(in.Flags)&(openFlags|os.O_EXCL) | os.O_CREATE,
+		Mode:  in.Mode & 0o7777, UID: in.Uid, GID: in.Gid,
+		Check: func(file *client.File, attr client.Attr) error { return r.mayOpenInstead(in, file, attr) },
+	})
+}
+
+// mayOpenInstead judges a file that another client has just made. The kernel believes it new,
+// and checks no permission. What cannot be settled here is left to an ordinary open.
+func (r *request) mayOpenInstead(in *fuse.CreateIn, file *client.File, attr client.Attr) error {
+	var want uint32
+	if in.Flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+		want |= fuse.R_OK
+	}
+	if in.Flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY {
+		want |= fuse.W_OK
+	}
+	if attr.Mode&syscall.S_IFMT != syscall.S_IFREG || !mayAccess(r.caller, attr, want) {
+		return errWalkAgain
+	}
+	if in.Flags&syscall.O_TRUNC == 0 {
+		return nil
+	}
+	waiting, cancel := context.WithTimeout(r.ctx, lockedPatience)
+	defer cancel()
+	err := file.AwaitOtherWriter(waiting)
+	if err != nil && waiting.Err() != nil {
+		return errWalkAgain
+	}
+	return err
+}
