@@ -63,11 +63,12 @@ func (c *Client) poll(s *session, shard realm.Shard) {
 	var flushed uint64
 	for more := true; more && s.ctx.Err() == nil; {
 		var request *pb.AttendRequest
+		var sent time.Time
 		// A new leader keeps only the orphans that its first report names.
 		reply, err := wire.Attend.AskAfresh(s.ctx, c.router, shard, func() *pb.AttendRequest {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			request = c.report(s, shard, flushed)
+			request, sent = c.report(s, shard, flushed), time.Now()
 			return request
 		})
 		if err != nil && s.ctx.Err() == nil && !wire.Is(err, pb.Failure_FENCED) {
@@ -82,6 +83,7 @@ func (c *Client) poll(s *session, shard realm.Shard) {
 			c.lose(s, err)
 		}
 		if err == nil && !s.ended {
+			c.sawAlive(s, sent)
 			c.heed(s, reply)
 			c.yieldLeases(shard, reply)
 			if reply.Flush != 0 && c.flushFor(s) == nil {

@@ -14,6 +14,7 @@ import (
 var (
 	errClosed  = fmt.Errorf("the client is closed: %w", syscall.ESHUTDOWN)
 	errLost    = fmt.Errorf("accepted writes were lost with their session: %w", syscall.EIO)
+	errFenced  = fmt.Errorf("the file was opened for writing in a session that has ended: %w", syscall.EIO)
 	errUnknown = fmt.Errorf("the session ended before the outcome was known: %w", syscall.EIO)
 	errLocks   = fmt.Errorf("advisory locks were lost with their session: %w", syscall.EIO)
 	// errAgain never reaches a caller: the session ended with nothing lost, and

@@ -6,7 +6,8 @@
 // callers all still wait have no order, and go to their shards side by side.
 // A write gets its file's lease before it enters the log (R13). If an
 // accepted write is ever lost, so is all that follows it, and no change succeeds
-// until the loss has been reported (R14). What Sync, Flush, Close or a change to
+// until the loss has been reported (R14). A handle that was open for writing when
+// the session was lost fails from then on. What Sync, Flush, Close or a change to
 // the namespace has confirmed survives the client's crash; the rest may not.
 //
 // Errors are or wrap a syscall.Errno. An outage of the servers makes calls wait,

@@ -36,8 +36,7 @@ func TestPitfallNoChangeSucceedsAfterAWriteWasLostInSilence(t *testing.T) {
 		w.fails(eight.Close(w.ctx), syscall.EIO)
 
 		w.within(time.Second, func() { w.save(w.a, "done", nil) })
-		w.write(idle, 0, []byte("x"))
-		w.ok(idle.Close(w.ctx))
+		w.wantFailed(idle)
 		w.fails(second(seven.WriteAt(w.ctx, []byte("x"), 0)), syscall.EIO)
 		w.fails(seven.Close(w.ctx), syscall.EIO)
 		w.holds(w.b, "frame7", nil)
@@ -98,7 +97,7 @@ func TestACommitInFlightAtAFenceIsNeverReportedAsASuccess(t *testing.T) {
 
 func TestAFenceThatLosesOnlyLocksFailsOnlyTheirHandles(t *testing.T) {
 	run(t, func(w *world) {
-		locked, unlocked := w.open(w.a, "f", create), w.open(w.a, "g", create)
+		locked, unlocked := w.open(w.a, "f", os.O_RDONLY|os.O_CREATE), w.open(w.a, "g", os.O_RDONLY|os.O_CREATE)
 		lock := client.Lock{Kind: client.Exclusive, Start: 10, End: 19, Owner: 1}
 		w.ok(locked.SetLock(w.ctx, lock))
 		w.ok(unlocked.SetLock(w.ctx, lock))
@@ -106,9 +105,12 @@ func TestAFenceThatLosesOnlyLocksFailsOnlyTheirHandles(t *testing.T) {
 		w.ok(unlocked.SetLock(w.ctx, lock))
 		w.fence(w.a)
 		time.Sleep(2 * time.Second)
-		w.write(unlocked, 0, []byte("x"))
+		w.save(w.a, "g", []byte("x"))
+		lock.Kind = client.Shared
+		w.ok(unlocked.SetLock(w.ctx, lock))
 		w.ok(unlocked.Close(w.ctx))
-		w.fails(second(locked.WriteAt(w.ctx, []byte("x"), 0)), syscall.EIO)
+		w.fails(locked.SetLock(w.ctx, lock), syscall.EIO)
+		w.fails(locked.Close(w.ctx), syscall.EIO)
 	})
 }
 

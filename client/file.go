@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -38,13 +39,16 @@ type File struct {
 	created     bool
 	opened      uint64 // The position that the client had heard of.
 	era         uint64 // In which it was opened.
+	// sessionsLost is how many the client had lost by then. See fenced.
+	sessionsLost uint64
 
 	// Guarded by Client.mu.
 	closed          bool
-	lost            error  // Set for good once it has lost a write or a lock.
-	writes, flushed uint64 // How many changes it has logged, and how many are confirmed.
-	unconfirmed     int64  // Bytes written since the last confirmation.
-	sinceGivingWay  int64  // Bytes written since it last gave way, as a stream.
+	lost            error     // Set for good once it has lost a write or a lock.
+	writes, flushed uint64    // How many changes it has logged, and how many are confirmed.
+	unconfirmed     int64     // Bytes written since the last confirmation.
+	sinceGivingWay  int64     // Bytes written since it last gave way, as a stream.
+	toldKernel      time.Time // When a Flush or a write-back last failed.
 	reads           readPattern
 	mirror          *Mirror
 	waited          time.Duration // In opening and confirming.
@@ -60,6 +64,7 @@ func (c *Client) newFile(n *inode, options OpenOptions) *File {
 	f := &File{
 		client: c, inode: n, writable: options.has(os.O_WRONLY | os.O_RDWR),
 		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC), opened: c.position.Load(), era: n.era,
+		sessionsLost: c.counters.SessionsLost,
 	}
 	if n.handles++; f.writable {
 		n.writers++
@@ -119,6 +124,15 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	var attr Attr
 	var readOnly bool
 	began := time.Now()
+	if options.changes() {
+		// A handle that is opened after a fence must not be counted with the old session.
+		c.mu.Lock()
+		err := c.awaitVerdict(ctx)
+		c.mu.Unlock()
+		if err != nil {
+			return nil, err
+		}
+	}
 	err := find(intent{pin: true, objects: objectmap.PageObjects, use: func(n *inode) {
 		held := options
 		if options.has(os.O_TRUNC) {
@@ -182,14 +196,22 @@ func (f *File) Stat(ctx context.Context, fresh Freshness) (Attr, error) {
 	return f.client.Stat(ctx, f.Node(), fresh)
 }
 
-// check returns why the handle can confirm or change nothing, or nil. Since the
-// caller returns that, a loss counts as reported.
+// check returns why the handle can confirm or change nothing, or nil.
 func (f *File) check() error {
 	if f.closed {
 		return syscall.EBADF
 	}
-	f.client.reported(f)
-	return f.loss()
+	return f.failure()
+}
+
+// checkSurely is check for a call that may succeed without asking any server.
+func (f *File) checkSurely(ctx context.Context) error {
+	if f.writable && f.check() == nil {
+		if err := f.client.awaitVerdict(ctx); err != nil {
+			return err
+		}
+	}
+	return f.check()
 }
 
 // Sync commits everything that the client has written so far, in every file.
@@ -200,14 +222,18 @@ func (f *File) Sync(ctx context.Context) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
 	f.client.endTies(f.inode)
-	return f.confirm(ctx, f.flushed == 0 && f.writes > 0 && !f.synchronous)
+	err := f.checkSurely(ctx)
+	if err == nil {
+		err = f.confirm(ctx, f.flushed == 0 && f.writes > 0 && !f.synchronous)
+	}
+	return f.report(err)
 }
 
 // confirm commits the log. If the handle seems to be done, and is the file's only
 // writer, the same commit gives up the lease.
 func (f *File) confirm(ctx context.Context, done bool) error {
 	c, n, writes := f.client, f.inode, f.writes
-	if done && !f.closed && n.writers == 1 && n.lease.state == held {
+	if done && f.check() == nil && n.writers == 1 && n.lease.state == held {
 		n.lease.yield = true
 	}
 	if err := f.check(); err != nil {
@@ -218,10 +244,7 @@ func (f *File) confirm(ctx context.Context, done bool) error {
 	n.order()
 	err := c.awaitReturned(ctx)
 	f.waited += time.Since(began)
-	if f.lost != nil {
-		c.reported(f)
-		return f.lost
-	}
+	err = cmp.Or(f.failure(), err)
 	if err == nil {
 		f.flushed, f.unconfirmed = max(f.flushed, writes), 0
 	}
@@ -231,14 +254,15 @@ func (f *File) confirm(ctx context.Context, done bool) error {
 // Flush does what close(2) must. If the handle has unconfirmed writes, it commits
 // them and all before them, and gives up the lease. The handle stays usable,
 // and another thread may be writing through it, so a write() that may continue is waited for.
+// Its error does not count as the report of a loss.
 func (f *File) Flush(ctx context.Context) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
-	return f.flush(ctx)
+	return f.tellKernel(f.flush(ctx))
 }
 
 func (f *File) flush(ctx context.Context) error {
-	if err := f.check(); err != nil || f.flushed == f.writes && !f.inode.hasMappedChanges() {
+	if err := f.checkSurely(ctx); err != nil || f.flushed == f.writes && !f.inode.hasMappedChanges() {
 		return err
 	}
 	return f.confirm(ctx, true)
@@ -256,7 +280,7 @@ func (f *File) Close(ctx context.Context) error {
 	if f.closed {
 		return syscall.EBADF
 	}
-	if f.writable && f.inode.writers == 1 && f.flushed < f.writes {
+	if f.writable && !f.fenced() && f.inode.writers == 1 && f.flushed < f.writes {
 		f.inode.unfinished = false // This close is known to be the last, so it needs no mark.
 	}
 	c.endTie(f)
@@ -276,7 +300,10 @@ func (f *File) drop() {
 	f.closed = true
 	f.endSave()
 	f.noteWrites()
-	if n.handles--; f.writable {
+	n.handles--
+	if f.fenced() {
+		n.fenced--
+	} else if f.writable {
 		n.writers--
 	}
 	n.unfinished = n.unfinished && n.writers > 0

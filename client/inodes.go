@@ -44,16 +44,18 @@ type inode struct {
 	// this client has done or learnt, so it is not cached.
 	doubted uint64
 
-	handles, writers int
-	unfinished       bool     // It has been made or changed since it last had no writers.
-	mark             uint64   // The number of the mark that it has at its shard, or 0.
-	quotas           []uint64 // Those that limit its bytes, as of its lease or its last commit.
-	asking           bool     // For those.
-	lease            lease
-	context          atomic.Pointer[pb.Context] // The newest heard of. Staging reads it without Client.mu.
-	changes          []*change                  // Uncommitted, oldest first. Only while the lease is ours.
-	locks            map[lockHolder]span
-	changed          signal // The lease or the changes have moved on.
+	handles    int
+	writers    int      // The handles that may write.
+	fenced     int      // Those that could until a session was lost.
+	unfinished bool     // It has been made or changed since it last had no writers.
+	mark       uint64   // The number of the mark that it has at its shard, or 0.
+	quotas     []uint64 // Those that limit its bytes, as of its lease or its last commit.
+	asking     bool     // For those.
+	lease      lease
+	context    atomic.Pointer[pb.Context] // The newest heard of. Staging reads it without Client.mu.
+	changes    []*change                  // Uncommitted, oldest first. Only while the lease is ours.
+	locks      map[lockHolder]span
+	changed    signal // The lease or the changes have moved on.
 }
 
 // name is a directory entry, and named what it last led to. That is only a hint, which

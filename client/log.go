@@ -229,8 +229,8 @@ func (c *Client) barrier(ctx context.Context) error {
 
 // awaitReturned is barrier for the writes that have returned.
 func (c *Client) awaitReturned(ctx context.Context) error {
-	if c.stuck() {
-		return errLost
+	if err := c.refuseIfStuck(ctx); err != nil {
+		return err
 	}
 	if c.session.ended {
 		return nil

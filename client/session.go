@@ -33,6 +33,8 @@ type session struct {
 
 	ended  bool
 	reason string // Why, until the timeline is known to have ended it too.
+	// aliveAt is when the latest heartbeat or poll that a server accepted was sent.
+	aliveAt time.Time
 
 	open    stretch  // The end of the log, where writes still coalesce.
 	queue   []*entry // The rest of it, oldest first.
@@ -84,7 +86,7 @@ func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 	}
 	s := &session{
 		id: realm.Session(reply.Session), pass: reply.Pass, readOnly: reply.ReadOnly, abandoned: map[realm.Shard]uint64{},
-		room: map[uint64]int64{}, creates: creates{}, claiming: make(chan struct{}, wire.MaxClaims),
+		room: map[uint64]int64{}, creates: creates{}, claiming: make(chan struct{}, wire.MaxClaims), aliveAt: started,
 		attending: map[realm.Shard]bool{}, tickets: map[uint64]bool{}, finished: map[realm.Shard][]*pb.Mark{},
 	}
 	s.versions.Session, s.versions.Pass = s.id, s.pass
@@ -166,6 +168,7 @@ func (c *Client) beat() (reopen bool) {
 		c.config.Log.Error("the cluster has shut this client out: start it again with a new credential", "cause", err)
 	} else if err == nil {
 		c.barred = nil // One server's clock was wrong.
+		c.sawAlive(s, started)
 	}
 	if time.Since(c.beatAt) >= pausedAfter {
 		c.changed.raise()
@@ -181,6 +184,7 @@ func (c *Client) beat() (reopen bool) {
 	if reply.GetReset_() && c.stuck() {
 		c.config.Log.Warn("an operator has reset this client", "unreported_handles", len(c.silent))
 		clear(c.silent)
+		c.changed.raise()
 	}
 	return s.ended && s.reason == "" && !c.stuck() && !c.closed
 }
@@ -209,9 +213,6 @@ func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*
 	return reply, nil
 }
 
-// stuck reports whether changes are refused because of a loss.
-func (c *Client) stuck() bool { return len(c.silent) > 0 }
-
 // admit waits, with Client.mu held, for a session that can take changes.
 func (c *Client) admit(ctx context.Context) (*session, error) {
 	for {
@@ -219,10 +220,13 @@ func (c *Client) admit(ctx context.Context) (*session, error) {
 		case c.closed:
 			return nil, errClosed
 		case c.stuck():
-			return nil, errLost
+			if err := c.refuseIfStuck(ctx); err != nil {
+				return nil, err
+			}
+			continue
 		case c.barred != nil:
 			return nil, c.barred
-		case !c.session.ended && time.Since(c.beatAt) < pausedAfter:
+		case !c.session.ended && time.Since(c.beatAt) < pausedAfter && !c.mayBeFenced():
 			return c.session, nil
 		}
 		c.beatSoon()
@@ -240,6 +244,9 @@ func (c *Client) lose(s *session, cause error) {
 	c.abandon(s)
 	s.reason = "the client gave up: " + cause.Error()
 	c.counters.SessionsLost++
+	for _, n := range c.inodes {
+		n.fenced, n.writers, n.unfinished = n.fenced+n.writers, 0, false
+	}
 	c.config.Log.Error("lost the session", "session", s.id, "cause", cause, "handles_that_lost_writes", len(c.silent))
 	c.beatSoon()
 }
@@ -285,12 +292,4 @@ func (c *Client) abandon(s *session) {
 	}
 	s.queue, s.open, c.backlog.dirty = nil, stretch{}, 0
 	c.changed.raise()
-}
-
-// reported notes that a handle's loss is no longer silent.
-func (c *Client) reported(f *File) {
-	if c.silent[f] {
-		delete(c.silent, f)
-		c.beatSoon()
-	}
 }

@@ -63,10 +63,7 @@ func (f *File) writeThrough(ctx context.Context, s *session) error {
 	defer c.waiters.leave()
 	for !s.ended && slices.Contains(n.changes, ch) && c.await(ctx, n.changed.next()) == nil {
 	}
-	if f.lost != nil {
-		c.reported(f)
-	}
-	return f.lost
+	return f.failure()
 }
 
 // order gives a write whose caller still waits its place in the order after all,

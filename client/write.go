@@ -35,7 +35,8 @@ type Write struct {
 	Patience time.Duration
 	// Caller names the calling thread, for Returned.
 	Caller uint64
-	// WriteBack says that the kernel is writing out a mapping.
+	// WriteBack says that the kernel is writing out a mapping. No program waits
+	// for the answer, so an error does not count as the report of a loss.
 	WriteBack bool
 }
 
@@ -86,7 +87,7 @@ func (f *File) Write(ctx context.Context, w Write) (offset int64, err error) {
 			offset = int64(at)
 		}
 	}
-	if f.synchronous {
+	if f.synchronous && !w.WriteBack {
 		err = f.Sync(ctx)
 	}
 	return offset, err
@@ -104,10 +105,14 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer c.review(n)
-	if !w.WriteBack { // A writeback may come between two pieces of a write().
+	tell := f.report
+	if w.WriteBack {
+		tell = f.tellKernel
+	} else { // A writeback may come between two pieces of a write().
 		c.resumeTie(f, &w)
 		defer func() { c.settleTie(f, &w, err) }()
 	}
+	defer func() { err = tell(err) }()
 	f.giveWay(ctx, len(w.Data))
 	f.awaitTurn(ctx, w.Caller)
 	s, err := f.prepareToGrow(ctx, w.More, w.sizeAfter)
@@ -116,6 +121,8 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	}
 	switch {
 	case err != nil || len(w.Data) == 0:
+	case w.WriteBack && n.fenced > 0:
+		err = errFenced // The page may hold stores that were made through a fenced handle's mapping.
 	case offset+uint64(len(w.Data)) > realm.MaxFileSize:
 		err = syscall.EFBIG
 	case c.stores.Full():
@@ -171,7 +178,7 @@ func (f *File) prepare(ctx context.Context, mayTie bool) (*session, error) {
 		}
 		s, err := c.admit(ctx)
 		switch {
-		case f.closed || f.loss() != nil:
+		case f.check() != nil:
 			continue
 		case err != nil:
 		case n.record.Voided > f.opened:
@@ -233,7 +240,7 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	if err == nil && f.synchronous {
 		err = f.confirm(ctx, false)
 	}
-	return err
+	return f.report(err)
 }
 
 // resumeTie looks whether a request continues the file's last one.

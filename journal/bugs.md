@@ -650,3 +650,9 @@ an answer from the dead mount, and the sleeping thread kept `/dev/fuse` open. A 
 **Symptom.** After the leader's clock was set back two hours, the judge reported that retention had deleted the newest snapshots.
 **Cause.** The judge's: it ordered scheduled snapshots by their names, which have that clock's time.
 **Fix.** It orders them by sequence, with the same limits, and has a story for it. A second reader accepted this.
+
+## A fenced writer corrupted a finished frame, and a child's close hid a loss
+
+**Symptom.** A descriptor with nothing unconfirmed wrote on after its mount was fenced. And after a lost write, running any
+child process let the mount accept changes again.
+**Cause and fix.** See [after a fence](after-a-fence.md). Tests: `client/fence_test.go`, and `TestFencedWriters` on a real mount.

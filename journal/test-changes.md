@@ -63,3 +63,14 @@ only added a fault, a workload or a rule are left out. "None recorded" means tha
 | ceb63ad | A store's test puts its rot at byte 5,000, where the data had moved. | The same | Accepted |
 | 596c715, b8f8e37 | Three tests were shortened to save time. | Looser; now undone | None recorded |
 | f2f0a85 | The tests of trimming's cost use 20 files and 20 snapshots, instead of 50 and 40. They inject no faults. | Smaller, with a tighter bound | None recorded |
+## Writers of a fenced session
+
+- `TestPitfallNoChangeSucceedsAfterAWriteWasLostInSilence` (client) demanded that a descriptor which had written nothing works
+  after a fence. That was the bug. It now demands that every call on it fails.
+- `TestAFenceThatLosesOnlyLocksFailsOnlyTheirHandles` (client) wrote through such a descriptor. Its two handles are now read-only,
+  so it still shows that a lost lock fails its own handle and no other, and that the client is not stuck.
+- The simulation's renderer flushes its handles before it closes them after a lost session. Two checks are new: each handle from
+  before the loss must fail, and the flushes must not end the refusal of changes. The old checks are all kept.
+- Its model expected an idle handle to work on after a fence, so seed 4 failed once that was refused. A renderer that holds such a handle
+  now goes through the checks for a lost session at once. They still fail the trial if nothing explains the loss.
+

@@ -37,8 +37,8 @@ func newClients() *cobra.Command {
 			Short: "End a client's session now, instead of after 30 s of silence",
 			Long: `End a client's session now, instead of after 30 seconds of silence.
 
-Its leases and locks end, and whatever it has not committed is lost: the programs
-that wrote it get EIO. The client then carries on by itself in a new session.
+Its leases and locks end, and whatever it has not committed is lost: every file that
+it has open for writing gives EIO. The client then carries on by itself in a new session.
 
 The command returns once every shard refuses the session's commits. While a shard has
 no leader it fails after 10 seconds, though the other shards have carried out the fence.`,

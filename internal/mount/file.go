@@ -68,13 +68,14 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 
 // Fallocate reserves nothing, because every write takes new space anyway.
 func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
-	if in.Mode == unix.FALLOC_FL_KEEP_SIZE {
-		return fuse.OK
-	} else if in.Mode != 0 {
+	if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
 		return fuse.ENOTSUP
 	}
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	if in.Mode == unix.FALLOC_FL_KEEP_SIZE {
+		return r.status(f.files.get(in.Fh).Err())
+	}
 	if in.Uid != 0 { // The kernel has no flag for this.
 		r.dropPrivileges()
 	}

@@ -25,12 +25,13 @@ import (
 // starts would wait to close its copy.
 const writerVariable = "REALMFS_TEST_WRITER"
 
-// runWriter takes "sync", "lock", "close" or text to write, and answers with the error.
+// runWriter takes orders, or else text to write, and answers each with its error.
 func runWriter() {
 	file, err := os.Create(os.Getenv(writerVariable))
 	if err != nil {
 		panic(err)
 	}
+	var mapping []byte
 	for orders := bufio.NewScanner(os.Stdin); orders.Scan(); fmt.Println(err) {
 		switch orders.Text() {
 		case "sync":
@@ -39,6 +40,25 @@ func runWriter() {
 			err = unix.Flock(int(file.Fd()), unix.LOCK_EX)
 		case "close":
 			err = file.Close()
+		case "close and retry":
+			if err = file.Close(); errors.Is(err, syscall.EIO) {
+				err = os.WriteFile(file.Name(), []byte("retried"), 0o644)
+			}
+		case "truncate":
+			err = file.Truncate(1)
+		case "allocate":
+			err = unix.Fallocate(int(file.Fd()), 0, 0, 100)
+		case "reserve":
+			err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, 100)
+		case "map":
+			mapping, err = unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_WRITE, unix.MAP_SHARED)
+		case "store":
+			mapping[0] = '!'
+			err = unix.Msync(mapping, unix.MS_SYNC)
+		case "child":
+			err = exec.Command("true").Run()
+		case "exit":
+			return
 		default:
 			_, err = file.WriteAt(orders.Bytes(), 0)
 		}

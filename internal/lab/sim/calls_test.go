@@ -80,7 +80,7 @@ func (w *worker) planOpen() call {
 	c.text += fmt.Sprint(" as ", h.id)
 	c.do = w.onPlace(s, func(ctx context.Context, at client.Place) (err error) {
 		if h.File, err = w.client.Open(ctx, at, client.OpenOptions{Flags: flags, Mode: 0o644, UID: h.id}); err == nil {
-			w.handles = append(w.handles, h)
+			w.handles, h.sessionsLost = append(w.handles, h), w.client.Counters().SessionsLost
 		}
 		return err
 	})

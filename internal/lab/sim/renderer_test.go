@@ -73,6 +73,9 @@ func (r *renderer) act(ctx context.Context) error {
 		}
 	}
 	session, confirmed := r.client.Session(), r.confirmed
+	if slices.ContainsFunc(r.openHandles(), (*handle).fenced) {
+		return r.carryOn(ctx, errors.New("a handle has outlived its session"))
+	}
 	if err := r.step(ctx, plan); err != nil {
 		return r.carryOn(ctx, err)
 	}
@@ -81,6 +84,17 @@ func (r *renderer) act(ctx context.Context) error {
 	}
 	return nil
 }
+
+// openHandles includes the journal's.
+func (r *renderer) openHandles() []*handle {
+	if r.journal == nil {
+		return r.handles
+	}
+	return append(slices.Clip(r.handles), r.journal)
+}
+
+// fenced reports whether the handle's client has lost a session since it was opened.
+func (h *handle) fenced() bool { return h.sessionsLost < h.client.Counters().SessionsLost }
 
 func (r *renderer) finish(ctx context.Context) error {
 	err := r.closeAll(ctx)
@@ -108,7 +122,7 @@ func (r *renderer) planJournal(*worker) call {
 			if err != nil {
 				return err
 			}
-			r.journal = &handle{File: file}
+			r.journal = &handle{File: file, client: r.client, sessionsLost: r.client.Counters().SessionsLost}
 		}
 		_, err := r.journal.Append(ctx, []byte(r.record(r.model.appended)))
 		r.journal.gaveError = errors.Is(err, syscall.EIO)
@@ -152,16 +166,10 @@ func (r *renderer) carryOn(ctx context.Context, cause error) error {
 		}
 	}
 	r.note("%s has lost its session: %v", r.name, cause)
-	if r.journal != nil {
-		r.handles = append(r.handles, r.journal)
+	silent, err := r.closeAfterLoss(ctx)
+	if err != nil {
+		return err
 	}
-	var silent []*handle
-	for _, h := range r.handles {
-		if err := h.Close(ctx); err == nil && !h.gaveError {
-			silent = append(silent, h)
-		}
-	}
-	r.handles, r.journal = nil, nil
 	crashed, err := r.awaitNewSession(ctx)
 	if err != nil {
 		return fmt.Errorf("no recovery from %w: %w", cause, err)
@@ -170,6 +178,30 @@ func (r *renderer) carryOn(ctx context.Context, cause error) error {
 		silent = nil
 	}
 	return r.afresh(ctx, func(c *client.Client) error { return r.takeStock(ctx, c, silent) })
+}
+
+// closeAfterLoss closes the handles, which are all open for writing, and returns those
+// that gave no error. It first flushes them, as a child process does.
+func (r *renderer) closeAfterLoss(ctx context.Context) (silent []*handle, _ error) {
+	stuck := r.client.Counters().Stuck
+	for _, h := range r.openHandles() {
+		if h.fenced() && h.Flush(ctx) == nil {
+			return nil, errors.New("P5: a handle from a lost session was flushed without an error")
+		}
+	}
+	if stuck && !r.client.Counters().Stuck {
+		return nil, errors.New("P2: a flush counted as the report of a loss")
+	}
+	for _, h := range r.openHandles() {
+		if h.fenced() && h.Truncate(ctx, 0) == nil {
+			return nil, errors.New("P5: a handle from a lost session changed its file")
+		}
+		if err := h.Close(ctx); err == nil && !h.gaveError {
+			silent = append(silent, h)
+		}
+	}
+	r.handles, r.journal = nil, nil
+	return silent, nil
 }
 
 // sessionOpen fails if the timeline does not list the session as open.

@@ -57,6 +57,8 @@ type handle struct {
 	// wrote is the place in the history of its last accepted write.
 	wrote     int
 	gaveError bool
+	// sessionsLost is how many its client had lost just after it was opened.
+	sessionsLost uint64
 }
 
 // call is one operation, already applied to the model.

@@ -1,0 +1,93 @@
+package mounts
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+	"github.com/realmfs/realmfs/internal/wire/transport"
+)
+
+// fenceAll ends every session, and waits until the first mount has heard.
+func fenceAll(t *testing.T, cluster *local.Cluster) {
+	t.Helper()
+	before, err := control.Counters(cluster.MountPath(0))
+	check(t, err)
+	network, err := transport.Open("")
+	check(t, err)
+	defer network.Close()
+	clients, err := admin.Clients(t.Context(), network, cluster.MetaAddresses())
+	check(t, err)
+	for _, client := range clients {
+		_, err := admin.Fence(t.Context(), network, cluster.MetaAddresses(), client.Session)
+		check(t, err)
+	}
+	labtest.Eventually(t, 20*time.Second, func() error {
+		now, err := control.Counters(cluster.MountPath(0))
+		if err == nil && now.SessionsLost == before.SessionsLost {
+			err = errors.New("the mount has not heard of the fence")
+		}
+		return err
+	})
+}
+
+// loseWrite returns a writer that has lost a write, and has not been told.
+func loseWrite(t *testing.T, cluster *local.Cluster, path string) writer {
+	w := startWriter(t, path)
+	w.do("sync", fine)
+	eachStore(t, cluster, cluster.Pause) // So that the write cannot be committed.
+	defer eachStore(t, cluster, cluster.Resume)
+	w.do("lost", fine)
+	fenceAll(t, cluster)
+	return w
+}
+
+func TestFencedWriters(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	dir := cluster.MountPath(0)
+
+	t.Run("every descriptor that was open for writing fails", func(t *testing.T) {
+		half, unwritten, mapped := startWriter(t, dir+"/half"), startWriter(t, dir+"/unwritten"), startWriter(t, dir+"/mapped")
+		half.do("half", fine)
+		half.do("sync", fine)
+		unwritten.do("sync", fine)
+		mapped.do("half", fine)
+		mapped.do("map", fine)
+		mapped.do("sync", fine)
+		fenceAll(t, cluster)
+		for _, name := range []string{"/half", "/unwritten", "/mapped"} {
+			write(t, dir+name, "finished")
+		}
+		mapped.do("store", eio)
+		for _, w := range []writer{half, unwritten, mapped} {
+			for _, order := range []string{"late", "truncate", "allocate", "reserve", "sync", "close"} {
+				w.do(order, eio)
+			}
+		}
+		check(t, os.Mkdir(dir+"/.snap/after", 0o755))
+		for _, name := range []string{"/half", "/unwritten", "/mapped"} {
+			wantFile(t, dir+"/.snap/after"+name, "finished")
+		}
+	})
+
+	t.Run("the close by a child reports no loss", func(t *testing.T) {
+		w := loseWrite(t, cluster, dir+"/frame")
+		w.do("child", fine)
+		wantErrno(t, os.WriteFile(dir+"/done", nil, 0o644), syscall.EIO)
+		wantMissing(t, dir+"/done")
+		w.do("close and retry", fine)
+		wantFile(t, dir+"/frame", "retried")
+	})
+
+	t.Run("a writer that exits frees the mount", func(t *testing.T) {
+		loseWrite(t, cluster, dir+"/abandoned").do("exit", "")
+		labtest.Eventually(t, 20*time.Second, func() error { return os.WriteFile(dir+"/next", nil, 0o644) })
+	})
+}
