@@ -639,12 +639,20 @@ tree took 25 s. Batches now carry their sender's clock, so a member sees which c
 where that keeps happening, and a member all of whose links do it hands over. TCP's own counters would miss packets that are dropped on
 their way out, and the simulation has none.
 
-## A killed mount that cannot end (open)
+## A killed mount that cannot end
 
 **Symptom.** Once, a mount that had got SIGKILL never ended, and its callers hung unkillably. No answer was wrong.
 **Cause.** One of its threads was telling the kernel to drop a name, and slept on the directory's lock. The lock's holder waited for
 an answer from the dead mount, and the sleeping thread kept `/dev/fuse` open. A purge of pages can do the same.
-**Not fixed.** `umount -f` ends it. A cure needs a second process that aborts the connection when the mount dies.
+**Fix.** A second process aborts the connection when the mount dies ([mappings](mappings.md)). Test: `TestPageCache`, under `scripts/old-kernel`.
+
+## Five wrong answers from the page cache, and setuid that survived
+
+**Symptom.** Stores to a mapping were not confirmed by a close, writes beside a mapping were lost, an open descriptor read old bytes,
+snapshots held half a write, and a write left setuid or setgid in place.
+**Cause.** The mount trusted the file's mtime, the caller's process id and its own last view of the mode. No test had two descriptors on a mapped file.
+**Fix.** See [mappings](mappings.md). Tests: `TestPageCache` and `privileges.sh`.
+
 ## The judge took names for ages
 
 **Symptom.** After the leader's clock was set back two hours, the judge reported that retention had deleted the newest snapshots.
