@@ -664,3 +664,11 @@ snapshots held half a write, and a write left setuid or setgid in place.
 **Symptom.** A descriptor with nothing unconfirmed wrote on after its mount was fenced. And after a lost write, running any
 child process let the mount accept changes again.
 **Cause and fix.** See [after a fence](after-a-fence.md). Tests: `client/fence_test.go`, and `TestFencedWriters` on a real mount.
+
+## One commit could release a version that it had named again
+
+**Symptom.** None seen. It was found by reading, and needs a client that does not follow the protocol.
+**Cause.** A commit could overwrite or truncate away a version of its own session, name that version again in another file,
+and declare it settled. The shard had listed the version for release at the first step, and never looked again. The
+stores dropped it, and a later snapshot held a file without data.
+**Fix.** The shard decides what to tell the stores at the end of the command. Test: `TestAVersionThatOneCommitDropsAndNamesAgainIsKept`.

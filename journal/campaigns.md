@@ -80,6 +80,7 @@ These are the bugs that those campaigns found. [The list of bugs](bugs.md) tells
 | A shard does not load its quotas when it starts | Quotas, after rolling restarts. A minute of crashes missed it. |
 | A group counts as whole before its new member has fetched anything | Drains |
 | A drained store is let go at once | **Missed** in both kinds of drain, so it is not among the patches. The other copies were enough. |
+| A store never clones | P4: files in snapshots cannot be read. Also a cluster that never heals. |
 | Files that share data are not counted | As metas that stop, by a check of their own |
 
 All 25 patches were run again between 8459afc and 3a8f4c2, on an overloaded machine, and each was caught, but five

@@ -32,8 +32,8 @@ Only the last was built; the others fail by argument, not by measurement.
 
 Bytes at a store mean nothing until a commit names them. The shard that takes the commit applies
 snapshots in the same log, so it always knows the truth, and one commit can cover many objects and
-files at once, which gives P2. Contexts remain: a store clones as soon as a write tells it to. But a
-context is now a hint, and a late one costs a notice instead of data.
+files at once, which gives P2. Contexts still decide whether a store clones or replaces. The shard
+[checks that decision](who-decides-a-clone.md), so a late context costs a correction instead of data.
 
 ## What it costs
 

@@ -293,7 +293,7 @@ func (g *guests) attend(ctx context.Context, request *pb.AttendRequest) *pb.Atte
 	if s.flush > s.flushed {
 		reply.Flush = s.flush
 	}
-	clear(s.contexts) // If the reply is lost, the shard makes the clones late.
+	clear(s.contexts) // If the reply is lost, the shard corrects the stores.
 	s.news = false
 	return reply
 }

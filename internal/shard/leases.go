@@ -98,7 +98,7 @@ func hasSnapshot(events []*pb.Event) bool {
 }
 
 // pushContexts tells the writers in a realm of its new snapshot. Nothing waits
-// for them to hear: the context only lets the stores clone early.
+// for them to hear: a write with a late context only costs a correction.
 func (l *leader) pushContexts(state pebble.Reader, events []*pb.Event) {
 	if !hasSnapshot(events) {
 		return
