@@ -47,9 +47,9 @@ func (u *update) checkOverwrite(o overwrite) {
 		u.notify(base, false, func(n *pb.Notices) { n.Clone = append(n.Clone, base) })
 	case storesClone:
 		u.countUnneededClone(o)
-		u.giveUp(base)
+		u.queueRelease(base)
 	case u.committable(base):
-		u.giveUp(base)
+		u.queueRelease(base)
 	default:
 		u.passOn(o)
 	}

@@ -72,8 +72,8 @@ func (u *update) notify(version *pb.Version, releases bool, add func(*pb.Notices
 	}
 }
 
-// giveUp tells the stores that no record names a version.
-func (u *update) giveUp(version *pb.Version) {
+// queueRelease tells the stores that no record names a version.
+func (u *update) queueRelease(version *pb.Version) {
 	if u.committable(version) {
 		u.notify(version, true, func(n *pb.Notices) { n.Unsettled = append(n.Unsettled, version) })
 	} else {
@@ -87,7 +87,7 @@ func (u *update) queueNotices() {
 	}
 	for _, version := range u.Released {
 		if !u.Names(version) {
-			u.giveUp(version)
+			u.queueRelease(version)
 		}
 	}
 	for id, notices := range u.notices {
