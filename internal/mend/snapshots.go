@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -56,23 +55,28 @@ func (j *Job) mendSnapshots(ctx context.Context, plan *plan, held []map[uint64]*
 
 // isWhole reports whether one of the timeline's snapshots still shows what it always did (P3).
 func (j *Job) isWhole(snapshot *pb.Snapshot, held []map[uint64]*pb.Snapshot) bool {
-	for shard := range j.shards {
-		theirs, intact := held[shard-1][snapshot.Sequence], j.Standings[shard-1].Intact
-		switch {
+	for i, standing := range j.Standings {
+		switch theirs := held[i][snapshot.Sequence]; {
+		case theirs == nil && !missed(standing, snapshot):
+			return false // It was deleted in the history that the timeline has lost.
 		case theirs != nil && (theirs.Dir != snapshot.Dir || !bytes.Equal(theirs.Name, snapshot.Name)):
 			return false // The shard's is from another history.
-		case intact != nil && *intact < snapshot.Sequence:
-			// The shard has forgotten the moment of the snapshot. That matters if it had a part in it.
-			if j.holdsPart(shard, snapshot.Dir) {
-				return false
-			}
-		case theirs == nil:
-			return false // It was deleted in the history that the timeline has lost.
 		}
 	}
-	return true
+	return !PartIsLost(snapshot, j.Standings)
 }
 
-func (j *Job) holdsPart(shard realm.Shard, dir uint64) bool {
-	return realm.Ino(dir).Shard() == shard || slices.Contains(j.Timeline.Dirs[dir].GetShards(), uint32(shard))
+// PartIsLost reports whether a shard that had a part in a snapshot has gone back to before it.
+func PartIsLost(snapshot *pb.Snapshot, standings []*pb.ShardStanding) bool {
+	for i, standing := range standings {
+		// A snapshot from a release that did not list its shards may have a part on any.
+		if missed(standing, snapshot) && (len(snapshot.Shards) == 0 || slices.Contains(snapshot.Shards, uint32(i+1))) {
+			return true
+		}
+	}
+	return false
+}
+
+func missed(standing *pb.ShardStanding, snapshot *pb.Snapshot) bool {
+	return standing.Intact != nil && *standing.Intact < snapshot.Sequence
 }

@@ -41,7 +41,7 @@ func (j *Job) mendTimeline(ctx context.Context, plan *plan) error {
 		edits = append(edits, edit)
 	}
 	for _, r := range plan.reaches {
-		if !j.holdsPart(r.shard, r.dir) {
+		if realm.Ino(r.dir).Shard() != r.shard && !slices.Contains(j.Timeline.Dirs[r.dir].GetShards(), uint32(r.shard)) {
 			edits = append(edits, &pb.TreeEdit{Kind: pb.TreeEdit_REACH, Dir: r.dir, Shard: uint32(r.shard)})
 		}
 	}

@@ -66,8 +66,8 @@ type Machine struct {
 	trimming atomic.Bool
 
 	// Copies of what the totals say, for callers outside a View.
-	era        atomic.Uint64
-	recovering atomic.Bool
+	era           atomic.Uint64
+	lost, mending atomic.Bool
 
 	records  *records.Records
 	totals   *pb.ShardTotals

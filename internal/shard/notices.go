@@ -131,6 +131,9 @@ func (c *courier) hasTurn(id queueID, stores int) bool {
 // sendNotices starts a delivery for each queue that has something due, and
 // removes what earlier ones have delivered.
 func (l *leader) sendNotices() {
+	if l.machine.lost.Load() {
+		return // It may release what the lost commands named again, and the stores do not know yet.
+	}
 	c := &l.courier
 	var confirmed []*pb.ShardCommand_Delivered_Stretch
 	graced := l.indexBefore(releaseGrace)

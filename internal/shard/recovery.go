@@ -28,19 +28,27 @@ const surveyStride = 4096
 
 func (m *Machine) publishEra() {
 	m.era.Store(m.totals.Era)
-	m.recovering.Store(m.totals.Lost || m.totals.Mending)
+	m.lost.Store(m.totals.Lost)
+	m.mending.Store(m.totals.Mending)
 }
 
 // checkEra refuses a caller while the shard recovers, and afterwards one that would
 // misread the answer because it has not heard of that.
 func (m *Machine) checkEra(method uint16, header *pb.Header) error {
 	switch era := m.era.Load(); {
-	case m.recovering.Load():
+	case m.lost.Load(), m.mending.Load() && !servedWhileMending(method, header):
 		return wire.Unavailable("shard %d is recovering from a loss of metadata", m.id)
 	case header.Session != 0 && header.Era < era, method == wire.Judge.ID && header.Position < era:
 		return wire.NewEra()
 	}
 	return nil
+}
+
+// servedWhileMending admits what the timeline needs to finish a rollback or a clone. Those
+// are its edits, and reads that are made in no session.
+func servedWhileMending(method uint16, header *pb.Header) bool {
+	reads := []uint16{wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Snapshots.ID, wire.ChangedInodes.ID, wire.ChangedEntries.ID}
+	return method == wire.Edits.ID || header.Session == 0 && slices.Contains(reads, method)
 }
 
 // noteForced comes before a new leader serves anybody.
@@ -73,8 +81,8 @@ func (u *update) markLost() {
 	u.publishEra()
 }
 
-// enterEra ends all that was under way, and takes the timeline's map and quotas. The
-// tree and the snapshots follow as events.
+// enterEra ends the sessions and the restores that cannot go on, and takes the timeline's map and quotas.
+// The tree and the snapshots follow as events.
 func (u *update) enterEra(start *pb.EraStart) {
 	if u.totals.Position >= start.Era {
 		return
@@ -92,8 +100,12 @@ func (u *update) enterEra(start *pb.EraStart) {
 		u.endSession(id)
 	}
 	u.totals.StoppedRestore = u.totals.StoppedRestore || len(u.restores) > 0
-	clear(u.restores)
-	kv.DeleteUnder(u.state, u.keys.restores)
+	for _, number := range slices.Sorted(maps.Keys(u.restores)) {
+		if !slices.Contains(start.Resumed, number) {
+			delete(u.restores, number)
+			kv.Delete(u.state, u.keys.restores.Uint(number))
+		}
+	}
 	u.cluster = u.cluster.With(start.Map)
 	saved.Change(u.state, u.keys.cluster, start.Map)
 	for _, dir := range slices.Sorted(maps.Keys(u.meter.Limits)) {

@@ -88,6 +88,7 @@ func (l *leader) drive(job *pb.Restore, names *atomic.Uint64) {
 	} else if failure := strings.ToValidUTF8(err.Error(), "?"); failure != d.failures[job.Number] {
 		d.failures[job.Number] = failure
 		l.log.Warn("a rollback or clone will be resumed", "restore", job.Number, "error", err)
+		l.stopInRecovery(job.Number, err)
 	}
 }
 

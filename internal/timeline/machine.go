@@ -126,7 +126,7 @@ func (m *Machine) Apply(state *kv.State, _ uint64, encoded []byte) any {
 	command := kv.Decode[pb.TimelineCommand](encoded)
 	u := update{m, state, command.Time, command.Caller}
 	defer kv.Put(state, totalsKey, m.totals)
-	if m.recovering() && command.GetRecovery() == nil && command.GetRoster() == nil && command.GetSecret() == nil {
+	if !m.admits(command) {
 		return errRecovering
 	}
 	switch what := command.What.(type) {

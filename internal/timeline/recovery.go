@@ -3,7 +3,9 @@ package timeline
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"syscall"
@@ -25,8 +27,9 @@ import (
 //
 //  1. Halt. The timeline takes no more commands, and the shards apply what they can.
 //  2. Begin. Positions jump above all that were used (see realm.NextEra). That ends every
-//     session, rollback and clone, and every store's incarnation. Each shard jumps too.
-//  3. Mend. The groups are made to agree (see package mend).
+//     session and every store's incarnation. Each shard jumps too.
+//  3. Mend. Rollbacks and clones that were under way are finished, if all that they need is
+//     left. Then the groups are made to agree (see package mend).
 //  4. Finish. Everybody is served again, but the stores delete nothing.
 //  5. Accept. An operator lets the stores delete.
 //
@@ -37,7 +40,19 @@ var errRecovering = wire.Unavailable("the cluster is recovering from a loss of m
 
 // servedInRecovery lists what the shards, the meta nodes and an operator need meanwhile.
 func servedInRecovery(method uint16) bool {
-	return slices.Contains([]uint16{wire.Follow.ID, wire.TimelineStatus.ID, wire.Roster.ID, wire.ReportMeta.ID, wire.Arrange.ID}, method)
+	served := []uint16{wire.Follow.ID, wire.Spread.ID, wire.TimelineStatus.ID, wire.Roster.ID, wire.ReportMeta.ID, wire.Arrange.ID}
+	return slices.Contains(served, method)
+}
+
+// admits reports whether a command may be applied at the present stage of a recovery.
+func (m *Machine) admits(command *pb.TimelineCommand) bool {
+	switch command.What.(type) {
+	case *pb.TimelineCommand_Recovery, *pb.TimelineCommand_Roster, *pb.TimelineCommand_Secret:
+		return true
+	case *pb.TimelineCommand_RestoreStep:
+		return m.totals.Recovery.GetStage() != pb.Recovery_HALTED
+	}
+	return !m.recovering()
 }
 
 func (m *Machine) era() uint64 { return m.totals.Recovery.GetEra() }
@@ -55,7 +70,7 @@ func (m *Machine) continues(state pebble.Reader, applied uint64, time int64) boo
 }
 
 func (m *Machine) eraStart(state pebble.Reader) *pb.EraStart {
-	start := &pb.EraStart{Era: m.era(), Time: m.totals.Recovery.Time, Map: m.cluster.Since(0)}
+	start := &pb.EraStart{Era: m.era(), Time: m.totals.Recovery.Time, Map: m.cluster.Since(0), Resumed: slices.Sorted(maps.Keys(m.restores))}
 	for _, value := range kv.Under(state, quotaKeys) {
 		start.Quotas = append(start.Quotas, kv.Decode[pb.Quota](value))
 	}
@@ -73,8 +88,13 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 		recovery.Stage, recovery.Pending, u.totals.Forced = pb.Recovery_HALTED, true, what.Halt
 	case *pb.RecoveryStep_Begin_:
 		recovery.Stage, recovery.Era, recovery.Time = pb.Recovery_MENDING, what.Begin.Era, u.time
-		recovery.StoppedRestores += uint64(len(u.restores))
+		recovery.StoppedRestores += uint64(len(u.restores) - len(what.Begin.Resumed))
 		u.beginEra(what.Begin)
+	case *pb.RecoveryStep_Stop:
+		if recovery.Stage == pb.Recovery_MENDING && u.restores[what.Stop] != nil {
+			recovery.StoppedRestores++
+			u.stepRestore(&pb.RestoreStep{Restore: what.Stop, Stage: pb.Restore_OVER})
+		}
 	case *pb.RecoveryStep_Mend:
 		recovery.RemovedNames += what.Mend.RemovedNames
 		recovery.FoundInodes += what.Mend.FoundInodes
@@ -95,12 +115,17 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 }
 
 func (u update) beginEra(begin *pb.RecoveryStep_Begin) {
-	for _, keys := range []kv.Key{eventKeys, sessionKeys, ticketKeys, restoreKeys, joinKeys} {
+	for _, keys := range []kv.Key{eventKeys, sessionKeys, ticketKeys, joinKeys} {
 		kv.DeleteUnder(u.state, keys)
 	}
 	clear(u.sessions)
 	clear(u.nonces)
-	clear(u.restores)
+	for _, number := range slices.Sorted(maps.Keys(u.restores)) {
+		if !slices.Contains(begin.Resumed, number) {
+			delete(u.restores, number)
+			kv.Delete(u.state, restoreKeys.Uint(number))
+		}
+	}
 	u.totals.Position, u.totals.Forgotten, u.totals.Reshuffled, u.totals.Frozen = begin.Era, begin.Era, begin.Era, begin.Era
 	u.totals.Restores = begin.Restores
 	placement.Stamp(begin.Map, begin.Era)
@@ -164,7 +189,11 @@ func (l *leader) tendRecovery() {
 func (l *leader) advanceRecovery() error {
 	var stage pb.Recovery_Stage
 	var position uint64
-	l.group.View(func(pebble.Reader) { stage, position = l.machine.totals.Recovery.GetStage(), l.machine.totals.Position })
+	var restores int
+	l.group.View(func(pebble.Reader) {
+		m := l.machine
+		stage, position, restores = m.totals.Recovery.GetStage(), m.totals.Position, len(m.restores)
+	})
 	if stage == pb.Recovery_HALTED {
 		if err := l.adoptNewestRoster(); err != nil {
 			return err
@@ -182,6 +211,9 @@ func (l *leader) advanceRecovery() error {
 		return err
 	case stage == pb.Recovery_HALTED:
 		return l.beginEra(standings)
+	case restores > 0:
+		l.driveRestores()
+		return errors.New("the end of the rollbacks and clones that were under way")
 	}
 	return l.mendGroups(standings)
 }
@@ -231,6 +263,7 @@ func (l *leader) standings(position uint64) ([]*pb.ShardStanding, error) {
 func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 	var used, restores uint64
 	var known []*pb.MapChange
+	var resumed []uint64
 	l.group.View(func(state pebble.Reader) {
 		m := l.machine
 		used, restores, known = m.totals.Position, m.totals.Restores, []*pb.MapChange{m.cluster.Since(0)}
@@ -241,6 +274,7 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 			}
 			used, restores, known = max(used, shard.Position, shard.Serial), max(restores, shard.LastRestore), append(known, shard.Map)
 		}
+		resumed = m.resumable(state, standings)
 	})
 	if err != nil {
 		return err
@@ -252,12 +286,37 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 		cluster = cluster.With(change)
 	}
 	era := realm.NextEra(time.Now(), used)
-	begin := &pb.RecoveryStep_Begin{Era: era, Restores: realm.RestoresInEra(era, restores), Map: cluster.Renewed()}
+	begin := &pb.RecoveryStep_Begin{Era: era, Restores: realm.RestoresInEra(era, restores), Map: cluster.Renewed(), Resumed: resumed}
 	if _, err = l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Begin_{Begin: begin}}); err == nil {
 		l.log.Warn("a new era begins", "era", era)
 		l.endSeeding()
 	}
 	return err
+}
+
+// resumable returns the rollbacks and clones that can be finished. Their edits are worked
+// out from their snapshots alone, so a shard that has lost some simply gets them again.
+func (m *Machine) resumable(state pebble.Reader, standings []*pb.ShardStanding) (numbers []uint64) {
+	if slices.ContainsFunc(standings, func(shard *pb.ShardStanding) bool { return !m.continues(state, shard.Position, shard.EventTime) }) {
+		return nil
+	}
+	for _, number := range slices.Sorted(maps.Keys(m.restores)) {
+		job := m.restores[number]
+		source := storedSnapshot(state, job.Snapshot)
+		if !mend.PartIsLost(source, standings) && (job.Undo == nil || !mend.PartIsLost(job.Undo, standings)) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+// stopInRecovery gives up a rollback or a clone that has met what a loss left behind.
+// Trying again would hold up the recovery for good.
+func (l *leader) stopInRecovery(number uint64, cause error) {
+	if l.machine.halted.Load() && !wire.Passing(cause) {
+		// After a failure the job is driven again, and fails again.
+		_, _ = l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Stop{Stop: number}})
+	}
 }
 
 func (l *leader) mendGroups(standings []*pb.ShardStanding) error {

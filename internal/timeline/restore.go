@@ -65,9 +65,9 @@ func (u update) overlap(a, b *pb.Restore) bool {
 		a.Target.Dir == b.Target.Dir && bytes.Equal(a.Target.Name, b.Target.Name)
 }
 
-// stored returns the snapshot with the same directory and sequence, or nil.
-func (u update) stored(snapshot *pb.Snapshot) *pb.Snapshot {
-	for _, value := range kv.Under(u.state, snapshotKeys.Uint(snapshot.Dir)) {
+// storedSnapshot returns the snapshot with the same directory and sequence, or nil.
+func storedSnapshot(state pebble.Reader, snapshot *pb.Snapshot) *pb.Snapshot {
+	for _, value := range kv.Under(state, snapshotKeys.Uint(snapshot.Dir)) {
 		if found := kv.Decode[pb.Snapshot](value); found.Sequence == snapshot.Sequence {
 			return found
 		}
@@ -79,7 +79,7 @@ func (u update) stored(snapshot *pb.Snapshot) *pb.Snapshot {
 // all that was ever committed there.
 func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 	job := request.Restore
-	from := u.stored(job.Snapshot)
+	from := storedSnapshot(u.state, job.Snapshot)
 	switch {
 	case u.outside(job.Target.Dir):
 		return refusal(syscall.EACCES)

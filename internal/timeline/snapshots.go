@@ -64,7 +64,7 @@ func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
 	if u.delaysSnapshotOf(snapshot.Dir) {
 		return refusal(syscall.EAGAIN)
 	}
-	snapshot.Sequence = u.next()
+	snapshot.Sequence, snapshot.Shards = u.next(), dir.Shards
 	kv.Put(u.state, key, snapshot)
 	u.totals.Snapshots++
 	u.emit(&pb.Event{What: &pb.Event_Created{Created: snapshot}})

@@ -40,7 +40,7 @@ func rounds() []round {
 
 // Rounds names the kinds of round.
 func Rounds() (names []string) {
-	for _, r := range slices.Concat(rounds(), operatorRounds(), harshRounds(), namedRounds()) {
+	for _, r := range slices.Concat(rounds(), operatorRounds(), harshRounds(), namedRounds(), recoveryRounds()) {
 		names = append(names, r.name)
 	}
 	return names
@@ -56,6 +56,7 @@ func deck(config Config) (cards []round, err error) {
 	}
 	if len(names) > 0 {
 		all = append(all, namedRounds()...)
+		all = append(all, recoveryRounds()...)
 	}
 	for _, name := range names {
 		if !slices.Contains(Rounds(), name) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/replica"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -290,6 +292,45 @@ func TestShardsFollowATimelineThatIsForcedBack(t *testing.T) {
 		}
 		must(Await(ctx, c.Tidy))
 	})
+}
+
+func TestR16RecoveryFinishesARollbackThatWasUnderWay(t *testing.T) {
+	for crew := range 2 {
+		// The rollback is held up after so many calls with edits, in each of its stages.
+		for calls := range int32(4) {
+			directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+				render := c.Connect("render")
+				fs := render.FS()
+				must(errors.Join(fs.MkdirAll(ctx, "/shot/take", 0o755), frames(ctx, fs, "/shot/", 3), frames(ctx, fs, "/shot/take/", 3)))
+				shot, err := fs.Resolve(ctx, "/shot")
+				must(err)
+				snapshot, err := render.CreateSnapshot(ctx, shot, "good", client.SnapshotOptions{})
+				must(errors.Join(err, fs.RemoveAll(ctx, "/shot/take"), fs.WriteFile(ctx, "/shot/0", []byte("bad"))))
+
+				var seen atomic.Int32
+				c.Net.SetHook(func(call simnet.Call) simnet.Fate {
+					return simnet.Fate{DropRequest: call.Request.Method == wire.Edits.ID && seen.Add(1) > calls}
+				})
+				limited, cancel := context.WithTimeout(ctx, time.Second)
+				defer cancel()
+				if _, err := render.Rollback(limited, client.Place{Dir: shot.Node}, snapshot, client.RestoreOptions{}); err == nil {
+					t.Fatalf("the rollback needed only %d calls", calls)
+				}
+				saved := c.backUp(crew)
+				for _, server := range saved.crew {
+					server.Kill()
+				}
+				c.Net.SetHook(nil)
+				must(saved.restore(ctx))
+				recovery, err := c.awaitRecovery(ctx)
+				if must(err); recovery.RemovedNames+recovery.FoundInodes+recovery.DeletedSnapshots+recovery.StoppedRestores > 0 {
+					t.Errorf("nothing was lost, yet the recovery reports %+v", recovery)
+				}
+				must(errors.Join(holdsFrames(ctx, fs, "/shot/", 3), holdsFrames(ctx, fs, "/shot/take/", 3), c.acceptRecovery(ctx)))
+				must(Await(ctx, c.Tidy))
+			})
+		}
+	}
 }
 
 func TestStatusSaysWhichShardARecoveryAwaits(t *testing.T) {

@@ -2406,6 +2406,7 @@ type RecoveryStep struct {
 	//	*RecoveryStep_Halt
 	//	*RecoveryStep_Begin_
 	//	*RecoveryStep_Mend
+	//	*RecoveryStep_Stop
 	//	*RecoveryStep_Finish
 	//	*RecoveryStep_Accept
 	What          isRecoveryStep_What `protobuf_oneof:"what"`
@@ -2477,6 +2478,15 @@ func (x *RecoveryStep) GetMend() *Mend {
 	return nil
 }
 
+func (x *RecoveryStep) GetStop() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*RecoveryStep_Stop); ok {
+			return x.Stop
+		}
+	}
+	return 0
+}
+
 func (x *RecoveryStep) GetFinish() *Empty {
 	if x != nil {
 		if x, ok := x.What.(*RecoveryStep_Finish); ok {
@@ -2511,6 +2521,10 @@ type RecoveryStep_Mend struct {
 	Mend *Mend `protobuf:"bytes,3,opt,name=mend,proto3,oneof"`
 }
 
+type RecoveryStep_Stop struct {
+	Stop uint64 `protobuf:"varint,6,opt,name=stop,proto3,oneof"` // The number of a rollback or a clone that cannot be finished.
+}
+
 type RecoveryStep_Finish struct {
 	Finish *Empty `protobuf:"bytes,4,opt,name=finish,proto3,oneof"`
 }
@@ -2525,6 +2539,8 @@ func (*RecoveryStep_Begin_) isRecoveryStep_What() {}
 
 func (*RecoveryStep_Mend) isRecoveryStep_What() {}
 
+func (*RecoveryStep_Stop) isRecoveryStep_What() {}
+
 func (*RecoveryStep_Finish) isRecoveryStep_What() {}
 
 func (*RecoveryStep_Accept) isRecoveryStep_What() {}
@@ -2534,8 +2550,9 @@ type EraStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
 	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`       // The whole map.
-	Quotas        []*Quota               `protobuf:"bytes,4,rep,name=quotas,proto3" json:"quotas,omitempty"` // All of them.
+	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`                 // The whole map.
+	Quotas        []*Quota               `protobuf:"bytes,4,rep,name=quotas,proto3" json:"quotas,omitempty"`           // All of them.
+	Resumed       []uint64               `protobuf:"varint,5,rep,packed,name=resumed,proto3" json:"resumed,omitempty"` // The rollbacks and clones that go on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2594,6 +2611,13 @@ func (x *EraStart) GetMap() *MapChange {
 func (x *EraStart) GetQuotas() []*Quota {
 	if x != nil {
 		return x.Quotas
+	}
+	return nil
+}
+
+func (x *EraStart) GetResumed() []uint64 {
+	if x != nil {
+		return x.Resumed
 	}
 	return nil
 }
@@ -4134,8 +4158,9 @@ func (x *ShardCommand_Delivered_Stretch) GetThrough() uint64 {
 type RecoveryStep_Begin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
-	Restores      uint64                 `protobuf:"varint,2,opt,name=restores,proto3" json:"restores,omitempty"` // Later rollbacks and clones are numbered above this.
-	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`            // The whole of the newest that any group has.
+	Restores      uint64                 `protobuf:"varint,2,opt,name=restores,proto3" json:"restores,omitempty"`      // Later rollbacks and clones are numbered above this.
+	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`                 // The whole of the newest that any group has.
+	Resumed       []uint64               `protobuf:"varint,4,rep,packed,name=resumed,proto3" json:"resumed,omitempty"` // The rollbacks and clones that go on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4187,6 +4212,13 @@ func (x *RecoveryStep_Begin) GetRestores() uint64 {
 func (x *RecoveryStep_Begin) GetMap() *MapChange {
 	if x != nil {
 		return x.Map
+	}
+	return nil
+}
+
+func (x *RecoveryStep_Begin) GetResumed() []uint64 {
+	if x != nil {
+		return x.Resumed
 	}
 	return nil
 }
@@ -4417,23 +4449,26 @@ const file_meta_proto_rawDesc = "" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
 	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
-	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\"\xa7\x02\n" +
+	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\"\xd7\x02\n" +
 	"\fRecoveryStep\x12\x14\n" +
 	"\x04halt\x18\x01 \x01(\x04H\x00R\x04halt\x123\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1b.realmfs.RecoveryStep.BeginH\x00R\x05begin\x12#\n" +
-	"\x04mend\x18\x03 \x01(\v2\r.realmfs.MendH\x00R\x04mend\x12(\n" +
+	"\x04mend\x18\x03 \x01(\v2\r.realmfs.MendH\x00R\x04mend\x12\x14\n" +
+	"\x04stop\x18\x06 \x01(\x04H\x00R\x04stop\x12(\n" +
 	"\x06finish\x18\x04 \x01(\v2\x0e.realmfs.EmptyH\x00R\x06finish\x12\x18\n" +
-	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x1a[\n" +
+	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x1au\n" +
 	"\x05Begin\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brestores\x18\x02 \x01(\x04R\brestores\x12$\n" +
-	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03mapB\x06\n" +
-	"\x04what\"~\n" +
+	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x18\n" +
+	"\aresumed\x18\x04 \x03(\x04R\aresumedB\x06\n" +
+	"\x04what\"\x98\x01\n" +
 	"\bEraStart\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12$\n" +
 	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12&\n" +
-	"\x06quotas\x18\x04 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xcc\x01\n" +
+	"\x06quotas\x18\x04 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12\x18\n" +
+	"\aresumed\x18\x05 \x03(\x04R\aresumed\"\xcc\x01\n" +
 	"\x04Mend\x12%\n" +
 	"\x04tree\x18\x01 \x03(\v2\x11.realmfs.TreeEditR\x04tree\x12+\n" +
 	"\adeleted\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\adeleted\x12(\n" +
@@ -4773,6 +4808,7 @@ func file_meta_proto_init() {
 		(*RecoveryStep_Halt)(nil),
 		(*RecoveryStep_Begin_)(nil),
 		(*RecoveryStep_Mend)(nil),
+		(*RecoveryStep_Stop)(nil),
 		(*RecoveryStep_Finish)(nil),
 		(*RecoveryStep_Accept)(nil),
 	}

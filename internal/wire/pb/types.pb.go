@@ -856,8 +856,9 @@ type Snapshot struct {
 	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Created       int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
 	Uid           uint32                 `protobuf:"varint,5,opt,name=uid,proto3" json:"uid,omitempty"`
-	Hold          *Hold                  `protobuf:"bytes,50,opt,name=hold,proto3" json:"hold,omitempty"`          // While it is set, the snapshot cannot be deleted.
-	Schedule      uint64                 `protobuf:"varint,51,opt,name=schedule,proto3" json:"schedule,omitempty"` // The one that took it, and may let it expire, or 0.
+	Hold          *Hold                  `protobuf:"bytes,50,opt,name=hold,proto3" json:"hold,omitempty"`              // While it is set, the snapshot cannot be deleted.
+	Schedule      uint64                 `protobuf:"varint,51,opt,name=schedule,proto3" json:"schedule,omitempty"`     // The one that took it, and may let it expire, or 0.
+	Shards        []uint32               `protobuf:"varint,140,rep,packed,name=shards,proto3" json:"shards,omitempty"` // Those that may hold a part of it. A recovery needs to know.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +940,13 @@ func (x *Snapshot) GetSchedule() uint64 {
 		return x.Schedule
 	}
 	return 0
+}
+
+func (x *Snapshot) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
 }
 
 type Hold struct {
@@ -1526,7 +1534,7 @@ type Recovery struct {
 	RemovedNames     uint64                 `protobuf:"varint,5,opt,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`             // Their inodes were lost.
 	FoundInodes      uint64                 `protobuf:"varint,6,opt,name=found_inodes,json=foundInodes,proto3" json:"found_inodes,omitempty"`                // Their names were lost, so they got new ones in the top directory.
 	DeletedSnapshots uint64                 `protobuf:"varint,7,opt,name=deleted_snapshots,json=deletedSnapshots,proto3" json:"deleted_snapshots,omitempty"` // Some shard had lost its part of them.
-	StoppedRestores  uint64                 `protobuf:"varint,8,opt,name=stopped_restores,json=stoppedRestores,proto3" json:"stopped_restores,omitempty"`    // Rollbacks and clones that were under way.
+	StoppedRestores  uint64                 `protobuf:"varint,8,opt,name=stopped_restores,json=stoppedRestores,proto3" json:"stopped_restores,omitempty"`    // Rollbacks and clones that were under way, and could not be finished.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1891,7 +1899,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\"-\n" +
 	"\x05Place\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xb7\x01\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xd0\x01\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -1899,7 +1907,8 @@ const file_types_proto_rawDesc = "" +
 	"\acreated\x18\x04 \x01(\x03R\acreated\x12\x10\n" +
 	"\x03uid\x18\x05 \x01(\rR\x03uid\x12!\n" +
 	"\x04hold\x182 \x01(\v2\r.realmfs.HoldR\x04hold\x12\x1a\n" +
-	"\bschedule\x183 \x01(\x04R\bschedule\"\x18\n" +
+	"\bschedule\x183 \x01(\x04R\bschedule\x12\x17\n" +
+	"\x06shards\x18\x8c\x01 \x03(\rR\x06shards\"\x18\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\"\x81\x01\n" +
 	"\x06Holder\x12\x12\n" +
