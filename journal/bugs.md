@@ -672,3 +672,12 @@ child process let the mount accept changes again.
 and declare it settled. The shard had listed the version for release at the first step, and never looked again. The
 stores dropped it, and a later snapshot held a file without data.
 **Fix.** The shard decides what to tell the stores at the end of the command. Test: `TestAVersionThatOneCommitDropsAndNamesAgainIsKept`.
+
+## After a forced recovery, new files read back the bytes of lost ones
+
+**Symptom.** 6 of 240 confirmed files had other files' bytes, while `status` and `fsck` were clean. With two crews, a shard that
+had gone back never served again, and shards that were ahead of the timeline skipped its new events.
+**Cause.** The timeline used its positions again, and with them sessions and versions' names. A store took the write for a repeat.
+Nothing compared a shard's history with the timeline's.
+**Fix.** A recovery begins [a new era](eras.md), and a store compares the bytes of a repeat. Tests: `TestForcedRecoveryUsesNoNameAgain`
+and the others in its file, `TestRecoveries`, and `TestARepeatMustHaveTheSameBytes`.

@@ -74,3 +74,10 @@ only added a fault, a workload or a rule are left out. "None recorded" means tha
 - Its model expected an idle handle to work on after a fence, so seed 4 failed once that was refused. A renderer that holds such a handle
   now goes through the checks for a lost session at once. They still fail the trial if nothing explains the loss.
 
+
+## Two rounds for several crews
+
+`crew-outage` and `forced-recovery` are new, in `internal/lab/faults/recovery.go`. They are in the deck only when they are named, so
+every seed deals what it did. The judge is unchanged. The second round tells it that an operator has fenced every mount and that every
+store starts again, which is what a forced recovery does. The planted bug `p1-snapshot-takes-effect-late` has one line of context
+refreshed, and plants what it did. Second reader: none yet.

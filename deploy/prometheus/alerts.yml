@@ -25,6 +25,12 @@ groups:
         annotations:
           summary: "The store at {{ $labels.address }} is silent."
 
+      - alert: RealmfsRecoveryPending
+        expr: realmfs_cluster_recovery_pending == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Metadata may have been lost, and the stores delete nothing until an operator accepts that."
+
       - alert: RealmfsNodeNotReady
         expr: realmfs_ready == 0
         for: 5m

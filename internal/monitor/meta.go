@@ -84,6 +84,7 @@ func (m meta) measureCluster(ctx context.Context, s sheet) {
 		s.gauge("cluster_snapshots", "Live snapshots.", status.Snapshots)
 		s.gauge("cluster_clients", "Open sessions.", status.Sessions)
 		s.flag("cluster_settled", "Whether every replica group is where it should be.", status.Settled)
+		s.flag("cluster_recovery_pending", "Whether the stores delete nothing, because no operator has accepted a recovery.", status.Recovery.GetPending())
 		for _, store := range new(placement.Map).With(status.Map).Present() {
 			s.with("address", store.Address).flag("cluster_store_down", "Whether the timeline has stopped hearing from a store.", store.Down || store.Out)
 		}

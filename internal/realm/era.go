@@ -15,13 +15,16 @@ const (
 	// eraMargin stands in for a clock that is plainly wrong. It is more than a year of
 	// events at 100 a second.
 	eraMargin = 1 << 32
+
+	// MaxPosition is the last whose directory would not be taken for a copy.
+	MaxPosition = firstCopy - 1
 )
 
 // NextEra returns the first position of a new era, given the highest position or
 // serial that is known to have been used.
 func NextEra(now time.Time, used uint64) uint64 {
 	byClock := now.Sub(time.Unix(eraEpoch, 0)) / eraTick
-	if byClock <= 0 || uint64(byClock) <= used || byClock > firstCopy-eraMargin {
+	if byClock <= 0 || uint64(byClock) <= used || byClock > MaxPosition-eraMargin {
 		return used + eraMargin
 	}
 	return uint64(byClock)

@@ -305,6 +305,30 @@ func TestForcedRecoveryAbandonsTheAbsentMember(t *testing.T) {
 	})
 }
 
+func TestTheSameOldDisksAreForcedTwice(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.up()
+		c.commit(0, "everywhere")
+		c.crash(c.all()...)
+		oldA, oldB := c.disks[a], c.disks[b]
+		var eras []uint64
+		for range 2 {
+			c.replaceDisk(a, oldA.CrashClone(vfs.CrashCloneCfg{}))
+			c.replaceDisk(b, oldB.CrashClone(vfs.CrashCloneCfg{}))
+			c.expectWaiting(a, "force")
+			if _, err := c.force(a, true); err != nil {
+				c.t.Fatal(err)
+			}
+			eras = append(eras, c.node(a).Group(0).Forced())
+			c.crash(a, b)
+		}
+		// Or a member from the first history would pass for one of the second.
+		if eras[0] == eras[1] {
+			c.t.Errorf("both recoveries have the number %d", eras[0])
+		}
+	})
+}
+
 func TestALoneMemberIsToldWhatWillWork(t *testing.T) {
 	bubble(t, 3, 1, func(c *cluster) {
 		c.up()

@@ -57,6 +57,7 @@ type leader struct {
 	drivers drivers
 
 	shardLost      atomic.Bool            // Some shard has said that it needs a recovery.
+	witnessed      atomic.Uint64          // A position that a store knew and the timeline did not.
 	recoveryAwaits atomic.Pointer[string] // For people, while one is under way.
 
 	seedMu  sync.Mutex // May be taken around a View.

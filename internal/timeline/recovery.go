@@ -166,8 +166,33 @@ func (l *leader) haltIfForced() error {
 	return l.halt("an operator has forced the timeline's crew to recover")
 }
 
+// checkWitness takes a position that a store has heard of. If the timeline has not reached
+// that, it has gone back without being forced, as when a whole crew gets old disks.
+func (l *leader) checkWitness(ctx context.Context, position uint64) error {
+	reached := func() (yes bool) {
+		l.group.View(func(pebble.Reader) { yes = position <= l.machine.totals.Position })
+		return yes
+	}
+	if reached() {
+		return nil
+	}
+	if err := l.group.Barrier(ctx); err != nil || reached() { // This leader may have been deposed.
+		return err
+	}
+	if position > realm.MaxPosition {
+		return wire.Malformed("there can be no position %d", position)
+	}
+	l.witnessed.Store(position)
+	return errRecovering
+}
+
 // tendRecovery returns once no recovery is under way, or the leadership has ended.
 func (l *leader) tendRecovery() {
+	var position uint64
+	l.group.View(func(pebble.Reader) { position = l.machine.totals.Position })
+	if l.witnessed.Load() > position {
+		_ = l.halt("a store has heard of a position that the timeline has not reached") // The next tick tries again.
+	}
 	if !l.shardLost.Swap(false) && !l.machine.halted.Load() {
 		return
 	}
@@ -285,7 +310,7 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 	for _, change := range known {
 		cluster = cluster.With(change)
 	}
-	era := realm.NextEra(time.Now(), used)
+	era := realm.NextEra(time.Now(), max(used, l.witnessed.Load()))
 	begin := &pb.RecoveryStep_Begin{Era: era, Restores: realm.RestoresInEra(era, restores), Map: cluster.Renewed(), Resumed: resumed}
 	if _, err = l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Begin_{Begin: begin}}); err == nil {
 		l.log.Warn("a new era begins", "era", era)

@@ -66,6 +66,9 @@ func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinRep
 	if _, _, err := net.SplitHostPort(request.Address); err != nil || request.Nonce == 0 || len(request.Address)+len(request.Domain) > maxLabel {
 		return nil, wire.Malformed("a store needs a nonce, and a HOST:PORT and domain of at most %d bytes", maxLabel)
 	}
+	if err := l.checkWitness(ctx, request.Era); err != nil {
+		return nil, err
+	}
 	reply, err := propose[pb.JoinReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Join{Join: request}})
 	if err != nil {
 		return nil, err
@@ -78,7 +81,10 @@ func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinRep
 	return reply, nil
 }
 
-func (l *leader) report(_ context.Context, request *pb.ReportRequest) (reply *pb.ReportReply, _ error) {
+func (l *leader) report(ctx context.Context, request *pb.ReportRequest) (reply *pb.ReportReply, _ error) {
+	if err := l.checkWitness(ctx, max(request.MapPosition, request.FencedAfter)); err != nil {
+		return nil, err
+	}
 	l.group.View(func(pebble.Reader) {
 		m := l.machine
 		reply = &pb.ReportReply{Position: m.totals.Position, Map: m.cluster.Since(realm.Position(request.MapPosition))}

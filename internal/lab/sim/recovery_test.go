@@ -365,3 +365,33 @@ func TestShardsNoticeATimelineThatWentBackUnforced(t *testing.T) {
 		must(Await(ctx, c.Tidy))
 	})
 }
+
+// Every group goes back together, and all three members agree, so only the stores can tell.
+func TestStoresNoticeACrewThatWentBackUnforced(t *testing.T) {
+	for _, afterARecovery := range []bool{false, true} {
+		directed(t, Options{}, func(ctx context.Context, c *Cluster, must func(error)) {
+			fs := c.Connect("render").FS()
+			must(frames(ctx, fs, "/old", 5))
+			saved := c.backUp(0)
+			if afterARecovery {
+				must(saved.restore(ctx))
+				_, err := c.awaitRecovery(ctx)
+				must(errors.Join(err, c.acceptRecovery(ctx)))
+			}
+			must(errors.Join(fs.Mkdir(ctx, "/shot", 0o755), frames(ctx, fs, "/shot/", 5)))
+			time.Sleep(5 * time.Second)
+			for i, server := range saved.crew {
+				server.SwapDisk(saved.disks[i])
+			}
+			for _, server := range c.Servers() {
+				if afterARecovery { // Its era is on a store's disk, and its position only in memory.
+					server.Kill()
+				}
+				server.Start()
+			}
+			_, err := c.awaitRecovery(ctx)
+			must(errors.Join(err, holdsFrames(ctx, fs, "/old", 5), frames(ctx, fs, "/new", 5), c.acceptRecovery(ctx)))
+			must(Await(ctx, c.Tidy))
+		})
+	}
+}
