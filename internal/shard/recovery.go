@@ -48,7 +48,7 @@ func (m *Machine) checkEra(method uint16, header *pb.Header) error {
 // are its edits, and reads that are made in no session.
 func servedWhileMending(method uint16, header *pb.Header) bool {
 	reads := []uint16{wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Snapshots.ID, wire.ChangedInodes.ID, wire.ChangedEntries.ID}
-	return method == wire.Edits.ID || header.Session == 0 && slices.Contains(reads, method)
+	return method == wire.Edits.ID || method == wire.Discard.ID || header.Session == 0 && slices.Contains(reads, method)
 }
 
 // noteForced comes before a new leader serves anybody.

@@ -79,6 +79,9 @@ func (l *leader) drive(job *pb.Restore, names *atomic.Uint64) {
 	} else {
 		err = restore.Run(l.ctx, l.router, restorer{l}, job, names)
 	}
+	if err != nil && !errors.Is(err, syscall.ECANCELED) {
+		l.stopInRecovery(job.Number, err)
+	}
 	d := &l.drivers
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -88,7 +91,6 @@ func (l *leader) drive(job *pb.Restore, names *atomic.Uint64) {
 	} else if failure := strings.ToValidUTF8(err.Error(), "?"); failure != d.failures[job.Number] {
 		d.failures[job.Number] = failure
 		l.log.Warn("a rollback or clone will be resumed", "restore", job.Number, "error", err)
-		l.stopInRecovery(job.Number, err)
 	}
 }
 

@@ -49,7 +49,7 @@ func (m *Machine) admits(command *pb.TimelineCommand) bool {
 	switch command.What.(type) {
 	case *pb.TimelineCommand_Recovery, *pb.TimelineCommand_Roster, *pb.TimelineCommand_Secret:
 		return true
-	case *pb.TimelineCommand_RestoreStep:
+	case *pb.TimelineCommand_RestoreStep, *pb.TimelineCommand_DiscardRestore:
 		return m.totals.Recovery.GetStage() != pb.Recovery_HALTED
 	}
 	return !m.recovering()
@@ -321,6 +321,7 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 
 // resumable returns the rollbacks and clones that can be finished. Their edits are worked
 // out from their snapshots alone, so a shard that has lost some simply gets them again.
+// One that was aborted has only its copies to discard.
 func (m *Machine) resumable(state pebble.Reader, standings []*pb.ShardStanding) (numbers []uint64) {
 	if slices.ContainsFunc(standings, func(shard *pb.ShardStanding) bool { return !m.continues(state, shard.Position, shard.EventTime) }) {
 		return nil
@@ -328,7 +329,7 @@ func (m *Machine) resumable(state pebble.Reader, standings []*pb.ShardStanding) 
 	for _, number := range slices.Sorted(maps.Keys(m.restores)) {
 		job := m.restores[number]
 		source := storedSnapshot(state, job.Snapshot)
-		if !mend.PartIsLost(source, standings) && (job.Undo == nil || !mend.PartIsLost(job.Undo, standings)) {
+		if job.Aborted || !mend.PartIsLost(source, standings) && (job.Undo == nil || !mend.PartIsLost(job.Undo, standings)) {
 			numbers = append(numbers, number)
 		}
 	}

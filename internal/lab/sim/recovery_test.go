@@ -313,7 +313,7 @@ func TestR16RecoveryFinishesARollbackThatWasUnderWay(t *testing.T) {
 				})
 				limited, cancel := context.WithTimeout(ctx, time.Second)
 				defer cancel()
-				if _, err := render.Rollback(limited, client.Place{Dir: shot.Node}, snapshot, client.RestoreOptions{}); err == nil {
+				if _, err := render.Rollback(limited, client.Place{Dir: shot}, snapshot, client.RestoreOptions{}); err == nil {
 					t.Fatalf("the rollback needed only %d calls", calls)
 				}
 				saved := c.backUp(crew)
