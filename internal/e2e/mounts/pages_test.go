@@ -26,6 +26,8 @@ var pageScenarios = []scenario{
 	{"stores and writes take turns at one byte", testStoresAfterWrites},
 	{"a mapped counter under a lock", testMappedCounter},
 	{"an open descriptor sees new bytes under an old mtime", testRestoredMtime},
+	{"it sees them after its own append too", testRestoredMtimeAfterAppend},
+	{"a mapped file is renamed by another client", testRenamedMapping},
 	{"times and sizes follow writes beside a mapping", testTimesBesideMapping},
 	{"writes are whole", testWholeWritesOfAllKinds},
 }
@@ -201,6 +203,54 @@ func testRestoredMtime(t *testing.T, d dirs) {
 	})())
 	for _, reader := range readers {
 		wantAt(t, reader, 0, "new")
+	}
+}
+
+func testRestoredMtimeAfterAppend(t *testing.T, d dirs) {
+	moment := time.Unix(1e9, 0)
+	var readers []*os.File
+	for _, kind := range writerKinds {
+		mine, theirs := d.b+"/"+kind.name, d.a+"/"+kind.name
+		write(t, mine, "old"+random(2*page))
+		check(t, os.Chtimes(mine, moment, moment))
+		reader, writer := open(t, mine, os.O_RDONLY), open(t, mine, kind.flags)
+		open(t, mine, os.O_RDWR)
+		wantAt(t, reader, 0, "old")
+		writeAt(t, writer, 3*page, "more")
+		check(t, writer.Sync())
+		other := open(t, theirs, os.O_WRONLY)
+		writeAt(t, other, 0, "new")
+		check(t, errors.Join(other.Close(), os.Chtimes(theirs, moment, moment)))
+		readers = append(readers, reader)
+	}
+	time.Sleep(1100 * time.Millisecond) // So far may an open descriptor lag.
+	for _, reader := range readers {
+		wantAt(t, reader, 0, "new")
+	}
+}
+
+// The kernel may get a second inode for a file that it finds under a new name.
+func testRenamedMapping(t *testing.T, d dirs) {
+	for _, touched := range []bool{false, true} {
+		name := fmt.Sprint("/", touched)
+		write(t, d.a+"/first", "....")
+		first := open(t, d.a+"/first", os.O_RDWR)
+		memory := mapShared(t, first, page)
+		if touched {
+			memory[0] = 'a'
+		}
+		check(t, os.Rename(d.b+"/first", d.b+name))
+		second := open(t, d.a+name, os.O_RDWR)
+		memory[0] = 'a'
+		writeAt(t, second, 1, "b")
+		memory[2] = 'c'
+		if touched {
+			mapShared(t, second, page)[3] = 'd'
+		} else {
+			writeAt(t, second, 3, "d")
+		}
+		check(t, errors.Join(second.Sync(), first.Sync()))
+		wantFile(t, d.b+name, "abcd")
 	}
 }
 
