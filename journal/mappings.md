@@ -51,6 +51,9 @@ The answer to a `stat` has the true one, and follows an invalidation, so the ker
 Without this rule, Linux 6.1 lost 5 writes of 512; on 7.3 we could not provoke it.
 Turning off `AUTO_INVAL_DATA` would be simpler, but then reads never ask, and a paused mount would serve old bytes without limit.
 
+**Two kernel inodes** for one file have separate pages. A direct write drops them in all. A file that may be mapped keeps its one inode when
+another client renames it. The price is that a rename here, if the other client makes the very same rename between our two lookups, reports success.
+
 **Other clients' changes** are found by `client.Mirror`, which follows the file's generation and this mount's own writes.
 Stale pages are dropped at an open, at a lock, and at the request for attributes that precedes a read.
 

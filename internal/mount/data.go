@@ -51,6 +51,7 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 	if err != nil {
 		return 0, r.status(err)
 	}
+	f.table.grew(r.node, in.Offset+uint64(len(data)))
 	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		r.doubtPrivileges()
 	}
@@ -87,22 +88,29 @@ func (r *request) writeCached(in *fuse.WriteIn, data []byte) error {
 }
 
 // writeDirect takes bytes that have gone past the kernel's pages, and drops those pages
-// before the write() returns. That makes the kernel write back the stores in them.
+// before the write() returns. That makes the kernel write back the stores in them. If the
+// file is open as several nodes, each has pages of its own.
 func (r *request) writeDirect(in *fuse.WriteIn, data []byte) error {
-	p, file, piece := r.node.pages, r.files.get(in.Fh), r.pieceOf(in, data)
-	if !p.order.TryLock() {
-		r.kernel.Relieve()
-		p.order.Lock()
+	file, nodes := r.files.get(in.Fh), r.table.openNodes(r.node.id)
+	for _, n := range nodes {
+		if !n.pages.order.TryLock() {
+			r.kernel.Relieve()
+			n.pages.order.Lock()
+		}
 	}
-	offset, err := file.Write(r.ctx, piece)
-	outdated := err == nil && p.overwrite(span{uint64(offset), uint64(offset) + uint64(len(data))})
-	p.order.Unlock()
-
-	if outdated {
-		r.kernel.Relieve()
-		r.kernel.ForgetPages(r.node.number, offset, int64(len(data)))
+	offset, err := file.Write(r.ctx, r.pieceOf(in, data))
+	var outdated []*node
+	for _, n := range nodes {
+		if err == nil && n.pages.overwrite(span{uint64(offset), uint64(offset) + uint64(len(data))}) {
+			outdated = append(outdated, n)
+		}
+		n.pages.order.Unlock()
 	}
-	if err == nil && in.Flags&syscall.O_DSYNC != 0 && p.isDirect(in.Fh) { // This is pwritev2's RWF_DSYNC.
+	for _, n := range outdated {
+		r.kernel.Relieve()
+		r.kernel.ForgetPages(n.number, offset, int64(len(data)))
+	}
+	if err == nil && in.Flags&syscall.O_DSYNC != 0 && r.node.pages.isDirect(in.Fh) { // This is pwritev2's RWF_DSYNC.
 		err = file.Sync(r.ctx)
 	}
 	return err

@@ -80,6 +80,9 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 		r.dropPrivileges()
 	}
 	err := f.files.get(in.Fh).Extend(r.ctx, in.Offset+in.Length)
+	if err == nil {
+		f.table.grew(r.node, in.Offset+in.Length)
+	}
 	return r.status(err)
 }
 

@@ -97,7 +97,8 @@ func (t *table) uncheckedNames(at place, attr client.Attr) (n *node, others []cl
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n = t.files[attr.Node]
-	if n == nil {
+	// A second node would have pages of its own, and two mappings would lose each other's stores.
+	if n == nil || n.pages.mayBeMapped() {
 		return nil, nil, state
 	}
 	state = linkState{attr.Ctime, n.namesAdded}

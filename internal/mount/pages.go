@@ -1,7 +1,9 @@
 package mount
 
 import (
+	"cmp"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -119,6 +121,16 @@ func (p *pages) isDirect(handle uint64) bool {
 	return p.handles[handle].direct
 }
 
+// mayBeMapped reports whether a mapping that can be stored to may have pages.
+func (p *pages) mayBeMapped() bool {
+	if p == nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.mappable > 0 && p.end > 0
+}
+
 // fill notes that the kernel is putting current bytes into some pages. It does that only
 // when all earlier writebacks of those pages are over.
 func (p *pages) fill(s span) {
@@ -157,12 +169,13 @@ func (p *pages) vet(attr client.Attr, out *fuse.Attr) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	good = good && !p.dropping || len(p.handles) == 0
-	told := p.told
-	if told == nil || p.mappable == 0 || p.cachedWriters == 0 || told.Mode != out.Mode || told.Owner != out.Owner {
+	told, atRisk := p.told, p.mappable > 0 && p.cachedWriters > 0
+	// Only news of this kernel inode's own writes is held back.
+	if !atRisk || !good || told == nil || told.Mode != out.Mode || told.Owner != out.Owner {
 		p.told = new(*out)
 		return good
 	}
-	good = good && told.Mtime == out.Mtime && told.Mtimensec == out.Mtimensec
+	good = told.Mtime == out.Mtime && told.Mtimensec == out.Mtimensec
 	out.Mtime, out.Mtimensec = told.Mtime, told.Mtimensec
 	return good
 }
@@ -220,4 +233,20 @@ func (t *table) pagesOf(n *node) *pages {
 		n.pages = &pages{handles: map[uint64]access{}}
 	}
 	return n.pages
+}
+
+// openNodes returns the nodes through which a file is open, in the order for locking them.
+func (t *table) openNodes(id client.Node) []*node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	nodes := slices.DeleteFunc(slices.Clone(t.open[id]), func(n *node) bool { return n.pages == nil })
+	slices.SortFunc(nodes, func(a, b *node) int { return cmp.Compare(a.number, b.number) })
+	return nodes
+}
+
+// grew notes a change after which the kernel takes the file to reach `end` at least.
+func (t *table) grew(n *node, end uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n.attr.Size = max(n.attr.Size, end)
 }

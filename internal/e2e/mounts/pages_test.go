@@ -240,12 +240,12 @@ func testRenamedMapping(t *testing.T, d dirs) {
 			memory[0] = 'a'
 		}
 		check(t, os.Rename(d.b+"/first", d.b+name))
-		second := open(t, d.a+name, os.O_RDWR)
+		second := open(t, d.a+name, os.O_WRONLY)
 		memory[0] = 'a'
 		writeAt(t, second, 1, "b")
 		memory[2] = 'c'
 		if touched {
-			mapShared(t, second, page)[3] = 'd'
+			mapShared(t, open(t, d.a+name, os.O_RDWR), page)[3] = 'd'
 		} else {
 			writeAt(t, second, 3, "d")
 		}
