@@ -174,6 +174,9 @@ func (c *Client) committed(s *session, e *entry, step *pb.Changes, outcome *pb.O
 		n.objects.Apply(step.Files[i])
 		c.backlog.dirty -= ch.Cost
 		c.advance(n, ch, outcome)
+		if slices.Contains(outcome.Overtaken, n.node.Ino) {
+			c.overtake(ch)
+		}
 		for _, later := range n.changes {
 			if later.deferred {
 				c.stageRest(s, later)

@@ -139,6 +139,9 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 			held.Flags |= os.O_RDWR
 		}
 		f, attr = c.newFile(n, held), c.attr(n)
+		if n.record.LeaseVoid {
+			c.review(n) // The new handle must not write under a lease that a rollback has voided.
+		}
 		f.waited, readOnly = time.Since(began), c.session.readOnly
 	}})
 	if err != nil {

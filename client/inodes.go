@@ -47,6 +47,7 @@ type inode struct {
 	handles    int
 	writers    int      // The handles that may write.
 	fenced     int      // Those that could until a session was lost.
+	overtaken  uint64   // Writers that were opened before this position have failed. See overtake.
 	unfinished bool     // It has been made or changed since it last had no writers.
 	mark       uint64   // The number of the mark that it has at its shard, or 0.
 	quotas     []uint64 // Those that limit its bytes, as of its lease or its last commit.

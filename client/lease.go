@@ -136,7 +136,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 // first, or two writers could pass it back and forth for ever.
 func (c *Client) review(n *inode) {
 	l := &n.lease
-	if l.state != held || !l.used && l.waiters > 0 || !l.yield && n.writers > 0 {
+	if l.state != held || !l.used && l.waiters > 0 || !l.yield && !n.record.LeaseVoid && n.writers > 0 {
 		return
 	}
 	for f := range c.ties {

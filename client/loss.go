@@ -26,10 +26,15 @@ const closeGrace = time.Second
 
 // failure returns why the handle has failed for good, or nil.
 func (f *File) failure() error {
-	if f.loss() == nil && f.fenced() {
+	switch {
+	case f.loss() != nil:
+		return f.lost
+	case f.fenced():
 		return errFenced
+	case f.writable && f.opened < f.inode.overtaken:
+		return errVoided
 	}
-	return f.lost
+	return nil
 }
 
 // fenced reports whether the handle was open for writing when a session was lost.

@@ -15,8 +15,12 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// UndoPrefix starts the name of the snapshot that a rollback takes first.
-const UndoPrefix = "before-rollback-"
+const (
+	// UndoPrefix starts the name of the snapshot that a rollback takes first.
+	UndoPrefix = "before-rollback-"
+	// RollbackFlush is the RestoreOptions.Flush of a rollback that a person asks for.
+	RollbackFlush = 500 * time.Millisecond
+)
 
 var errVoided = fmt.Errorf("the file has been rolled back since it was opened: %w", syscall.ESTALE)
 
@@ -25,6 +29,9 @@ type RestoreOptions struct {
 	UID uint32 // Who asks, and so owns the undo snapshot.
 	// UndoName names it, in place of UndoPrefix and the time.
 	UndoName string
+	// Flush is how long the writers in a tree get to commit before it is rolled back, so
+	// that the undo snapshot has their unconfirmed writes.
+	Flush time.Duration
 	// Progress, if set, is told now and then how many names have been dealt with.
 	Progress func(names uint64)
 }
@@ -60,8 +67,8 @@ func (c *Client) Rollback(ctx context.Context, at Place, to Snapshot, options Re
 	}
 }
 
-// checkRollback finds what the servers would refuse, before any writer has lost its
-// lease for nothing. It returns the inode that is at the place now, or 0.
+// checkRollback finds what the servers would refuse, before any writer has had its
+// lease voided for nothing. It returns the inode that is at the place now, or 0.
 func (c *Client) checkRollback(ctx context.Context, at Place, to Snapshot) (occupant uint64, err error) {
 	if err := c.checkSource(ctx, at, to); err != nil {
 		return 0, err
@@ -132,11 +139,16 @@ func (c *Client) Clone(ctx context.Context, source Place, from Snapshot, destina
 
 func (c *Client) restore(ctx context.Context, dir Node, job *pb.Restore, options RestoreOptions) (*pb.SnapshotReply, error) {
 	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, "", func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
+		request := &pb.RestoreRequest{Ticket: ticket, Restore: job}
+		if job.Undo != nil {
+			request.FlushNanoseconds = int64(options.Flush)
+		}
 		for {
-			reply, err := ask(ctx, c, wire.Restore, realm.Timeline, &pb.RestoreRequest{Ticket: ticket, Restore: job})
+			reply, err := ask(ctx, c, wire.Restore, realm.Timeline, request)
 			if !reply.GetPending() {
 				return reply, err
 			}
+			request = &pb.RestoreRequest{Ticket: ticket, Restore: job} // It has begun, so the flush is over.
 			if options.Progress != nil {
 				options.Progress(reply.Restored)
 			}
@@ -159,6 +171,18 @@ func (c *Client) restore(ctx context.Context, dir Node, job *pb.Restore, options
 	return reply, err
 }
 
+// overtake fails the handles whose writes were committed after a rollback of their file
+// had begun. Nothing has been dropped from the log, so the session goes on. But the rollback
+// overwrites those writes and its undo snapshot lacks them, so they cannot be confirmed.
+func (c *Client) overtake(ch *change) {
+	for _, f := range ch.authors {
+		f.lost = errVoided
+	}
+	if ch.mapped { // The stores may have been made through any handle's mapping.
+		ch.inode.overtaken = c.position.Load()
+	}
+}
+
 // yieldLeases acts on a shard's word that a rollback has voided leases there.
 func (c *Client) yieldLeases(shard realm.Shard, reply *pb.AttendReply) {
 	if interest := c.interest(shard); reply.Voided > interest.voided {
@@ -168,7 +192,7 @@ func (c *Client) yieldLeases(shard realm.Shard, reply *pb.AttendReply) {
 }
 
 // giveUpLeases makes the next write to each file ask the shard first. So a handle
-// whose lease is void gets an error before anything is accepted, and nothing is lost.
+// whose lease is void gets an error before anything more is accepted.
 // The files that are spared come in order.
 func (c *Client) giveUpLeases(shard realm.Shard, spared []uint64) {
 	for ino, n := range c.interest(shard).inodes {

@@ -681,3 +681,8 @@ had gone back never served again, and shards that were ahead of the timeline ski
 Nothing compared a shard's history with the timeline's.
 **Fix.** A recovery begins [a new era](eras.md), and a store compares the bytes of a repeat. Tests: `TestForcedRecoveryUsesNoNameAgain`
 and the others in its file, `TestRecoveries`, and `TestARepeatMustHaveTheSameBytes`.
+
+## A rollback failed writers in other directories
+
+**Symptom.** A rollback of one shot gave EIO to a writer in another show on the same mount, and ended that mount's locks.
+**Cause and fix.** See [a rollback and its writers](rollback-and-writers.md). Tests: `sim/rivals_test.go`, and `TestRollbackUnderAWriter` on real mounts.

@@ -41,6 +41,7 @@ confirmed. A rollback in the writers' tree would have ended every writer's line 
 - We took a rollback to fail only the writers in its tree. It ends the session of a mount that has an
   unconfirmed write there (R14), which is now documented. The judge allows errors on just that mount
   for a few seconds, and only one rival in eight is busy, or that excuse would hide other errors.
+  That was the wrong response: the system was at fault. It has been [mended](rollback-and-writers.md), and the excuse is gone.
 - The director first trusted `stat` by path right after its rollback, which may lag by a second. It
   now opens the file first, after which no lag is allowed.
 

@@ -81,3 +81,13 @@ only added a fault, a workload or a rule are left out. "None recorded" means tha
 every seed deals what it did. The judge is unchanged. The second round tells it that an operator has fenced every mount and that every
 store starts again, which is what a forced recovery does. The planted bug `p1-snapshot-takes-effect-late` has one line of context
 refreshed, and plants what it did. Second reader: none yet.
+
+## A rollback excuses no error outside its tree
+
+- The judge had been widened (bf9a514, 666e42c) to treat a mount whose rival lost a write as fenced. That excuse is removed from the checks of errors,
+  orphans, refused restores, frames and quotas. A rival may no longer get EIO from a rollback, which the judge had allowed even before. The check that a
+  refused restore has not happened came with that commit, and stays. The four stories that relied on the excuse are replaced by four that don't.
+- All rivals in the load are busy again, with the gaps and fsync rates that they had before bf9a514. Seven in eight had been made idle.
+- `TestPausedWriterDelaysNoRollbackAndGetsAnError` expects ESTALE in place of EIO, with the same time limit. It asks for no flush, as before;
+  `TestRollbackAsksWritersToFlushAndWaitsOnlyAMoment` bounds the wait with one.
+- `TestRollbackUnderOnesOwnWritesTellsItsOutcome` expects ESTALE too. The rollback no longer ends the session, so the test fences it, to reach the same code.

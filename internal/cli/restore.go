@@ -18,10 +18,9 @@ import (
 // previewLines is how much of the changes a rollback shows before it asks.
 const previewLines = 40
 
-const writersWarning = `A mount that has unconfirmed writes in the tree loses them as it would in a fence,
-and with them all that it wrote afterwards and has not confirmed, in any directory,
-and its locks. Each descriptor that lost any gets EIO, as may that mount's other
-calls meanwhile, and then it carries on by itself.`
+const writersWarning = `Programs that are writing in the tree get half a second to flush, and then ESTALE.
+What they could not flush is overwritten, and is not in the snapshot that undoes this.
+Files outside the tree are not affected.`
 
 // restoreReport is a rollback or a clone in --json.
 type restoreReport struct {
@@ -41,8 +40,8 @@ and asking. The snapshot may be that of a directory above, and PATH may have bee
 removed since. Root may do this, and the owner of the directory.
 
 It first takes a snapshot of the present state, so it can be undone, and it keeps
-all others. No data is copied, and nobody sees half of it. Programs that are writing
-there get an error. Once it has begun, the cluster finishes it, even if you interrupt.
+all others. No data is copied, and nobody sees half of it. Once it has begun, the
+cluster finishes it, even if you interrupt.
 
 ` + writersWarning,
 		Example: `  realmfs snapshot rollback shots/010 before-review

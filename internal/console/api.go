@@ -218,5 +218,5 @@ func (c *console) release(ctx context.Context, s subject) (any, error) {
 }
 
 func (c *console) rollback(ctx context.Context, s subject) (any, error) {
-	return changed(s.Rollback(ctx, client.Place{Dir: s.dir}, s.Snapshot, client.RestoreOptions{UID: c.UID}))
+	return changed(s.Rollback(ctx, client.Place{Dir: s.dir}, s.Snapshot, client.RestoreOptions{UID: c.UID, Flush: client.RollbackFlush}))
 }

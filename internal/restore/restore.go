@@ -134,6 +134,7 @@ func (p *plan) rollBack(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	difference.CountVoidLeases = true
 	if target := p.job.Target; len(target.Name) > 0 {
 		if _, err := p.source(ctx, difference.Old); err != nil {
 			return err

@@ -119,7 +119,10 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 			made.Writer = uint64(session)
 		}
 	}
-	return u.carryOut(session, part, plan.Made), nil
+	overtaken := u.overtaken(part) // The step may end those leases.
+	outcome := u.carryOut(session, part, plan.Made)
+	outcome.Overtaken = overtaken
+	return outcome, nil
 }
 
 // localView is the live tree as far as one shard holds it.
@@ -150,7 +153,7 @@ func (u *update) prepare(prepared *pb.Prepared) any {
 	if session == nil {
 		return wire.Ended(id)
 	}
-	reply := &pb.PrepareReply{Position: u.totals.Position}
+	reply := &pb.PrepareReply{Position: u.totals.Position, Overtaken: u.overtaken(prepared.Part)}
 	if held := u.prepared[id]; held != nil {
 		reply.Retry = wire.CompareAttempts(held.Attempt, attempt) != 0
 		return reply
@@ -194,6 +197,7 @@ func (u *update) decided(decision *pb.Decision) {
 			part = held.Part
 		}
 		outcome = u.carryOut(id, part, decision.Made)
+		outcome.Overtaken = decision.Overtaken
 	}
 	if held != nil && wire.CompareAttempts(held.Attempt, session.Decided) <= 0 {
 		u.unprepare(id)

@@ -148,6 +148,7 @@ func (l *leader) prepareAll(ctx context.Context, plan *namespace.Plan, decision 
 			return syscall.Errno(replies[i].Errno)
 		}
 		decision.Shards = append(decision.Shards, uint32(shard))
+		decision.Overtaken = append(decision.Overtaken, replies[i].Overtaken...)
 		if len(plan.Parts[shard].Changes.GetFiles()) > 0 {
 			decision.HoldersChecked = position // The shard was at least this far.
 		}

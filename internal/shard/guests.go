@@ -234,12 +234,12 @@ func (g *guests) tellPushed(ctx context.Context) {
 	}
 }
 
-// leased returns the files whose leases a session has, and has been told of.
+// leased returns the files whose leases a session has, and has been told of, unless they are void.
 func (g *guests) leased(m *Machine, id realm.Session) (files []uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for ino := range g.guest(id).pins {
-		if m.leases[ino].session == id {
+		if m.leases[ino].session == id && !m.leases[ino].void {
 			files = append(files, uint64(ino))
 		}
 	}

@@ -87,6 +87,11 @@ type Machine struct {
 type lease struct {
 	session realm.Session
 	parents []uint64
+	void    bool
+}
+
+func leaseOf(inode *pb.Inode) lease {
+	return lease{realm.Session(inode.Writer), inode.Parents, inode.LeaseVoid}
 }
 
 // NewMachine returns the state machine of a shard.
@@ -116,7 +121,7 @@ func (m *Machine) load(state pebble.Reader) {
 	m.leases = map[realm.Ino]lease{}
 	for key := range kv.Under(state, m.keys.leases) {
 		inode := m.records.Read(state).Inode(realm.Ino(key.LastUint()), realm.Live)
-		m.leases[realm.Ino(inode.Ino)] = lease{realm.Session(inode.Writer), inode.Parents}
+		m.leases[realm.Ino(inode.Ino)] = leaseOf(inode)
 	}
 	kv.Read(state, m.keys.secret, func(secret []byte) { m.secret = slices.Clone(secret) })
 	m.loadMarks(state)
@@ -310,7 +315,7 @@ func (u *update) putInode(inode *pb.Inode) {
 	ino := realm.Ino(inode.Ino)
 	_, wasLeased := u.leases[ino]
 	if inode.Writer != 0 {
-		u.leases[ino] = lease{realm.Session(inode.Writer), inode.Parents}
+		u.leases[ino] = leaseOf(inode)
 		if !wasLeased {
 			kv.Add(u.state, u.keys.leases.Uint(inode.Ino), nil)
 		}

@@ -46,7 +46,7 @@ func (m *Machine) markKey(session realm.Session, ino realm.Ino) kv.Key {
 // The caller stores the inode.
 func (u *update) endLease(file *pb.Inode, changes *pb.Changes) {
 	session, ino := realm.Session(file.Writer), realm.Ino(file.Ino)
-	file.Writer = 0
+	file.Writer, file.LeaseVoid = 0, false
 	earlier, marked := u.marks[session][ino]
 	if !slices.Contains(changes.GetUnfinished(), file.Ino) {
 		if marked {

@@ -55,7 +55,9 @@ func (u *update) restoring(news *pb.Restoring) {
 	}
 }
 
-// voidLeases also stops the handles that have only a mark from writing on.
+// voidLeases stops the handles that have a lease or a mark from writing on. A void lease
+// stays with its holder, whose log may have writes to the file ahead of others. To refuse
+// those would break the log (P2). So they go to this inode, which the rollback replaces.
 func (u *update) voidLeases(job *pb.Restore) {
 	files := slices.Collect(maps.Keys(u.leases))
 	for _, marked := range u.marks {
@@ -64,15 +66,24 @@ func (u *update) voidLeases(job *pb.Restore) {
 	slices.Sort(files)
 	for _, ino := range slices.Compact(files) {
 		if inode := u.Inode(ino, realm.Live); inode != nil && within(u.Reader, job, ino, inode.Parents) {
-			if inode = u.Edit(ino); inode.Writer != 0 {
-				// The undo snapshot is about to hold the file, as far as it had got.
-				u.endLease(inode, &pb.Changes{Unfinished: []uint64{inode.Ino}})
-				u.totals.Voided = uint64(u.Now)
+			inode = u.Edit(ino)
+			if inode.Writer != 0 {
+				inode.LeaseVoid, u.totals.Voided = true, uint64(u.Now)
 			}
 			inode.Voided = max(inode.Voided, uint64(u.Now))
 			u.putInode(inode)
 		}
 	}
+}
+
+// overtaken returns the files that a part changes under a void lease.
+func (u *update) overtaken(part *pb.Part) (files []uint64) {
+	for _, file := range part.GetChanges().GetFiles() {
+		if u.leases[realm.Ino(file.Ino)].void {
+			files = append(files, file.Ino)
+		}
+	}
+	return files
 }
 
 // within reports whether an inode is what a restore replaces, or has a name below that,
@@ -99,9 +110,10 @@ func (u *update) frozen(inode *pb.Inode) bool {
 }
 
 // checkRestored refuses a lease on a frozen file, and a request from before a
-// rollback: a late repeat would let the writes of a void lease be committed.
+// rollback. The repeat of one that was granted passes, or the lease would be nobody's to give up.
 func (u *update) checkRestored(request *pb.ShardCommand_Acquire) error {
 	switch inode := u.Inode(realm.Ino(request.Ino), realm.Live); {
+	case inode.GetWriter() == request.Session:
 	case inode.GetVoided() > request.Position:
 		return wire.Refused(syscall.ESTALE)
 	case u.frozen(inode):
@@ -110,7 +122,7 @@ func (u *update) checkRestored(request *pb.ShardCommand_Acquire) error {
 	return nil
 }
 
-// touchesFrozen leaves out contents, for which no lease can be had.
+// touchesFrozen leaves out contents, which only a void lease can change.
 func (u *update) touchesFrozen(part *pb.Part) bool {
 	for _, job := range u.restores {
 		for _, edit := range part.GetEntries() {
@@ -209,6 +221,7 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (cop
 		// The snapshot holds the copy's data, so the first write to each object must clone it.
 		inode.Context = &pb.Context{Realm: job.Snapshot.Dir, Sequence: job.Snapshot.Sequence}
 		inode.Writer, inode.Voided, inode.Revision, inode.Allocated, inode.OpenIn = 0, 0, 0, 0, nil
+		inode.LeaseVoid = false
 		u.totals.Inodes++
 	}
 	for object := range u.Objects(from, first, objectCount(inode.Size), at) {

@@ -170,6 +170,9 @@ func (l *leader) restore(ctx context.Context, request *pb.RestoreRequest) (*pb.S
 	if err := l.guardRestore(ctx, request); err != nil {
 		return nil, err
 	}
+	if err := l.flush(ctx, request.Ticket, request.Restore.Target.Dir, time.Duration(request.FlushNanoseconds)); err != nil {
+		return nil, err
+	}
 	command := &pb.TimelineCommand{What: &pb.TimelineCommand_Restore{Restore: request}}
 	if _, err := propose[pb.SnapshotOutcome](ctx, l, command); err != nil && !wire.Is(err, pb.Failure_FENCED) {
 		return nil, err
@@ -202,7 +205,7 @@ func (m *Machine) restoreOf(ticket *pb.Ticket) uint64 {
 }
 
 // undoOf tells the outcome of a rollback that is over, and whose ticket has gone with
-// its session, as when it voids its own client's writes. It succeeded if its undo
+// its session, as when its client was fenced meanwhile. It succeeded if its undo
 // snapshot is there.
 func (l *leader) undoOf(job *pb.Restore) (undo *pb.Snapshot, milestone *pb.Milestone) {
 	l.group.View(func(state pebble.Reader) {

@@ -123,10 +123,8 @@ func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotR
 		return nil, wire.Refused(errno)
 	}
 	request.Snapshot = asked(request.Snapshot)
-	if wait := time.Duration(request.FlushNanoseconds); wait > 0 {
-		if err := l.flush(ctx, request, min(wait, maxFlush)); err != nil {
-			return nil, err
-		}
+	if err := l.flush(ctx, request.Ticket, request.Snapshot.Dir, time.Duration(request.FlushNanoseconds)); err != nil {
+		return nil, err
 	}
 	return l.snapshotRequest(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Create{Create: request}})
 }
@@ -161,12 +159,15 @@ func (l *leader) snapshotRequest(ctx context.Context, command *pb.TimelineComman
 
 // flush gives the writers under a directory some time to commit. A long wait
 // outlasts one attempt at the call, so its deadline is kept by ticket.
-func (l *leader) flush(ctx context.Context, request *pb.CreateSnapshotRequest, wait time.Duration) error {
-	ticket := [2]uint64{request.Ticket.GetSession(), request.Ticket.GetNumber()}
+func (l *leader) flush(ctx context.Context, request *pb.Ticket, top uint64, wait time.Duration) error {
+	if wait <= 0 {
+		return nil
+	}
+	ticket := [2]uint64{request.GetSession(), request.GetNumber()}
 	l.mu.Lock()
 	deadline, begun := l.flushes[ticket]
 	if !begun {
-		deadline = time.Now().Add(wait)
+		deadline = time.Now().Add(min(wait, maxFlush))
 		l.flushes[ticket] = deadline
 	}
 	l.mu.Unlock()
@@ -174,8 +175,8 @@ func (l *leader) flush(ctx context.Context, request *pb.CreateSnapshotRequest, w
 	var dir *pb.TimelineDir
 	var position uint64
 	l.group.View(func(state pebble.Reader) {
-		if inside(state, wire.Caller(ctx), request.Snapshot.Dir) {
-			dir, position = readDir(state, request.Snapshot.Dir), l.machine.totals.Position
+		if inside(state, wire.Caller(ctx), top) {
+			dir, position = readDir(state, top), l.machine.totals.Position
 		}
 	})
 	bounded, cancel := context.WithDeadline(ctx, deadline)
@@ -185,7 +186,7 @@ func (l *leader) flush(ctx context.Context, request *pb.CreateSnapshotRequest, w
 		calls.Go(func() {
 			// Whoever has not flushed in time falls after the snapshot.
 			_, _ = wire.Flush.Ask(bounded, l.router, realm.Shard(shard),
-				&pb.FlushRequest{Header: &pb.Header{Shard: shard, Position: position}, Dir: request.Snapshot.Dir})
+				&pb.FlushRequest{Header: &pb.Header{Shard: shard, Position: position}, Dir: top})
 		})
 	}
 	calls.Wait()

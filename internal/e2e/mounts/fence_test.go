@@ -91,3 +91,29 @@ func TestFencedWriters(t *testing.T) {
 		labtest.Eventually(t, 20*time.Second, func() error { return os.WriteFile(dir+"/next", nil, 0o644) })
 	})
 }
+
+func TestRollbackUnderAWriter(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	a, b := cluster.MountPath(0), cluster.MountPath(1)
+	check(t, errors.Join(os.Mkdir(a+"/shot", 0o755), os.Mkdir(a+"/other", 0o755)))
+	inside, outside := startWriter(t, a+"/shot/frame"), startWriter(t, a+"/other/frame")
+	inside.do("good", fine)
+	inside.do("sync", fine)
+	outside.do("sync", fine)
+	approved, err := control.CreateSnapshot(b+"/shot", "approved", 0)
+	check(t, err)
+
+	eachStore(t, cluster, cluster.Pause) // So that the writes cannot be flushed.
+	inside.do("late", fine)
+	outside.do("bystander", fine)
+	_, err = control.Subject{Dir: b + "/shot"}.Rollback(approved.Sequence, nil)
+	eachStore(t, cluster, cluster.Resume)
+	check(t, err)
+
+	outside.do("close", fine)
+	write(t, a+"/other/done", "")
+	inside.do("close", syscall.ESTALE.Error())
+	wantFile(t, b+"/other/frame", "bystander")
+	wantFile(t, b+"/shot/frame", "good")
+}

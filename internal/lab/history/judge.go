@@ -88,7 +88,6 @@ func Judge(events []*Event, options Options) (*Report, error) {
 		return nil, fmt.Errorf("the record cannot be judged: %w", err)
 	}
 	j.faults = newFaults(j.events, j.Skew)
-	j.noteVoided()
 	for _, e := range j.events {
 		j.judgeEvent(e)
 	}

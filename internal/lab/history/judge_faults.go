@@ -55,14 +55,13 @@ type faults struct {
 	killed    map[string]spans
 	dying     map[string]spans // It has been sent SIGKILL, and some of its threads are left.
 	fenced    map[string]spans // It may be fenced, and have yet to recover.
-	voided    map[string]spans // A rollback has taken its unconfirmed writes, and it may have yet to recover.
 	// By mount, on first use:
 	notCalm, notMinor map[string]spans
 }
 
 func newFaults(events []*Event, skew time.Duration) *faults {
 	f := &faults{
-		afflicted: map[string]spans{}, killed: map[string]spans{}, fenced: map[string]spans{}, voided: map[string]spans{},
+		afflicted: map[string]spans{}, killed: map[string]spans{}, fenced: map[string]spans{},
 		dying: map[string]spans{}, rolled: map[string]spans{}, notCalm: map[string]spans{}, notMinor: map[string]spans{},
 	}
 	for _, e := range events {
@@ -152,7 +151,7 @@ func (j *judge) judgeError(e *Event) {
 		return
 	}
 	during := func(s spans) bool { return j.UnknownFaults || s.touches(e.Start, e.End) }
-	killed, fenced, full := during(f.killed[e.Mount]), during(f.fenced[e.Mount]) || during(f.voided[e.Mount]), during(f.full)
+	killed, fenced, full := during(f.killed[e.Mount]), during(f.fenced[e.Mount]), during(f.full)
 	excused, promise := false, Errors
 	switch e.Err {
 	case "ENOTCONN", "ECONNABORTED":
@@ -173,7 +172,7 @@ func (j *judge) judgeError(e *Event) {
 	case "ESTALE":
 		// A fenced client no longer keeps alive the files that have lost their names.
 		since, orphan := j.byName[e.Who].orphan(e)
-		excused = fenced && (e.Kind == Peek || e.Kind == Glance) || orphan && (j.UnknownFaults || slices.Concat(f.fenced[e.Mount], f.voided[e.Mount]).touches(since, e.End))
+		excused = fenced && (e.Kind == Peek || e.Kind == Glance) || orphan && (j.UnknownFaults || f.fenced[e.Mount].touches(since, e.End))
 	case errnoNoSpace:
 		excused = full && !slices.Contains([]Kind{Unlink, Rmdir, Delete, Retire, Close, Fsync, Review, Peek, Glance, Stat, Lanes, List, Readdir, Tally, Shrink}, e.Kind)
 	case ShortWrite:

@@ -187,7 +187,7 @@ func (j *judge) judgeGrowth(e *Event) {
 	limit, f := QuotaOf(e.Path), j.faults
 	// A limit that has been passed already stops only what would add to it.
 	fits := (e.Counted.Bytes == 0 || e.Used.Bytes+e.Counted.Bytes <= limit.Bytes) && e.Used.Files+e.Counted.Files <= limit.Files
-	unsure := slices.Concat(f.metas, f.afflicted[e.Mount].settled(), f.voided[e.Mount])
+	unsure := slices.Concat(f.metas, f.afflicted[e.Mount].settled())
 	for server, restarts := range f.rolled {
 		if strings.HasPrefix(server, metaPrefix) {
 			unsure = append(unsure, restarts.settled()...)

@@ -226,7 +226,7 @@ func (j *judge) misreported(frame calls, request *Event, listed bool, state stri
 
 func (j *judge) mayHaveLostSession(mount string, from, to Time) bool {
 	f := j.faults
-	return j.UnknownFaults || slices.Concat(f.killed[mount], f.fenced[mount], f.voided[mount]).touches(from, to)
+	return j.UnknownFaults || slices.Concat(f.killed[mount], f.fenced[mount]).touches(from, to)
 }
 
 // isReplacing reports whether a link's source may have been replaced during the call.

@@ -18,21 +18,8 @@ const (
 	checkedStageTrees = "readings of stages and their snapshots"
 	checkedMeanwhile  = "snapshots and live readings during a rollback or a clone"
 	checkedRivals     = "rollbacks under a writer"
-	checkedVoided     = "rollbacks that took unconfirmed writes from a mount"
 	checkedLostRivals = "rollbacks under a writer whose mount was faulted"
 )
-
-// noteVoided finds when a mount may act as if fenced because of a rollback: only if
-// that took a rival's unconfirmed writes, and until its other descriptors have heard.
-func (j *judge) noteVoided() {
-	for _, e := range j.events {
-		if s := j.stages[e.Stage]; e.Kind == Scribble && e.Err == "EIO" && e.Length > e.Offset && s.rolledBackBy(e, j.Skew) {
-			j.report.Checked[checkedVoided]++
-			end := lastError(e.Mount, e.End.add(calmLimit), j.events).add(calmLimit)
-			j.faults.voided[e.Mount] = append(j.faults.voided[e.Mount], span{s.steps[e.Handle+1].Start.add(-j.Skew), end})
-		}
-	}
-}
 
 // rolledBackBy reports whether the rollback under a rival had begun when that stopped.
 func (s *stage) rolledBackBy(rival *Event, skew time.Duration) bool {
@@ -158,7 +145,7 @@ func (j *judge) judgeGlance(s *stage, e *Event) {
 // That the live file has none of it follows from the states.
 func (j *judge) judgeScribble(s *stage, e *Event) {
 	next := e.Handle + 1
-	if e.Err != "" && (!s.rolledBackBy(e, j.Skew) || !slices.Contains([]string{"ESTALE", "EBUSY", "EIO"}, e.Err)) {
+	if e.Err != "" && (!s.rolledBackBy(e, j.Skew) || !slices.Contains([]string{"ESTALE", "EBUSY"}, e.Err)) {
 		j.judgeError(e)
 	}
 	if next >= len(s.steps) || !s.steps[next].succeeded() {
@@ -179,19 +166,12 @@ func (j *judge) judgeScribble(s *stage, e *Event) {
 }
 
 // judgeRefusal checks that a rollback or a clone which reported failure has not
-// happened, unless its mount cannot know: it was killed or fenced, or another
-// rollback ended its session.
+// happened, unless its mount was killed or fenced and so cannot know.
 func (j *judge) judgeRefusal(s *stage) {
 	last := len(s.steps) - 1
 	e := s.steps[last]
 	if e.Kind != Rollback && e.Kind != Clone || e.Err == "" || j.UnknownFaults ||
 		slices.Concat(j.faults.killed[e.Mount], j.faults.fenced[e.Mount]).touches(e.Start, e.End) {
-		return
-	}
-	// The span that a rollback causes begins with it.
-	if slices.ContainsFunc(j.faults.voided[e.Mount], func(v span) bool {
-		return v.from != e.Start.add(-j.Skew) && spans{v}.touches(e.Start, e.End)
-	}) {
 		return
 	}
 	if i := slices.IndexFunc(s.seen, func(seen stageSighting) bool { return seen.least == last }); i >= 0 {

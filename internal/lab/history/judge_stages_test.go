@@ -139,32 +139,24 @@ var stageStories = []struct {
 		s.now += either(bad, 5*second, 3*second)
 		s.rollBack("shot")
 	}},
-	{Errors, "a rollback fails a writer elsewhere though it took no unconfirmed write", func(s *story, bad bool) {
-		rival := s.rival()
-		rival.Mount, rival.Err = "mount.0", either(bad, "ESTALE", "EIO")
+	{Errors, "a rollback fails a writer elsewhere on its rival's mount", func(s *story, bad bool) {
+		s.rival().Mount = "mount.0"
 		s.rollBack("shot")
-		s.open("a", 1).Err = "EIO"
+		s.open("a", 1).Err = either(bad, "EIO", "")
 	}},
-	{Errors, "a mount does not recover from a rollback", func(s *story, bad bool) {
-		rival := s.rival()
-		rival.Mount, rival.Err = "mount.0", "EIO"
+	{Errors, "a rollback costs its rival the session", func(s *story, bad bool) {
+		s.rival().Err = either(bad, "EIO", "ESTALE")
 		s.rollBack("shot")
-		s.now += either(bad, 8*second, 6*second)
-		s.open("a", 1).Err = "EIO"
+	}},
+	{Restores, "a clone reports failure and happens", func(s *story, bad bool) {
+		s.fault(FullPrefix, 3, "store.0")
+		s.step(Event{Kind: Clone, Path: "shot/f", Name: "old", To: "f"}).Err = errnoNoSpace
+		s.survey("", newShot+either(bad, " f=4<1", ""))
 	}},
 	{Restores, "a rollback reports failure and happens", func(s *story, bad bool) {
-		rival := s.rival()
-		rival.Mount, rival.Err = "mount.0", "EIO"
-		s.rollBack("shot").Err = "EIO"
-		s.survey("", either(bad, oldShot, newShot))
-	}},
-	{Restores, "a clone reports failure and happens, though its session has not ended", func(s *story, bad bool) {
-		rival := s.rival()
-		rival.Mount, rival.Err = "mount.0", either(bad, "ESTALE", "EIO")
-		s.rollBack("shot")
 		s.fault(FullPrefix, 3, "store.0")
-		s.step(Event{Kind: Clone, Path: "shot/f", Name: "old", To: "f"}).Err = either(bad, errnoNoSpace, "EIO")
-		s.survey("", oldShot+" f=4<1")
+		s.rollBack("shot").Err = errnoNoSpace
+		s.survey("", either(bad, oldShot, newShot))
 	}},
 	{"P5", "a rollback waits for a paused rival", func(s *story, bad bool) {
 		s.rival()

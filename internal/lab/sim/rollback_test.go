@@ -187,13 +187,13 @@ func TestPausedWriterDelaysNoRollbackAndGetsAnError(t *testing.T) {
 			t.Fatalf("the rollback took %v", time.Since(start))
 		}
 		s.Net.Resume("a")
-		s.wantErrno(file.Close(s.ctx), syscall.EIO)
+		s.wantErrno(file.Close(s.ctx), syscall.ESTALE)
 		s.wantFile("x/f", "one")
 		replay()
 	})
 }
 
-// The rollback costs its own client the session, and with it the ticket.
+// The rollback's own client is then fenced, which costs it the ticket.
 func TestRollbackUnderOnesOwnWritesTellsItsOutcome(t *testing.T) {
 	supervise(t, func(s supervised) {
 		s.a = s.boss.FS()
@@ -214,7 +214,9 @@ func TestRollbackUnderOnesOwnWritesTellsItsOutcome(t *testing.T) {
 		held, release := s.holdEdits(func(*pb.Edit) bool { return true })
 		close(proceed)
 		<-held
-		s.wantErrno(file.Close(s.ctx), syscall.EIO)
+		s.wantErrno(file.Close(s.ctx), syscall.ESTALE)
+		_, err := wire.EndSession.Ask(s.ctx, s.Router, realm.Timeline, &pb.EndSessionRequest{Session: s.boss.Session(), Reason: "a test"})
+		s.must(err)
 		time.Sleep(2 * time.Second)
 		release()
 		s.must(<-done)

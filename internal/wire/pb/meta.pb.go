@@ -467,8 +467,9 @@ type Decision struct {
 	Made    *Inode            `protobuf:"bytes,7,opt,name=made,proto3" json:"made,omitempty"`
 	Reaches []*Decision_Reach `protobuf:"bytes,8,rep,name=reaches,proto3" json:"reaches,omitempty"` // Directories that gain an inode of another shard.
 	// If not 0, holders were checked against the cluster map as of this position.
-	HoldersChecked uint64 `protobuf:"varint,9,opt,name=holders_checked,json=holdersChecked,proto3" json:"holders_checked,omitempty"`
-	Planned        uint64 `protobuf:"varint,40,opt,name=planned,proto3" json:"planned,omitempty"` // The shards had applied this position when they prepared.
+	HoldersChecked uint64   `protobuf:"varint,9,opt,name=holders_checked,json=holdersChecked,proto3" json:"holders_checked,omitempty"`
+	Planned        uint64   `protobuf:"varint,40,opt,name=planned,proto3" json:"planned,omitempty"`             // The shards had applied this position when they prepared.
+	Overtaken      []uint64 `protobuf:"varint,100,rep,packed,name=overtaken,proto3" json:"overtaken,omitempty"` // See Outcome.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -564,6 +565,13 @@ func (x *Decision) GetPlanned() uint64 {
 		return x.Planned
 	}
 	return 0
+}
+
+func (x *Decision) GetOvertaken() []uint64 {
+	if x != nil {
+		return x.Overtaken
+	}
+	return nil
 }
 
 // Part is one shard's share of a step, with what it takes for granted. While it
@@ -745,6 +753,7 @@ type PrepareReply struct {
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Retry         bool                   `protobuf:"varint,2,opt,name=retry,proto3" json:"retry,omitempty"` // Locked, late, or planned on what is no longer so.
 	Errno         uint32                 `protobuf:"varint,3,opt,name=errno,proto3" json:"errno,omitempty"`
+	Overtaken     []uint64               `protobuf:"varint,100,rep,packed,name=overtaken,proto3" json:"overtaken,omitempty"` // See Outcome.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +807,13 @@ func (x *PrepareReply) GetErrno() uint32 {
 		return x.Errno
 	}
 	return 0
+}
+
+func (x *PrepareReply) GetOvertaken() []uint64 {
+	if x != nil {
+		return x.Overtaken
+	}
+	return nil
 }
 
 // Follow waits for the events after those that the shard has applied.
@@ -2137,7 +2153,7 @@ type ShardTotals struct {
 	NeedlessClones uint64                 `protobuf:"varint,160,opt,name=needless_clones,json=needlessClones,proto3" json:"needless_clones,omitempty"`
 	ExpiredClones  uint64                 `protobuf:"varint,161,opt,name=expired_clones,json=expiredClones,proto3" json:"expired_clones,omitempty"`
 	Index          uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`                                           // In the Raft log, of the last command applied.
-	Voided         uint64                 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`                                        // When a rollback last took a lease.
+	Voided         uint64                 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`                                        // When a rollback last voided a lease.
 	Seeded         *Seed_Mark             `protobuf:"bytes,20,opt,name=seeded,proto3" json:"seeded,omitempty"`                                         // While a new shard takes in its starting state.
 	Era            uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`                                             // See Recovery.
 	Forced         uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"`                                       // The crew's Era.number, when a leader last looked.
@@ -4252,7 +4268,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04home\x18x \x01(\rR\x04home\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x10\n" +
-	"\x03try\x18\x04 \x01(\x04R\x03try\"\xbb\x03\n" +
+	"\x03try\x18\x04 \x01(\x04R\x03try\"\xd9\x03\n" +
 	"\bDecision\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.realmfs.AttemptR\aattempt\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12\x14\n" +
@@ -4262,7 +4278,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x04made\x18\a \x01(\v2\x0e.realmfs.InodeR\x04made\x121\n" +
 	"\areaches\x18\b \x03(\v2\x17.realmfs.Decision.ReachR\areaches\x12'\n" +
 	"\x0fholders_checked\x18\t \x01(\x04R\x0eholdersChecked\x12\x18\n" +
-	"\aplanned\x18( \x01(\x04R\aplanned\x1aD\n" +
+	"\aplanned\x18( \x01(\x04R\aplanned\x12\x1c\n" +
+	"\tovertaken\x18d \x03(\x04R\tovertaken\x1aD\n" +
 	"\x04Move\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x16\n" +
 	"\x06parent\x18\x02 \x01(\x04R\x06parent\x12\x12\n" +
@@ -4289,11 +4306,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x04part\x18\x02 \x01(\v2\r.realmfs.PartR\x04part\"h\n" +
 	"\x0ePrepareRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12-\n" +
-	"\bprepared\x18\x02 \x01(\v2\x11.realmfs.PreparedR\bprepared\"V\n" +
+	"\bprepared\x18\x02 \x01(\v2\x11.realmfs.PreparedR\bprepared\"t\n" +
 	"\fPrepareReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05retry\x18\x02 \x01(\bR\x05retry\x12\x14\n" +
-	"\x05errno\x18\x03 \x01(\rR\x05errno\"\xa4\x01\n" +
+	"\x05errno\x18\x03 \x01(\rR\x05errno\x12\x1c\n" +
+	"\tovertaken\x18d \x03(\x04R\tovertaken\"\xa4\x01\n" +
 	"\rFollowRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12*\n" +

@@ -502,11 +502,12 @@ func (x *Restore) GetDiscarded() uint64 {
 // The answer comes within wire.LongPoll. While it is `pending`, the client asks
 // again with the same ticket. The work goes on whether or not it does.
 type RestoreRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ticket        *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Restore       *Restore               `protobuf:"bytes,2,opt,name=restore,proto3" json:"restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Ticket           *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Restore          *Restore               `protobuf:"bytes,2,opt,name=restore,proto3" json:"restore,omitempty"`
+	FlushNanoseconds int64                  `protobuf:"varint,100,opt,name=flush_nanoseconds,json=flushNanoseconds,proto3" json:"flush_nanoseconds,omitempty"` // Of a rollback, as in CreateSnapshotRequest.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -551,6 +552,13 @@ func (x *RestoreRequest) GetRestore() *Restore {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *RestoreRequest) GetFlushNanoseconds() int64 {
+	if x != nil {
+		return x.FlushNanoseconds
+	}
+	return 0
 }
 
 // Edit is one step of a restore at a shard.
@@ -1504,10 +1512,11 @@ const file_restore_proto_rawDesc = "" +
 	"\x05Stage\x12\f\n" +
 	"\bBUILDING\x10\x00\x12\r\n" +
 	"\tSWITCHING\x10\x01\x12\b\n" +
-	"\x04OVER\x10\x02\"e\n" +
+	"\x04OVER\x10\x02\"\x92\x01\n" +
 	"\x0eRestoreRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12*\n" +
-	"\arestore\x18\x02 \x01(\v2\x10.realmfs.RestoreR\arestore\"\x82\x03\n" +
+	"\arestore\x18\x02 \x01(\v2\x10.realmfs.RestoreR\arestore\x12+\n" +
+	"\x11flush_nanoseconds\x18d \x01(\x03R\x10flushNanoseconds\"\x82\x03\n" +
 	"\x04Edit\x12(\n" +
 	"\x04copy\x18\x01 \x01(\v2\x12.realmfs.Edit.CopyH\x00R\x04copy\x12(\n" +
 	"\x04name\x18\x02 \x01(\v2\x12.realmfs.Edit.NameH\x00R\x04name\x12(\n" +

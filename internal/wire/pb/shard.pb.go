@@ -1226,9 +1226,9 @@ type AttendReply struct {
 	Contexts []*AttendReply_NewContext `protobuf:"bytes,3,rep,name=contexts,proto3" json:"contexts,omitempty"`
 	// If not 0: commit the whole log, then at once attend with this as `flushed`.
 	Flush uint64 `protobuf:"varint,4,opt,name=flush,proto3" json:"flush,omitempty"`
-	// When a rollback last voided a lease here. If that is news, the leases that the
-	// session still has are listed. Giving up the others keeps the client from
-	// accepting writes that it would lose.
+	// When a rollback last voided a lease here. If that is news, the session's leases
+	// that are not void are listed. Giving up the others keeps the client from
+	// accepting writes that the rollback overwrites.
 	Voided        uint64   `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`
 	Spared        []uint64 `protobuf:"varint,70,rep,packed,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1655,9 +1655,12 @@ type Outcome struct {
 	Errno uint32                 `protobuf:"varint,1,opt,name=errno,proto3" json:"errno,omitempty"`
 	// The new state of the inodes of the answering shard that the step changed,
 	// directories included. For Make, the new inode is always here, and first.
-	Inodes        []*Inode `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`
-	Context       *Context `protobuf:"bytes,3,opt,name=context,proto3" json:"context,omitempty"`   // With the lease that a Make grants.
-	Conflict      *Lock    `protobuf:"bytes,4,opt,name=conflict,proto3" json:"conflict,omitempty"` // With EAGAIN from SetLock.
+	Inodes   []*Inode `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`
+	Context  *Context `protobuf:"bytes,3,opt,name=context,proto3" json:"context,omitempty"`   // With the lease that a Make grants.
+	Conflict *Lock    `protobuf:"bytes,4,opt,name=conflict,proto3" json:"conflict,omitempty"` // With EAGAIN from SetLock.
+	// The files of a Changes, on any shard, whose lease was void. Their changes were
+	// applied, but the undo snapshot lacks them, so they must not be confirmed.
+	Overtaken     []uint64 `protobuf:"varint,100,rep,packed,name=overtaken,proto3" json:"overtaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1716,6 +1719,13 @@ func (x *Outcome) GetContext() *Context {
 func (x *Outcome) GetConflict() *Lock {
 	if x != nil {
 		return x.Conflict
+	}
+	return nil
+}
+
+func (x *Outcome) GetOvertaken() []uint64 {
+	if x != nil {
+		return x.Overtaken
 	}
 	return nil
 }
@@ -3855,12 +3865,13 @@ const file_shard_proto_rawDesc = "" +
 	"\bset_lock\x18\t \x01(\v2\x10.realmfs.SetLockH\x00R\asetLock\x12\x1d\n" +
 	"\n" +
 	"over_quota\x18P \x01(\bR\toverQuotaB\x04\n" +
-	"\x02op\"\x9e\x01\n" +
+	"\x02op\"\xbc\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12&\n" +
 	"\x06inodes\x18\x02 \x03(\v2\x0e.realmfs.InodeR\x06inodes\x12*\n" +
 	"\acontext\x18\x03 \x01(\v2\x10.realmfs.ContextR\acontext\x12)\n" +
-	"\bconflict\x18\x04 \x01(\v2\r.realmfs.LockR\bconflict\"\xe4\x01\n" +
+	"\bconflict\x18\x04 \x01(\v2\r.realmfs.LockR\bconflict\x12\x1c\n" +
+	"\tovertaken\x18d \x03(\x04R\tovertaken\"\xe4\x01\n" +
 	"\aChanges\x12)\n" +
 	"\x05files\x18\x01 \x03(\v2\x13.realmfs.FileChangeR\x05files\x12\x1a\n" +
 	"\breleases\x18\x02 \x03(\x04R\breleases\x12\x18\n" +

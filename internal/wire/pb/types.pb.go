@@ -541,9 +541,12 @@ type Inode struct {
 	Allocated uint64 `protobuf:"varint,18,opt,name=allocated,proto3" json:"allocated,omitempty"`
 	// The name of its newest link, until one is removed. It spares a diff the search.
 	Name []byte `protobuf:"bytes,40,opt,name=name,proto3" json:"name,omitempty"`
-	// Handles that were opened before this position may not write: a rollback took
-	// the lease, or the last name.
+	// Handles that were opened before this position may not write: a rollback began
+	// while the file was being written, or took its last name.
 	Voided uint64 `protobuf:"varint,41,opt,name=voided,proto3" json:"voided,omitempty"`
+	// The lease is older than a rollback of the file. Its holder may still commit what
+	// it has accepted, but the rollback gives the file's names in its tree to a new inode.
+	LeaseVoid bool `protobuf:"varint,100,opt,name=lease_void,json=leaseVoid,proto3" json:"lease_void,omitempty"`
 	// The sessions that have given up the lease, and still have the file open for writing.
 	OpenIn []uint64 `protobuf:"varint,70,rep,packed,name=open_in,json=openIn,proto3" json:"open_in,omitempty"`
 	// Of an orphan: the directories above its last link, which decide who may use it.
@@ -720,6 +723,13 @@ func (x *Inode) GetVoided() uint64 {
 		return x.Voided
 	}
 	return 0
+}
+
+func (x *Inode) GetLeaseVoid() bool {
+	if x != nil {
+		return x.LeaseVoid
+	}
+	return false
 }
 
 func (x *Inode) GetOpenIn() []uint64 {
@@ -1866,7 +1876,7 @@ const file_types_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xac\x04\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xcb\x04\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1890,7 +1900,9 @@ const file_types_proto_rawDesc = "" +
 	"\acontext\x18\x11 \x01(\v2\x10.realmfs.ContextR\acontext\x12\x1c\n" +
 	"\tallocated\x18\x12 \x01(\x04R\tallocated\x12\x12\n" +
 	"\x04name\x18( \x01(\fR\x04name\x12\x16\n" +
-	"\x06voided\x18) \x01(\x04R\x06voided\x12\x17\n" +
+	"\x06voided\x18) \x01(\x04R\x06voided\x12\x1d\n" +
+	"\n" +
+	"lease_void\x18d \x01(\bR\tleaseVoid\x12\x17\n" +
 	"\aopen_in\x18F \x03(\x04R\x06openIn\x12\x1c\n" +
 	"\tancestors\x18K \x03(\x04R\tancestors\"A\n" +
 	"\x05Entry\x12\x12\n" +

@@ -132,12 +132,8 @@ func scribble(ctx context.Context, c *client, random *rand.Rand) {
 	if c = c.attach(ctx); c == nil {
 		return
 	}
-	// Most are idle when the rollback comes. To lose a write is like a fence for the
-	// whole mount, which for some seconds excuses errors that the judge should see.
-	gap, syncEvery := time.Hour, 1
-	if random.IntN(8) == 0 {
-		gap, syncEvery = pick(random, []time.Duration{pace / 8, pace}), pick(random, []int{1, 4, 1000})
-	}
+	// Some sit on their unconfirmed writes, and some are idle when the rollback comes.
+	gap, syncEvery := pick(random, []time.Duration{pace / 8, pace, 10 * pace}), pick(random, []int{1, 4, 1000})
 	e := &history.Event{Kind: history.Scribble, Stage: l.id.String(), Path: stagePath(l.id.String(), inkFile), Handle: l.step}
 	c.observe(e, func() error {
 		err := c.withFile(e.Path, unix.O_WRONLY, func(fd int) error {
@@ -164,7 +160,7 @@ func scribble(ctx context.Context, c *client, random *rand.Rand) {
 				}
 			}
 		})
-		if errors.Is(err, unix.EIO) { // The loss matters more than an earlier refusal.
+		if errors.Is(err, unix.EIO) { // An earlier refusal, which the judge allows, must not hide it.
 			return unix.EIO
 		}
 		return err
