@@ -39,6 +39,7 @@ var ways = []way{
 	{"commits", 32, (*flood).commitFiles},
 	{"timeline", 32, (*flood).loadTimeline},
 	{"writes", 128, (*flood).stageObjects},
+	{"reads", 128, (*flood).readObjects},
 	{"waits", 4096, (*flood).askAhead},
 	{"connections", 4, (*flood).reconnect},
 }
@@ -242,13 +243,29 @@ func (f *flood) loadTimeline(ctx context.Context, s *session) error {
 	return errors.Join(snapshotErr, openErr, f.commit(ctx, s, steps[0]), f.commit(ctx, s, steps[1]))
 }
 
-// stageObjects writes whole objects that it never commits.
-func (f *flood) stageObjects(ctx context.Context, s *session) error {
+// stage writes a whole object that is never committed, and returns its name.
+func (f *flood) stage(ctx context.Context, s *session, store string) (*pb.Version, error) {
+	version := &pb.Version{Group: 1, Shard: 1, Session: s.Session, Number: f.numbers.Add(1), Permit: s.Pass}
 	request := &pb.WriteRequest{
-		Version: &pb.Version{Group: 1, Shard: 1, Session: s.Session, Number: f.numbers.Add(1), Permit: s.Pass},
-		Length:  realm.ObjectSize, Extents: []*pb.WriteRequest_Extent{{Length: realm.ObjectSize}}, Checksums: f.checksums,
+		Version: version, Length: realm.ObjectSize, Extents: []*pb.WriteRequest_Extent{{Length: realm.ObjectSize}}, Checksums: f.checksums,
 	}
-	_, _, err := wire.Write.CallBulk(ctx, f.router.Node, anyOf(f.stores), request, [][]byte{f.object})
+	reply, _, err := wire.Write.CallBulk(ctx, f.router.Node, store, request, [][]byte{f.object})
+	version.DigestHigh, version.DigestLow = reply.GetDigestHigh(), reply.GetDigestLow()
+	return version, err
+}
+
+func (f *flood) stageObjects(ctx context.Context, s *session) error {
+	_, err := f.stage(ctx, s, anyOf(f.stores))
+	return err
+}
+
+// readObjects reads an object of its own again and again.
+func (f *flood) readObjects(ctx context.Context, s *session) error {
+	store := anyOf(f.stores)
+	version, err := f.stage(ctx, s, store)
+	for err == nil {
+		_, _, err = wire.Read.CallBulk(ctx, f.router.Node, store, &pb.ReadRequest{Version: version, Length: realm.ObjectSize}, nil)
+	}
 	return err
 }
 

@@ -9,6 +9,9 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -210,6 +213,30 @@ func TestWhatASessionLeavesOnEveryReplicaIsBounded(t *testing.T) {
 		if !wire.Is(err, pb.Failure_MALFORMED) {
 			t.Errorf("a ticket far ahead of the oldest got %v", err)
 		}
+	})
+}
+
+func TestACredentialHasABoundedNumberOfSessions(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		const most = 16384
+		a := s.render()
+		var openers sync.WaitGroup
+		var refused atomic.Int64
+		for range 1024 {
+			openers.Go(func() {
+				for range most / 1024 {
+					_, err := askTimeline(a, wire.OpenSession, &pb.OpenSessionRequest{Client: strings.Repeat("n", 1024), Nonce: rand.Uint64() | 1})
+					if errors.Is(err, syscall.EUSERS) {
+						refused.Add(1)
+					}
+				}
+			})
+		}
+		if openers.Wait(); refused.Load() != 1 {
+			t.Errorf("%d sessions were refused, and one was too many", refused.Load())
+		}
+		// An operator must still be able to connect, and to see whom to revoke.
+		s.ok(second(askTimeline(s.attacker("operator", s.holder(credential.Administrator)), wire.Sessions, &pb.Empty{})))
 	})
 }
 
