@@ -24,6 +24,10 @@ const (
 
 	// maxStretchCost keeps a step within wire.MaxCommitBytes.
 	maxStretchCost = 16 << 20
+	// maxStepFiles and maxStepInodes keep it well within wire.MaxStepFiles and
+	// wire.MaxStepWeight, however deep the files are. The second is a weight.
+	maxStepFiles  = 256
+	maxStepInodes = 4 << 20
 	// recordBytes bounds the encoding of a file or an object in a step.
 	recordBytes = 192
 )
@@ -36,8 +40,14 @@ type stretch struct {
 	cutWanted     bool
 	writes        uint64
 	cost          int64
+	weight        int // Of the inodes of its changes.
 	began, latest time.Time
 	caller        uint64 // Of the latest write.
+}
+
+// long reports whether the stretch has all that should go into one step.
+func (s *stretch) long() bool {
+	return s.cost >= maxStretchCost || len(s.changes) >= maxStepFiles || s.weight >= maxStepInodes
 }
 
 // change is what one stretch did to one file, and how far staging that has got.
@@ -65,6 +75,7 @@ type entry struct {
 	shard    realm.Shard
 	changes  []*change
 	releases []*inode
+	released int  // The weight of their inodes.
 	settles  bool // It exists only to tell its shard of abandoned versions.
 	crosses  bool // Its step is known or expected to need other shards.
 	refusals int  // For want of holders.
@@ -120,6 +131,7 @@ func (c *Client) change(s *session, f *File) *change {
 			c.tendSoon(s)
 		}
 		n.changes, open.changes = append(n.changes, ch), append(open.changes, ch)
+		open.weight += wire.InodeWeight(n.record)
 		c.charge(s, ch.Cost)
 	}
 	ch := n.changes[len(n.changes)-1]
@@ -141,7 +153,7 @@ func (c *Client) charge(s *session, cost int64) {
 
 // cutIfLong also ensures that a full backlog has something on its way out.
 func (c *Client) cutIfLong(s *session) {
-	if s.open.cost >= min(maxStretchCost, c.config.DirtyBytes/2) {
+	if s.open.long() || s.open.cost >= c.config.DirtyBytes/2 {
 		c.cut(s)
 	}
 }
@@ -177,16 +189,20 @@ func (c *Client) cut(s *session) {
 }
 
 // addRelease puts a release in the last step, from an index on, that involves its
-// shard anyway. That step cannot come before the file's own change.
+// shard anyway. That step cannot come before the file's own change. If it is full, the
+// release gets a step of its own.
 func (s *session) addRelease(first int, n *inode) {
-	shard := n.node.shard()
+	shard, weight := n.node.shard(), wire.InodeWeight(n.record)
 	for _, e := range slices.Backward(s.queue[first:]) {
 		if e.shard == shard || slices.ContainsFunc(e.changes, func(ch *change) bool { return ch.span.Shard == shard }) {
-			e.releases = append(e.releases, n)
+			if len(e.releases) >= maxStepFiles || e.released >= maxStepInodes {
+				break
+			}
+			e.releases, e.released = append(e.releases, n), e.released+weight
 			return
 		}
 	}
-	s.queue = append(s.queue, &entry{shard: shard, releases: []*inode{n}, bytes: recordBytes})
+	s.queue = append(s.queue, &entry{shard: shard, releases: []*inode{n}, released: weight, bytes: recordBytes})
 }
 
 // passWaypoints completes the waypoints that have nothing ahead of them to wait for.

@@ -199,7 +199,7 @@ func (f *File) prepare(ctx context.Context, mayTie bool) (*session, error) {
 
 func (c *Client) hasRoom(s *session, f *File, mayTie bool) bool {
 	// Ties that overlap could put off a cut for ever, so new ones wait for it.
-	full := c.backlog.dirty >= c.config.DirtyBytes || s.open.cutWanted && (mayTie || s.open.cost >= maxStretchCost)
+	full := c.backlog.dirty >= c.config.DirtyBytes || s.open.cutWanted && (mayTie || s.open.long())
 	// A continuation must not wait for a commit, which waits for it.
 	if full && c.ties[f] == nil {
 		return false

@@ -98,8 +98,15 @@ func (u *update) setLock(session realm.Session, op *pb.SetLock) (*pb.Outcome, er
 		return &pb.Outcome{Errno: uint32(syscall.EAGAIN), Conflict: held[i]}, nil
 	}
 	if !op.Test {
-		if held = withLock(held, want); len(held) > maxLocks {
+		had, locked := slices.ContainsFunc(held, heldBy(session)), &u.sessions[session].LockedFiles
+		held = withLock(held, want)
+		switch has := slices.ContainsFunc(held, heldBy(session)); {
+		case len(held) > maxLocks, has && !had && int(*locked) >= u.maxHeld:
 			return nil, syscall.ENOLCK
+		case has && !had:
+			*locked++
+		case had && !has:
+			*locked--
 		}
 		u.putLocks(session, op.Ino, held)
 	}

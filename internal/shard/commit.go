@@ -112,6 +112,9 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 	if err := u.check(session, part); err != nil {
 		return nil, err
 	}
+	if step.GetMake().GetLease() && u.writing(session) >= u.maxHeld {
+		return nil, syscall.ENFILE
+	}
 	if made := plan.Made; made != nil {
 		u.totals.Serial++
 		made.Ino = uint64(realm.FileIno(u.id, u.totals.Serial))

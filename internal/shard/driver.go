@@ -19,6 +19,9 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	if n := len(request.Steps); n == 0 || n > wire.MaxSteps || request.Number == 0 || wire.Home(request.Steps[0]) != l.machine.id {
 		return nil, wire.Malformed("a commit has a number and 1 to %d steps, and goes to the shard of the first", wire.MaxSteps)
 	}
+	if err := l.lighten(request); err != nil {
+		return nil, err
+	}
 	if err := l.guardHolders(ctx, request); err != nil {
 		return nil, err
 	}
@@ -161,6 +164,9 @@ func (l *leader) prepareAll(ctx context.Context, plan *namespace.Plan, decision 
 func (l *leader) prepare(ctx context.Context, request *pb.PrepareRequest) (*pb.PrepareReply, error) {
 	if request.Prepared.GetAttempt() == nil || request.Prepared.Part == nil {
 		return nil, wire.Malformed("a prepare needs an attempt and a part")
+	}
+	if err := l.checkWeight(request.Prepared.Part); err != nil {
+		return nil, err
 	}
 	return propose[pb.PrepareReply](ctx, l, &pb.ShardCommand{What: &pb.ShardCommand_Prepare{Prepare: request.Prepared}})
 }

@@ -127,6 +127,7 @@ func (l *leader) follow() {
 			l.accounts.book.ForgetOthers()
 		}
 		if err == nil && (len(news.Events) > 0 || news.Seed != nil || news.Era != nil) {
+			news.Events = l.lightEvents(news.Events)
 			command := &pb.ShardCommand{What: &pb.ShardCommand_Advance{Advance: news}}
 			if hasSnapshot(news.Events) {
 				command.Finished = l.closed.list()

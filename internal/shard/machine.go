@@ -58,8 +58,9 @@ type keys struct {
 
 // Machine is a shard's replicated state.
 type Machine struct {
-	id   realm.Shard
-	keys keys
+	id      realm.Shard
+	keys    keys
+	maxHeld int // Only tests change it from the constant.
 
 	// The node's other shards read these two, to pace their trimming.
 	commits  atomic.Uint64 // Applied since the process started.
@@ -74,6 +75,7 @@ type Machine struct {
 	sessions map[realm.Session]*pb.ShardSession
 	prepared map[realm.Session]*pb.Prepared
 	leases   map[realm.Ino]lease
+	leased   map[realm.Session]map[realm.Ino]bool // The same leases, by their holders.
 	marks    map[realm.Session]map[realm.Ino]uint64
 	queues   map[queueID]queue
 	cluster  *placement.Map
@@ -97,7 +99,7 @@ func leaseOf(inode *pb.Inode) lease {
 // NewMachine returns the state machine of a shard.
 func NewMachine(id realm.Shard) *Machine {
 	p := kv.Key(replica.Prefix(id))
-	return &Machine{id: id, keys: keys{
+	return &Machine{id: id, maxHeld: maxHeld, keys: keys{
 		records: p.Byte('r'), totals: p.Byte('c'), sessions: p.Byte('s'), prepared: p.Byte('p'), leases: p.Byte('l'),
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
 		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'),
@@ -118,10 +120,10 @@ func (m *Machine) load(state pebble.Reader) {
 	m.publishEra()
 	m.sessions = loadBySession[pb.ShardSession](state, m.keys.sessions)
 	m.prepared = loadBySession[pb.Prepared](state, m.keys.prepared)
-	m.leases = map[realm.Ino]lease{}
+	m.leases, m.leased = map[realm.Ino]lease{}, map[realm.Session]map[realm.Ino]bool{}
 	for key := range kv.Under(state, m.keys.leases) {
 		inode := m.records.Read(state).Inode(realm.Ino(key.LastUint()), realm.Live)
-		m.leases[realm.Ino(inode.Ino)] = leaseOf(inode)
+		m.noteLease(inode)
 	}
 	kv.Read(state, m.keys.secret, func(secret []byte) { m.secret = slices.Clone(secret) })
 	m.loadMarks(state)
@@ -271,9 +273,10 @@ func (u *update) endSession(id realm.Session) {
 	delete(u.sessions, id)
 	kv.Delete(u.state, u.keys.sessions.Uint(uint64(id)))
 	u.unprepare(id)
-	for _, ino := range slices.Sorted(maps.Keys(u.leases)) {
+	for _, ino := range slices.Sorted(maps.Keys(u.leased[id])) {
 		u.release(id, ino, nil)
 	}
+	delete(u.leased, id)
 	for _, ino := range slices.Sorted(maps.Keys(u.marks[id])) {
 		u.unmark(id, ino, u.marks[id][ino])
 	}
@@ -291,6 +294,8 @@ func (u *update) acquire(session realm.Session, ino realm.Ino, claim uint64) any
 		return wire.Refused(syscall.ESTALE)
 	case inode.Mode&syscall.S_IFMT != syscall.S_IFREG:
 		return wire.Refused(syscall.EINVAL)
+	case inode.Writer == 0 && u.writing(session) >= u.maxHeld && !slices.Contains(inode.OpenIn, uint64(session)):
+		return wire.Refused(syscall.ENFILE)
 	case inode.Writer == 0:
 		inode = u.Edit(ino)
 		inode.Writer = uint64(session)
@@ -309,18 +314,27 @@ func (u *update) release(session realm.Session, ino realm.Ino, changes *pb.Chang
 	return inode
 }
 
+func (m *Machine) noteLease(inode *pb.Inode) {
+	ino, session := realm.Ino(inode.Ino), realm.Session(inode.Writer)
+	if m.leased[session] == nil {
+		m.leased[session] = map[realm.Ino]bool{}
+	}
+	m.leases[ino], m.leased[session][ino] = leaseOf(inode), true
+}
+
 // putInode stores an inode and keeps the table of leases in step with it.
 func (u *update) putInode(inode *pb.Inode) {
 	u.Put(inode)
 	ino := realm.Ino(inode.Ino)
-	_, wasLeased := u.leases[ino]
+	was, wasLeased := u.leases[ino]
 	if inode.Writer != 0 {
-		u.leases[ino] = leaseOf(inode)
+		u.noteLease(inode)
 		if !wasLeased {
 			kv.Add(u.state, u.keys.leases.Uint(inode.Ino), nil)
 		}
 	} else if wasLeased {
 		delete(u.leases, ino)
+		delete(u.leased[was.session], ino)
 		kv.Delete(u.state, u.keys.leases.Uint(inode.Ino))
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"syscall"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/shard/namespace"
@@ -127,12 +129,26 @@ func (u *update) carryOut(session realm.Session, part *pb.Part, made *pb.Inode) 
 		for _, ino := range changes.Releases {
 			note(u.release(session, realm.Ino(ino), changes))
 		}
+		outcome.Inodes = firstThatFit(outcome.Inodes)
 		if changes.Claims != nil {
 			u.sessions[session].Claims = changes.Claims
 		}
 		u.sessions[session].Settled = max(u.sessions[session].Settled, changes.Settled)
 	}
 	return outcome
+}
+
+// firstThatFit keeps the answer to a change of many large inodes within a message. The
+// client does without the rest, as it does without those of other shards.
+func firstThatFit(inodes []*pb.Inode) []*pb.Inode {
+	size := 0
+	for i := 1; i < len(inodes); i++ {
+		size += proto.Size(inodes[i])
+		if size > maxOutcomeBytes {
+			return inodes[:i]
+		}
+	}
+	return inodes
 }
 
 // editEntry returns the directory, or nil if the entry was only to be checked.

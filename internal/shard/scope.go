@@ -135,6 +135,13 @@ func (s scope) waysOn(dir realm.Ino, after []byte) (entries []*pb.Entry) {
 	return slices.CompactFunc(entries, func(a, b *pb.Entry) bool { return a.Ino == b.Ino })
 }
 
+// placesOf returns the names that a step uses, among nils.
+func placesOf(step *pb.Step) [5]*pb.Place {
+	return [...]*pb.Place{
+		step.GetMake().GetPlace(), step.GetLink().GetPlace(), step.GetRemove().GetPlace(), step.GetRename().GetFrom(), step.GetRename().GetTo(),
+	}
+}
+
 // subjectOf returns the inode that a step names by number, or 0. Contents are left
 // out, for which the lease is the authority, and so is giving up a lock.
 func subjectOf(step *pb.Step) realm.Ino {
@@ -156,9 +163,7 @@ func (s scope) allow(step *pb.Step, subject *pb.Inode) error {
 		}
 		return errHidden
 	}
-	for _, place := range []*pb.Place{
-		step.GetMake().GetPlace(), step.GetLink().GetPlace(), step.GetRemove().GetPlace(), step.GetRename().GetFrom(), step.GetRename().GetTo(),
-	} {
+	for _, place := range placesOf(step) {
 		if place != nil && !s.hasDir(realm.Ino(place.Dir), realm.Live) {
 			return outside(realm.Ino(place.Dir))
 		}

@@ -18,6 +18,10 @@ import (
 
 // The timeline's share of rollbacks and clones (R16). See package restore.
 
+// maxRunning bounds the restores that are under way, since every change is checked
+// against each. Further ones wait.
+const maxRunning = 64
+
 func (m *Machine) loadRestores(state pebble.Reader) {
 	m.restores = map[uint64]*pb.Restore{}
 	for key, value := range kv.Under(state, restoreKeys) {
@@ -87,7 +91,7 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 		return refusal(syscall.ENOENT)
 	case u.totals.Restores >= realm.MaxRestores:
 		return refusal(syscall.ENOSPC)
-	case u.isUnfinished(job.Target.Dir):
+	case u.isUnfinished(job.Target.Dir) || len(u.restores) >= maxRunning:
 		return refusal(syscall.EAGAIN)
 	case slices.ContainsFunc(slices.Collect(maps.Values(u.restores)), func(other *pb.Restore) bool { return u.overlap(job, other) }):
 		return refusal(syscall.EAGAIN)

@@ -11,6 +11,9 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
+// maxTickets bounds the answers that a session keeps, which one command may have to remove.
+const maxTickets = 1 << 16
+
 // once carries out a request unless its ticket has been seen. Refusals are
 // remembered too, or a late duplicate of one could succeed.
 func (u update) once(ticket *pb.Ticket, do func() *pb.SnapshotOutcome) any {
@@ -28,6 +31,9 @@ func (u update) once(ticket *pb.Ticket, do func() *pb.SnapshotOutcome) any {
 		}
 		session.OldestTicket = oldest
 		u.putSession(session)
+	}
+	if ticket.Number-session.OldestTicket > maxTickets {
+		return wire.Denied(syscall.EBUSY, "a session may be at most %d tickets ahead of its oldest", maxTickets)
 	}
 	outcome := kv.Get[pb.SnapshotOutcome](u.state, tickets.Uint(ticket.Number))
 	if outcome == nil {

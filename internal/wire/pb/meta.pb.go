@@ -2338,6 +2338,7 @@ type ShardSession struct {
 	Settled       uint64                 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
 	Decided       *Attempt               `protobuf:"bytes,5,opt,name=decided,proto3" json:"decided,omitempty"`
 	Claims        *Claims                `protobuf:"bytes,6,opt,name=claims,proto3" json:"claims,omitempty"`
+	LockedFiles   uint32                 `protobuf:"varint,120,opt,name=locked_files,json=lockedFiles,proto3" json:"locked_files,omitempty"` // How many it has locks on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2412,6 +2413,13 @@ func (x *ShardSession) GetClaims() *Claims {
 		return x.Claims
 	}
 	return nil
+}
+
+func (x *ShardSession) GetLockedFiles() uint32 {
+	if x != nil {
+		return x.LockedFiles
+	}
+	return 0
 }
 
 // RecoveryStep is a command of the timeline. See timeline/recovery.go.
@@ -4460,14 +4468,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x06intact\x18\x91\x01 \x01(\x04H\x00R\x06intact\x88\x01\x01\x12\"\n" +
 	"\flast_restore\x18\x92\x01 \x01(\x04R\vlastRestore\x12(\n" +
 	"\x0fstopped_restore\x18\x93\x01 \x01(\bR\x0estoppedRestoreB\t\n" +
-	"\a_intact\"\xf5\x01\n" +
+	"\a_intact\"\x98\x02\n" +
 	"\fShardSession\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
 	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
-	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\"\xd7\x02\n" +
+	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\x12!\n" +
+	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\xd7\x02\n" +
 	"\fRecoveryStep\x12\x14\n" +
 	"\x04halt\x18\x01 \x01(\x04H\x00R\x04halt\x123\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1b.realmfs.RecoveryStep.BeginH\x00R\x05begin\x12#\n" +

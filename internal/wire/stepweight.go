@@ -1,0 +1,31 @@
+package wire
+
+import "github.com/realmfs/realmfs/internal/wire/pb"
+
+// The weight of a step estimates what applying it costs a shard: a unit stands for at most
+// about 10 ns of work, and for a few bytes of memory. A shard's leader weighs steps before
+// it proposes them, and a client keeps its own well below the limits, since a refused step
+// loses its writes.
+const (
+	// MaxStepWeight is the most for a step that changes several files.
+	MaxStepWeight = 64 << 20
+	// MaxStepFiles bounds each list of files in a step.
+	MaxStepFiles = 2048
+
+	// RecordWeight is for rewriting one small record, such as an inode or an entry.
+	RecordWeight = 2 << 10
+	// ElementWeight is for each extended attribute or lock in a record that is rewritten.
+	ElementWeight = 256
+	// AncestorWeight is for each directory above an inode or an entry that is rewritten.
+	AncestorWeight = 48
+	linkWeight     = 32
+)
+
+// InodeWeight returns the weight of rewriting an inode, which may be nil, without its ancestors.
+func InodeWeight(inode *pb.Inode) int {
+	weight := RecordWeight + len(inode.GetTarget()) + linkWeight*(len(inode.GetParents())+len(inode.GetOpenIn()))
+	for _, xattr := range inode.GetXattrs() {
+		weight += ElementWeight + len(xattr.Name) + len(xattr.Value)
+	}
+	return weight
+}
