@@ -117,7 +117,10 @@ DESTINATION must not exist, and must be in the same mount.
 
 The clone appears whole or not at all, keeps all owners and modes, takes no space
 for data until it is written to, and outlives the snapshot. Once it has begun, the
-cluster finishes it, even if you interrupt.`,
+cluster finishes it, even if you interrupt.
+
+Unless you are root, you cannot clone what another user owns into a sticky directory,
+such as the top one, nor clone another user's file that you may not both read and write.`,
 		Example: `  realmfs snapshot clone shots/010 approved shots/010-relight
   realmfs snapshot clone shots/010/comp.nk monday shots/010/comp-monday.nk`,
 		Args: cobra.ExactArgs(3),
@@ -149,7 +152,9 @@ func clone(cmd *cobra.Command, path, name, destination string) (*restoreReport, 
 	}
 	progress, erase := showProgress(cmd, "Cloning", 0)
 	defer erase()
-	err = subject.Clone(from.Sequence, target, progress)
+	if err = subject.Clone(from.Sequence, target, progress); errors.Is(err, syscall.EPERM) {
+		err = errors.New("a clone keeps its owner, so another user's may not go into a sticky directory, and another user's file must be one that you may read and write; use cp")
+	}
 	return &restoreReport{Path: path, Snapshot: reportSnapshot(subject.Dir, from), Destination: destination}, err
 }
 

@@ -38,6 +38,7 @@ const (
 type Source struct {
 	At       client.Place
 	Snapshot client.Snapshot
+	Attr     client.Attr // In the snapshot.
 }
 
 // Reviewer is the part of a Directory that compares and restores. An empty name

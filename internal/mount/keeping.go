@@ -2,6 +2,7 @@ package mount
 
 import (
 	"os"
+	"path"
 	"slices"
 	"syscall"
 
@@ -59,7 +60,27 @@ func (r controlled) RemoveSchedule(id uint64) error {
 	return syscall.EPERM
 }
 
-func (r controlled) Schedules() ([]client.Schedule, error) { return r.client.Schedules(r.ctx) }
+// hiddenPath stands for the path of a user's own schedule, if that user can no longer walk it.
+const hiddenPath = "(hidden)"
+
+// Schedules leaves out those of other users whose paths the caller could not walk.
+func (r controlled) Schedules() (shown []client.Schedule, _ error) {
+	all, err := r.client.Schedules(r.ctx)
+	finder := r.newPathFinder()
+	for _, s := range all {
+		dir := s.Path
+		if s.Pattern == "" {
+			dir = path.Dir(dir)
+		}
+		if s.Path == "" || finder.maySearch(dir) {
+			shown = append(shown, s)
+		} else if s.UID == r.caller.Uid {
+			s.Path, s.Pattern = hiddenPath, ""
+			shown = append(shown, s)
+		}
+	}
+	return shown, err
+}
 
 func (r controlled) Exclusive(sequences []uint64) ([]uint64, error) {
 	return r.client.Exclusive(r.ctx, sequences)
@@ -76,8 +97,19 @@ func (r controlled) SetQuota(bytes, files uint64) error {
 
 func (r controlled) Quotas() ([]client.Quota, error) { return r.client.Quotas(r.ctx, r.node.id) }
 
+// QuotasBelow leaves out those whose paths the caller could not walk. It returns an empty
+// page only at the end, since the caller goes on from the last quota that it was shown.
 func (r controlled) QuotasBelow(after uint64) ([]client.Quota, bool, error) {
-	return r.client.QuotasBelow(r.ctx, r.node.id, after)
+	for finder := r.newPathFinder(); ; {
+		page, more, err := r.client.QuotasBelow(r.ctx, r.node.id, after)
+		if len(page) > 0 {
+			after = page[len(page)-1].Dir
+		}
+		page = slices.DeleteFunc(page, func(q client.Quota) bool { return !finder.maySearch(path.Dir(q.Path)) })
+		if len(page) > 0 || !more || err != nil {
+			return page, more, err
+		}
+	}
 }
 
 // List asks for what stat would.

@@ -28,6 +28,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	attr, err := f.client.Lookup(r.ctx, at.byID())
 	if err == nil {
+		err = r.checkInherited(name)
+	}
+	if err == nil {
 		err = r.found(at, attr, out)
 	}
 	if !isGone(err) {

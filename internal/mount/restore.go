@@ -33,10 +33,11 @@ func (r controlled) FindSnapshot(name string) (client.Snapshot, error) {
 	return r.client.FindSnapshot(r.ctx, r.node.id, name)
 }
 
+// snapshot returns one that holds the directory, if the caller may see the directory in it.
 func (r controlled) snapshot(sequence uint64) (client.Snapshot, error) {
 	holders, err := r.client.Snapshots(r.ctx, r.node.id)
 	if i := slices.IndexFunc(holders, func(s client.Snapshot) bool { return s.Sequence == sequence }); i >= 0 {
-		return holders[i], nil
+		return holders[i], r.checkGuards(holders[i])
 	} else if err == nil {
 		err = syscall.ENOENT
 	}
@@ -46,6 +47,14 @@ func (r controlled) snapshot(sequence uint64) (client.Snapshot, error) {
 func (r controlled) Diff(name string, from, to uint64, progress func(uint64)) ([]client.Change, error) {
 	if _, err := r.dir(fuse.X_OK); err != nil {
 		return nil, err
+	}
+	for _, sequence := range []uint64{from, to} {
+		if sequence == 0 || r.caller.Uid == 0 {
+			continue
+		}
+		if _, err := r.snapshot(sequence); err != nil {
+			return nil, err
+		}
 	}
 	options := client.DiffOptions{Progress: progress}
 	if r.caller.Uid != 0 {
@@ -87,15 +96,22 @@ func (r controlled) Offer(name string, from uint64) (source control.Source, err 
 		return source, err
 	}
 	then, err := r.client.Stat(r.ctx, client.Node{Snapshot: from, Ino: r.node.id.Ino}, client.Latest)
-	if source.At = r.at(name); err == nil && !mayAccess(r.caller, then, fuse.X_OK) {
+	if err == nil && !mayAccess(r.caller, then, fuse.X_OK) {
 		err = syscall.EACCES
+	}
+	source.At, source.Attr = r.at(name), then
+	if err == nil && name != "" {
+		source.Attr, err = r.client.Lookup(r.ctx, client.Place{Dir: then.Node, Name: name})
 	}
 	return source, err
 }
 
 func (r controlled) Clone(source control.Source, name string, progress func(uint64)) error {
-	if _, err := r.dir(fuse.W_OK | fuse.X_OK); err != nil {
+	dir, err := r.dir(fuse.W_OK | fuse.X_OK)
+	if err != nil {
 		return err
+	} else if !mayPlant(r.caller, source.Attr, dir) {
+		return syscall.EPERM
 	}
 	defer r.forgetAttr(r.node)
 	return r.client.Clone(r.ctx, source.At, source.Snapshot, r.at(name), client.RestoreOptions{UID: r.caller.Uid, Progress: progress})

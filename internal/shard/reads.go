@@ -138,7 +138,12 @@ func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.S
 	ino, at := realm.Ino(request.Ino), realm.Position(request.Snapshot)
 	reply.Position, err = l.readInTurn(ctx, request.Ino, request.Snapshot, func(r records.Reader) (err error) {
 		reply.Crowded = l.readers.crowded(request.Ino)
-		if reply.Inode, err = scopeOf(ctx, r).stat(request.Header.Session, ino, at); err != nil {
+		s := scopeOf(ctx, r)
+		reply.Inode, err = s.stat(request.Header.Session, ino, at)
+		if err != nil && at != realm.Live {
+			reply.Inode = s.guardOf(ino, at)
+		}
+		if reply.Inode == nil {
 			return err
 		}
 		reply.Objects = objects(r, reply.Inode, request.FirstObject, request.Objects, at)

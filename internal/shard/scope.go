@@ -114,6 +114,19 @@ func (s scope) stat(session uint64, ino realm.Ino, at realm.Position) (*pb.Inode
 	return nil, errHidden
 }
 
+// guardOf returns what a mount must know to tell which users may pass a directory, if that
+// was on the way from a snapshot's directory to a subtree. Otherwise it returns nil.
+func (s scope) guardOf(dir realm.Ino, at realm.Position) *pb.Inode {
+	top := realm.Ino(s.Snapshot(at).GetDir())
+	for _, subtree := range s.Subtrees {
+		way := slices.Collect(s.Above(at, uint64(subtree)))
+		if inode := s.Inode(dir, at); inode != nil && slices.Contains(way[:slices.Index(way, top)+1], dir) {
+			return &pb.Inode{Ino: inode.Ino, Mode: inode.Mode, Uid: inode.Uid, Gid: inode.Gid, Links: 1, Parents: inode.Parents, Revision: 1}
+		}
+	}
+	return nil
+}
+
 // shown takes from an inode, which may be nil, a name that may be a hidden link's.
 func (s scope) shown(inode *pb.Inode) *pb.Inode {
 	if !s.all() && len(inode.GetParents()) > 1 {

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -139,7 +141,13 @@ func TestSnapshotsShowOnlyWhatWasInside(t *testing.T) {
 		s.ok(s.fs.Unlink(s.ctx, secret), s.fs.Rename(s.ctx, hidden, shot+"/arrived", 0),
 			s.fs.Rename(s.ctx, frame, far+"/left", 0), s.fs.WriteFile(s.ctx, far+"/left", []byte("private")))
 		later, a := s.snapshot("", "later"), s.render()
-		s.refused("an ancestor in a snapshot", second(a.stat(s.all.Sequence, s.ino("show"))), syscall.ESTALE)
+		// Of an ancestor in a snapshot, it learns only who could pass it.
+		ancestor, err := a.stat(s.all.Sequence, s.ino("show"))
+		s.ok(err)
+		guard := &pb.Inode{Ino: s.ino("show"), Mode: syscall.S_IFDIR | 0o777, Links: 1, Parents: []uint64{uint64(realm.Root)}, Revision: 1}
+		if !proto.Equal(ancestor.Inode, guard) {
+			t.Errorf("an ancestor in a snapshot is %v", ancestor.Inode)
+		}
 		s.refused("the past of what came in", second(a.stat(s.all.Sequence, file)), syscall.ESTALE)
 		s.refused("the future of what left", second(a.stat(later.Sequence, gone)), syscall.ESTALE)
 		s.ok(second(a.stat(s.all.Sequence, gone)))
@@ -241,5 +249,22 @@ func TestALimitedSupervisorRollsBackToAnAncestorsSnapshot(t *testing.T) {
 		}
 		s.lists(c.FS(), shot, "frame")
 		s.holds(far+"/left", frame)
+	})
+}
+
+// A mount needs the old modes of the directories above its subtrees, to keep its users apart.
+func TestALimitedClientLearnsWhatGuardedAnInheritedSnapshot(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		s.ok(s.fs.SetAttr(s.ctx, "show", client.AttrChange{Mode: new(uint32(0o700))}))
+		taken := s.snapshot("", "private")
+		s.ok(s.fs.Rename(s.ctx, shot, far+"/shot", 0))
+		holder := s.holder(credential.Render, far+"/shot")
+		guards, err := s.honest("render", holder).Guards(s.ctx, client.Node{Ino: s.ino(far + "/shot")}, taken)
+		if s.ok(err); len(guards) != 1 || guards[0].Mode != syscall.S_IFDIR|0o700 || guards[0].Mtime != 0 {
+			t.Errorf("the guards are %+v", guards)
+		}
+		a, show := s.attacker("mallory", holder), s.ino("show")
+		s.refused("a neighbour", second(a.stat(taken.Sequence, s.ino(hidden))), syscall.ESTALE)
+		s.refused("a listing", second(askShard(a, wire.List, &pb.ListRequest{Header: a.header(show), Snapshot: taken.Sequence, Dir: show})), syscall.ESTALE)
 	})
 }

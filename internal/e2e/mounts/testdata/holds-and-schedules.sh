@@ -34,3 +34,12 @@ fails 'who added it' as 1001 "$T/realmfs" snapshot schedule remove . hourly
 realmfs snapshot schedule remove . hourly >/dev/null
 is 'There are no schedules.' realmfs snapshot schedule list .
 is '' ls assets/.snap
+
+# A schedule does not tell a stranger what is in a private directory.
+mkdir -m 700 private
+mkdir private/project
+chown 1001 private
+realmfs snapshot schedule add private/project --every 1h >/dev/null
+is 1 grep -c private/project <(as 1001 "$T/realmfs" snapshot schedule list .)
+is '[]' as 1002 "$T/realmfs" snapshot schedule list . --json
+realmfs snapshot schedule remove . auto >/dev/null

@@ -14,3 +14,18 @@ fails 'Permission denied' as 1001 ls "$A/open/clone/private"
 chown 1001 "$A/shot"
 as 1001 "$T/realmfs" snapshot rollback "$A/shot" s --yes >/dev/null
 is private ls "$B/shot"
+
+# A clone keeps its owner, so it must not pass for something that the owner has put there.
+mkdir -m 1777 "$A/sticky"
+mkdir "$A/theirs" "$A/theirs/dir"
+touch "$A/theirs/"{file,shared,own}
+chmod 666 "$A/theirs/shared"
+chown 1001 "$A/theirs/own"
+mkdir "$A/theirs/.snap/s"
+for name in file shared dir; do
+  fails "another user's" as 1001 "$T/realmfs" snapshot clone "$A/theirs/$name" s "$A/sticky/$name"
+done
+fails "another user's" as 1001 "$T/realmfs" snapshot clone "$A/theirs/file" s "$A/open/file"
+as 1001 "$T/realmfs" snapshot clone "$A/theirs/shared" s "$A/open/shared" >/dev/null
+as 1001 "$T/realmfs" snapshot clone "$A/theirs/own" s "$A/sticky/own" >/dev/null
+realmfs snapshot clone "$A/theirs/own" s "$A/sticky/by-root" >/dev/null
