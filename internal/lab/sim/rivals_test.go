@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -168,6 +170,50 @@ func TestRollbackAsksWritersToFlushAndWaitsOnlyAMoment(t *testing.T) {
 		s.wantFile("x/.snap/"+undo.Name+"/paused", "old")
 		s.wantFile("x/reachable", "old")
 		s.wantFile("x/paused", "old")
+	})
+}
+
+// The kernel writes a mapping back through any handle, and another may confirm it.
+func TestNoHandleConfirmsStoresThatARollbackOvertook(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.rival()
+		s.write("x/f", "old")
+		before := s.snapshot("x", "before")
+		mapper, carrier := s.dirty("x/f", nil), s.dirty("x/f", nil)
+		time.Sleep(time.Second)
+		_, err := carrier.Write(s.ctx, client.Write{Data: []byte("new"), WriteBack: true})
+		s.must(err)
+		s.Net.Pause("rival")
+		s.rollBack("x", before)
+		s.Net.Resume("rival")
+		s.wantErrno(mapper.Sync(s.ctx), syscall.ESTALE)
+	})
+}
+
+// If the repeat were refused, the rival would keep a lease that it does not know of.
+func TestALeaseThatIsVoidedBeforeItsGrantArrivesIsGivenUp(t *testing.T) {
+	supervise(t, func(s supervised) {
+		rival := s.rival()
+		s.write("x/f", "old")
+		s.must(s.a.Link(s.ctx, "x/f", "y/link"))
+		before := s.snapshot("x", "before")
+		file, err := s.a.Open(s.ctx, "x/f", os.O_WRONLY, 0)
+		s.must(err)
+		time.Sleep(time.Second)
+		s.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			return simnet.Fate{DropReply: call.Request.Method == wire.Acquire.ID}
+		})
+		written := make(chan error, 1)
+		go func() { _, err := file.Append(s.ctx, []byte("late")); written <- err }()
+		time.Sleep(100 * time.Millisecond)
+		s.rollBack("x", before)
+		s.Net.SetHook(nil)
+		s.wantErrno(<-written, syscall.ESTALE)
+		s.must(file.Close(s.ctx))
+		time.Sleep(10 * time.Second)
+		s.must(s.b.WriteFile(s.ctx, "y/link", []byte("taken over")))
+		time.Sleep(2 * time.Second)
+		s.wantNoLoss(rival)
 	})
 }
 
