@@ -1,7 +1,6 @@
 package history
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -69,11 +68,7 @@ func (s *story) renderDuring(fault string, seconds Time) {
 
 const renderedFrame, resumedFrame = "2<512", "2<256 3<512"
 
-// These are told twice, as stories are.
-var areaStories = []struct {
-	promise, name string
-	tell          func(s *story, bad bool)
-}{
+var areaStories = []tale{
 	{Paths, "stat shows the size before a close", func(s *story, bad bool) {
 		s.library()
 		linger(s.overwrite("out/f"), bad)
@@ -235,19 +230,7 @@ var areaStories = []struct {
 	}},
 }
 
-func TestJudgeAreas(t *testing.T) {
-	for _, c := range areaStories {
-		for _, bad := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s/%s/bad=%v", c.promise, c.name, bad), func(t *testing.T) {
-				s := &story{calls: map[string]int{}}
-				c.tell(s, bad)
-				if got, want := broken(t, s.events, Options{}), either(bad, []string{c.promise}, nil); !slices.Equal(got, want) {
-					t.Errorf("broken: %v, want %v", got, want)
-				}
-			})
-		}
-	}
-}
+func TestJudgeAreas(t *testing.T) { tellTwice(t, areaStories) }
 
 func TestLibraryWithAMissingStepCannotBeJudged(t *testing.T) {
 	s := &story{calls: map[string]int{}}

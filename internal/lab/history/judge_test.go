@@ -117,12 +117,14 @@ func (s *story) fenced() {
 	s.now += 4 * second
 }
 
-// Each story is told twice. With bad set it breaks the promise and no other, and
+// A tale is told twice. With bad set it breaks the promise and no other, and
 // without, it comes as close as is allowed.
-var stories = []struct {
+type tale struct {
 	promise, name string
 	tell          func(s *story, bad bool)
-}{
+}
+
+var stories = []tale{
 	{"P1", "a confirmed write is missing", func(s *story, bad bool) {
 		s.saved("a")
 		s.write("a", 1, 20)
@@ -416,8 +418,10 @@ func broken(t *testing.T, events []*Event, options Options) (promises []string) 
 	return slices.Compact(promises)
 }
 
-func TestJudge(t *testing.T) {
-	for _, c := range stories {
+func TestJudge(t *testing.T) { tellTwice(t, stories) }
+
+func tellTwice(t *testing.T, all []tale) {
+	for _, c := range all {
 		for _, bad := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/%s/bad=%v", c.promise, c.name, bad), func(t *testing.T) {
 				s := &story{calls: map[string]int{}}
