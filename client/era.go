@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
-	"syscall"
 
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -12,8 +10,6 @@ import (
 // may be older than the client has seen it. So what the client has cached counts only in
 // the era in which it was learnt, and a shard answers only a client that knows its era.
 // Cached file data stays good, since no era gives a version's name to other bytes.
-
-var errRecovered = fmt.Errorf("the cluster has recovered from a loss of metadata since the file was opened: %w", syscall.EIO)
 
 // enterEra acts on the era that a heartbeat tells of.
 func (c *Client) enterEra(era uint64) {
@@ -49,14 +45,4 @@ func (c *Client) awaitEra(ctx context.Context, q query) error {
 		}
 	}
 	return nil
-}
-
-// loss returns why the handle has lost a write or a lock, or nil. A handle that was open
-// for writing before a recovery may have lost even confirmed writes, and must not write
-// on behind a gap.
-func (f *File) loss() error {
-	if f.lost == nil && f.writable && f.era < f.client.era.Load() {
-		f.lost = errRecovered
-	}
-	return f.lost
 }

@@ -38,7 +38,6 @@ type File struct {
 	synchronous bool
 	created     bool
 	opened      uint64 // The position that the client had heard of.
-	era         uint64 // In which it was opened.
 	// sessionsLost is how many the client had lost by then. See fenced.
 	sessionsLost uint64
 
@@ -63,7 +62,7 @@ func (f *File) Created() bool { return f.created }
 func (c *Client) newFile(n *inode, options OpenOptions) *File {
 	f := &File{
 		client: c, inode: n, writable: options.has(os.O_WRONLY | os.O_RDWR),
-		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC), opened: c.position.Load(), era: n.era,
+		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC), opened: c.position.Load(),
 		sessionsLost: c.counters.SessionsLost,
 	}
 	if n.handles++; f.writable {

@@ -27,7 +27,7 @@ const closeGrace = time.Second
 // failure returns why the handle has failed for good, or nil.
 func (f *File) failure() error {
 	switch {
-	case f.loss() != nil:
+	case f.lost != nil:
 		return f.lost
 	case f.fenced():
 		return errFenced
