@@ -55,6 +55,12 @@ A heartbeat alone is too late: a shard's answer can come first, and the client w
 says which era its client knows, and a shard refuses an older one. An answer is thus always of the era of its request, and the client orders
 records by era first. The mount adds the era to the generation by which it judges the kernel's pages.
 
+## Figures
+
+On real processes with two crews and 56,858 inodes, a third of them directories, a recovery was over 2.0 s after the command. Comparing
+the groups took 0.5 s of that. In 120 seeds of `TestRecoveries`, 353 forced recoveries removed 677 names, found 1,017 inodes and
+deleted 205 snapshots, and every check passed. None of them stopped a rollback or a clone.
+
 ## What is left
 
 - The comparison holds all directories in the leader's memory, and clients wait for it. We have not tried millions.
