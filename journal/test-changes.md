@@ -79,7 +79,7 @@ only added a fault, a workload or a rule are left out. "None recorded" means tha
 
 `crew-outage` and `forced-recovery` are new, in `internal/lab/faults/recovery.go`. They are in the deck only when they are named, so
 every seed deals what it did. The judge is unchanged. The second round tells it that an operator has fenced every mount and that every
-store starts again, which is what a forced recovery does. The planted bug `p1-snapshot-takes-effect-late` has one line of context
+store starts again, which is what a forced recovery does. The planted bug `p1-snapshot-takes-effect-late` has its lines of context
 refreshed, and plants what it did. Second reader: none yet.
 
 ## A rollback excuses no error outside its tree
