@@ -20,8 +20,8 @@ whether it will be mapped.
 
 | For `O_RDWR` | Loses nothing beside a mapping | Writes are whole | Before 6.6 | A cached 4 KiB read |
 |---|---|---|---|---|
-| Direct | With the rule for writebacks, below | Yes | Cannot be mapped | 65 µs |
-| Cached | With the rule for the mtime, below | Before 6.15 | Works | 1.1 µs |
+| Direct | With the rule for writebacks, below | Yes | Cannot be mapped | 65 µs, on a crowded machine |
+| Cached | With the rule for the mtime, below | On 6.1, but not on 7.3 | Works | 1.1 µs, as measured through `O_RDONLY` |
 
 We wanted the second row on every kernel. But a recent kernel copies the caller's memory without faulting it in first, and
 ends the request wherever the copy stops. On 7.3, one write of 20,000 bytes from untouched memory came as ten requests of
