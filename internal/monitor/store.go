@@ -36,6 +36,14 @@ func (st store) measure(ctx context.Context, s sheet) {
 	s.gauge("store_versions", "Versions of objects.", status.Versions)
 	s.gauge("store_staged_versions", "Versions on which no shard has spoken yet.", status.Staged)
 	s.gauge("store_missing_copies", "Versions that the store should hold and does not.", status.Missing)
+	var sourceless uint64
+	for _, group := range status.Groups {
+		sourceless += group.Sourceless
+	}
+	s.gauge("store_sourceless_copies", "Missing versions that no other store which is up has either.", sourceless)
+	s.flag("store_out_of_room", "Whether the copies that the store lacks do not fit.", status.OutOfRoom)
+	s.flag("store_disk_hung", "Whether a write has waited for the disk for too long.", status.HungSeconds > 0)
+	s.counter("store_listed_names", "Names of versions that the store has had from the shards.", status.Listed)
 	s.counter("store_written_bytes", "Bytes written to the disk.", status.WrittenBytes)
 	s.counter("store_repaired_copies", "Versions fetched from other stores.", status.Repaired)
 	s.counter("store_damaged_copies", "Checksum failures.", status.Damaged)

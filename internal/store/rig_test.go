@@ -39,9 +39,12 @@ type rig struct {
 	count  uint64
 	data   map[engine.ID][]byte
 
-	mu       sync.Mutex
-	cluster  *placement.Map
-	verdicts map[engine.ID]pb.JudgeReply_Verdict
+	mu        sync.Mutex
+	cluster   *placement.Map
+	verdicts  map[engine.ID]pb.JudgeReply_Verdict
+	otherwise pb.JudgeReply_Verdict // For versions that are not in verdicts.
+	// phantoms says, by group, how many versions shard 1 names that no store has. They are numbered from 1.
+	phantoms map[uint32]uint64
 	fenced   []uint64
 	reported map[uint32]*pb.StoreStatus
 	listings int // Calls of Named.
@@ -109,7 +112,11 @@ func (r *rig) report(request *pb.ReportRequest) *pb.ReportReply {
 func (r *rig) judge(request *pb.JudgeRequest) *pb.JudgeReply {
 	reply := &pb.JudgeReply{Position: uint64(r.cluster.Position)}
 	for _, version := range request.Versions {
-		reply.Verdicts = append(reply.Verdicts, r.verdicts[idOf(version)])
+		verdict, ruled := r.verdicts[idOf(version)]
+		if !ruled {
+			verdict = r.otherwise
+		}
+		reply.Verdicts = append(reply.Verdicts, verdict)
 	}
 	return reply
 }
@@ -118,14 +125,24 @@ func (r *rig) judge(request *pb.JudgeRequest) *pb.JudgeReply {
 func (r *rig) named(request *pb.NamedRequest) *pb.NamedReply {
 	r.listings++
 	reply := &pb.NamedReply{Position: uint64(r.cluster.Position)}
+	if first := request.After.GetNumber() + 1; request.Header.Shard == 1 && first <= r.phantoms[request.Group] {
+		last := min(first+uint64(request.Limit)-1, r.phantoms[request.Group])
+		for number := first; number <= last; number++ {
+			reply.Versions = append(reply.Versions, &pb.Version{Group: request.Group, Shard: 1, Session: session, Number: number})
+		}
+		if reply.More = last < r.phantoms[request.Group]; reply.More {
+			return reply
+		}
+	}
+	limit := len(reply.Versions) + 2
 	for id, verdict := range r.verdicts {
 		if verdict == pb.JudgeReply_NAMED && id.Group == request.Group && id.Shard == request.Header.Shard && id.Number > request.After.GetNumber() {
 			reply.Versions = append(reply.Versions, versionOf(id))
 		}
 	}
 	slices.SortFunc(reply.Versions, func(a, b *pb.Version) int { return int(a.Number) - int(b.Number) })
-	if reply.More = len(reply.Versions) > 2; reply.More {
-		reply.Versions = reply.Versions[:2]
+	if reply.More = len(reply.Versions) > limit; reply.More {
+		reply.Versions = reply.Versions[:limit]
 	}
 	return reply
 }

@@ -64,7 +64,9 @@ type Pool struct {
 type view struct {
 	*placement.Map
 	ranked []*pb.Group // In this client's own lasting order.
-	visit  int         // How many turns each favourite gets, before others are chosen.
+	// visit is how many bytes each favourite gets before others are chosen. It is 0
+	// among few stores, where each object goes to the next group.
+	visit int
 	// filled holds the stores that have said that they are full, and when. The
 	// map says so too, but only a heartbeat later.
 	filled map[uint32]time.Time
@@ -105,10 +107,9 @@ func (p *Pool) Update(change *pb.MapChange, era uint64) {
 		next.ranked = slices.SortedFunc(slices.Values(next.Groups), func(a, b *pb.Group) int {
 			return cmp.Compare(p.scatter(uint64(a.Id)), p.scatter(uint64(b.Id)))
 		})
-		next.visit = 1
 		if present := next.Present(); next.manyStores() && len(present) > 0 {
 			smallest := slices.MinFunc(present, func(a, b *pb.Store) int { return cmp.Compare(a.Capacity, b.Capacity) })
-			next.visit = max(int(smallest.Capacity/visitOneIn/turnBytes), 1)
+			next.visit = int(smallest.Capacity / visitOneIn)
 		}
 	}
 	next.filled = maps.Clone(next.filled)
@@ -191,7 +192,7 @@ func (p *Pool) choose(v *view, base *pb.Group, needsBase bool, bytes int) *pb.Gr
 		return base
 	}
 	best, candidates := crammed, make([]*pb.Group, 0, favourites)
-	first := p.turn / turnBytes / (favourites * max(v.visit, 1)) * favourites
+	first := p.turn / turnBytes / (favourites * max(v.visit/turnBytes, 1)) * favourites
 	for i := range v.ranked {
 		group := v.ranked[(first+i)%len(v.ranked)]
 		fit := p.fitness(v, group, now)
@@ -209,8 +210,10 @@ func (p *Pool) choose(v *view, base *pb.Group, needsBase bool, bytes int) *pb.Gr
 	if len(candidates) == 0 || base != nil && own >= best && own != broken {
 		return base
 	}
-	if best < healthy || !v.manyStores() {
+	if best < healthy || bytes >= v.visit {
 		bytes = turnBytes
+	} else if v.visit < turnBytes { // On small stores a turn is shorter.
+		bytes = bytes * turnBytes / v.visit
 	}
 	p.turn += min(max(bytes, minTurnCost), turnBytes)
 	return candidates[p.turn/turnBytes%len(candidates)]

@@ -193,12 +193,17 @@ func flip(name string, at int64, bit byte) (bool, error) {
 
 // fill keeps a disk full for a while, taking whatever its node frees.
 func (d *disks) fill(node local.Node, length time.Duration) error {
+	end := time.Now().Add(length)
+	return d.fillWhile(node, func() bool { return time.Now().Before(end) })
+}
+
+func (d *disks) fillWhile(node local.Node, goesOn func() bool) error {
 	ballast, err := unix.Open(d.cluster.DataDir(node), unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0o600)
 	if err != nil {
 		return &fs.PathError{Op: "make ballast in", Path: d.cluster.DataDir(node), Err: err}
 	}
 	var size int64
-	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+	for ; goesOn(); time.Sleep(200 * time.Millisecond) {
 		for step := int64(256 << 20); step >= 4096; {
 			if unix.Fallocate(ballast, 0, size, step) == nil {
 				size += step

@@ -40,7 +40,7 @@ func rounds() []round {
 
 // Rounds names the kinds of round.
 func Rounds() (names []string) {
-	for _, r := range slices.Concat(rounds(), operatorRounds(), harshRounds(), namedRounds(), recoveryRounds()) {
+	for _, r := range slices.Concat(rounds(), operatorRounds(), harshRounds(), namedRounds(), recoveryRounds(), repairRounds()) {
 		names = append(names, r.name)
 	}
 	return names
@@ -57,6 +57,7 @@ func deck(config Config) (cards []round, err error) {
 	if len(names) > 0 {
 		all = append(all, namedRounds()...)
 		all = append(all, recoveryRounds()...)
+		all = append(all, repairRounds()...)
 	}
 	for _, name := range names {
 		if !slices.Contains(Rounds(), name) {

@@ -156,6 +156,9 @@ func (r *rig) checkRange(id ID, x Range) error {
 
 func (r *rig) check() {
 	r.t.Helper()
+	if !r.groupSizesAddUp() {
+		r.t.Fatalf("the groups' sizes %v are not what the segments hold", r.GroupSizes())
+	}
 	for _, id := range r.ids() {
 		must(r.t, r.checkRange(id, Range{0, realm.ObjectSize}))
 	}

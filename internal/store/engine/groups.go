@@ -38,11 +38,14 @@ func (e *Engine) loadGroupSizes() error {
 		e.groupSizes[bigEndian.Uint32(id.bytes(4))] = int64(size.uint64())
 		return true, errors.Join(id.finish(), size.finish())
 	})
-	if err != nil || len(e.groupSizes) > 0 {
+	if err != nil || e.groupSizesAddUp() {
 		return err
 	}
-	// Either the store is empty, or an earlier release wrote the index, and kept no sizes.
+	// An earlier release has written to the index, and kept no sizes.
 	return e.update(func(c *change) {
+		for group, size := range e.groupSizes {
+			c.growGroup(group, -size)
+		}
 		c.err = e.scan([]byte{'b'}, []byte{'b' + 1}, func(_, value []byte) (bool, error) {
 			b, err := decodeBlob(value)
 			if err == nil {
@@ -51,4 +54,16 @@ func (e *Engine) loadGroupSizes() error {
 			return true, err
 		})
 	})
+}
+
+// groupSizesAddUp reports whether the groups together take what the segments hold.
+func (e *Engine) groupSizesAddUp() bool {
+	var difference int64
+	for _, size := range e.groupSizes {
+		difference += size
+	}
+	for _, segment := range e.segments {
+		difference -= segment.footprint()
+	}
+	return difference == 0
 }
