@@ -195,6 +195,7 @@ func TestHealthNeedsEveryCondition(t *testing.T) {
 		"store has no room":     {func(s *scene) { s.stores[1].Missing, s.stores[1].OutOfRoom = 3, true }, "repair is stuck"},
 		"store's disk hangs":    {func(s *scene) { s.stores[1].HungSeconds = 12 }, "store 2 has a disk that does not answer"},
 		"cluster is full":       {func(s *scene) { s.stores[1].Full = true }, "ENOSPC"},
+		"cluster was just full": {func(s *scene) { s.stores[1].LatelyFull = true }, "ENOSPC"},
 		"idle store is full":    {func(s *scene) { s.stores[3].Full = true }, ""},
 		"store behind a group":  {func(s *scene) { s.stores[1].CaughtUp = 7 }, "store 2 is checking"},
 		"store behind its join": {func(s *scene) { s.stores[3].CaughtUp = 4 }, "store 4 is checking"},

@@ -115,7 +115,7 @@ func (s *survey) explainStores(cluster *placement.Map) {
 func (s *survey) explainRoom(cluster *placement.Map) {
 	full := map[uint32]bool{}
 	for _, store := range s.Stores {
-		full[store.ID] = store.Full
+		full[store.ID] = store.Full || store.latelyFull
 	}
 	writable, unplaced := len(cluster.Groups) == 0, 0
 	for _, group := range cluster.Groups {

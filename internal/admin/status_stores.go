@@ -33,7 +33,8 @@ type StoreReport struct {
 	Repaired      uint64 `json:"repaired_copies"`
 	Clones        uint64 `json:"clones"`
 
-	cause cause
+	cause      cause
+	latelyFull bool
 }
 
 // Drained reports whether the cluster has no more use for the store.
@@ -145,6 +146,7 @@ func (s *survey) addStore(store *pb.Store, status *pb.StoreStatus) *StoreReport 
 		CapacityBytes: store.GetCapacity(), StoredBytes: status.GetStoredBytes(), FreeBytes: status.GetFreeBytes(),
 		WrittenBytes: status.GetWrittenBytes(), Versions: status.GetVersions(), Staged: status.GetStaged(),
 		MissingCopies: status.GetMissing(), Repaired: status.GetRepaired(), Clones: status.GetClones(),
+		latelyFull: status.GetLatelyFull(),
 	})
 	return &s.Stores[len(s.Stores)-1]
 }

@@ -256,6 +256,9 @@ func (s *store) reportLoop(ctx context.Context) error {
 	}
 }
 
+// fullLingers is how long clients may take to learn that a store has room again.
+const fullLingers = 3 * wire.HeartbeatEvery
+
 func (s *store) status() *pb.StoreStatus {
 	stats := s.engine.Stats()
 	status := &pb.StoreStatus{
@@ -265,6 +268,7 @@ func (s *store) status() *pb.StoreStatus {
 		DiskBytes: uint64(stats.DiskBytes), FreeBytes: uint64(stats.FreeBytes), CapacityBytes: uint64(stats.CapacityBytes),
 		Full: stats.Full, WrittenBytes: uint64(stats.WrittenBytes), GarbageBytes: uint64(stats.GarbageBytes), RoomBytes: uint64(stats.RoomBytes),
 		HungSeconds: uint32(s.watchdog.hung() / time.Second), Listed: s.listed.Load(),
+		LatelyFull: time.Since(stats.LastFull) < fullLingers,
 	}
 	s.ledger.describe(status, s.engine.GroupSizes())
 	return status

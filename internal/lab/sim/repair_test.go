@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -161,7 +162,7 @@ func (w *warehouse) even(context.Context) error {
 	if _, furthest := w.spread(); furthest > 0.05 {
 		var stores []string
 		for _, s := range w.status().Stores {
-			stores = append(stores, fmt.Sprintf("%d of %d KiB in %d groups", s.StoredBytes>>10, s.CapacityBytes>>10, s.Groups))
+			stores = append(stores, fmt.Sprintf("%d of %d KiB in %d groups, %d free", s.StoredBytes>>10, s.CapacityBytes>>10, s.Groups, s.FreeBytes>>10))
 		}
 		return fmt.Errorf("a store is %.1f%% from its share: %q", 100*furthest, stores)
 	}
@@ -174,6 +175,30 @@ func (w *warehouse) writeFiles(count, size int) {
 	}
 }
 
+// fill writes until status says that the cluster is full. A move may make room just after
+// a write has failed, so that takes several failures, but none may meet a healthy cluster.
+func (w *warehouse) fill(random *rand.Rand) {
+	for i, refusals := 0, 0; refusals < 20; i++ {
+		if i == 250 { // About half of what fits.
+			w.await(time.Minute, w.even)
+		}
+		err := w.fs.WriteFile(w.ctx, fmt.Sprint("/", i), make([]byte, (8+random.IntN(32))<<12))
+		if !errors.Is(err, syscall.ENOSPC) {
+			w.must(err)
+			continue
+		}
+		report := w.status()
+		if report.Healthy {
+			w.t.Fatal("status says Healthy, and a write got ENOSPC")
+		} else if strings.Contains(strings.Join(report.Problems, "\n"), "the cluster is full") {
+			return
+		}
+		refusals++
+		time.Sleep(time.Second)
+	}
+	w.t.Fatal("writes keep failing, and status does not say that the cluster is full")
+}
+
 // TestNearlyFullStores fills stores of unequal size until writes fail, and then loses one
 // store after another, up to and beyond the point at which three copies still fit.
 func TestNearlyFullStores(t *testing.T) {
@@ -184,17 +209,7 @@ func TestNearlyFullStores(t *testing.T) {
 		t.note("%d stores of %v MiB in %d domains", stores, sizes, domains)
 		t.boot(Options{Shards: 2, Stores: stores, Place: func(k int) (string, int64) { return fmt.Sprint("rack", k%domains), capacity(k) }})
 		w := newWarehouse(t.t, t.Cluster)
-		var err error
-		for i := 0; err == nil; i++ {
-			err = w.fs.WriteFile(w.ctx, fmt.Sprint("/", i), make([]byte, (8+random.IntN(32))<<12))
-			if i == 250 { // About half of what fits.
-				w.await(time.Minute, w.even)
-			}
-		}
-		if !errors.Is(err, syscall.ENOSPC) {
-			return err
-		}
-		w.wantTrouble("the cluster is full")
+		w.fill(random)
 
 		var left int64
 		for k := range stores {
@@ -364,7 +379,7 @@ func TestThreeStoresThatAreGoneForGoodCanBeRemoved(t *testing.T) {
 }
 
 // TestRepairListsEachNameAboutOnce refills a store, slowly enough that listing again
-// and again would show. With -versions 1000000 it takes minutes, and several GB.
+// and again would show. With -versions 1000000 it takes a quarter of an hour, and 6 GB.
 func TestRepairListsEachNameAboutOnce(t *testing.T) {
 	inWarehouse(t, Options{Stores: 3, Shards: 2}, func(w *warehouse) {
 		for done := 0; done < *versionsPerStore; {
@@ -377,11 +392,12 @@ func TestRepairListsEachNameAboutOnce(t *testing.T) {
 			w.must(file.Close(w.ctx))
 		}
 		w.await(10*time.Minute, w.healthy)
-		w.Net.SetConditions(simnet.Conditions{Delay: 2 * time.Millisecond})
+		t.Logf("%d versions are written", *versionsPerStore)
+		w.Net.SetConditions(simnet.Conditions{Delay: 20 * time.Millisecond})
 		w.replace(w.Stores[0])
 		began := time.Now()
 		time.Sleep(time.Second)
-		w.await(time.Hour, w.healthy)
+		w.await(3*time.Hour, w.healthy)
 		status, err := wire.StoreStatus.Call(w.ctx, w.Router.Node, w.Stores[0].Name+":7200", &pb.Empty{})
 		w.must(err)
 		t.Logf("%d names were listed to copy %d versions, in %v", status.Listed, status.Repaired, time.Since(began))

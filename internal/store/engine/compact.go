@@ -20,8 +20,9 @@ const (
 	settleFor = 3 * time.Second
 	// trickleFor is how long small changes can put that off.
 	trickleFor = 20 * time.Second
-	// minGarbage is not worth a compaction.
-	minGarbage = 128 << 10
+	// Less than minGarbage is not worth a compaction. A full store also compacts for
+	// minDead of records that have died, which is more than their copies' padding.
+	minGarbage, minDead = 128 << 10, 4 * pageSize
 	// worthWhenFull is the live share of a segment below which a full store compacts it.
 	worthWhenFull = 0.95
 	// checkpointBytes and checkpointEvery bound what a start has to replay.
@@ -135,6 +136,17 @@ func (e *Engine) tend(ctx context.Context) (compacted bool, err error) {
 	return true, e.compact(ctx, plan.victim, full)
 }
 
+// reclaimable returns the garbage in a segment that a full store would compact. A small
+// store has small segments, so a fixed least amount could be half of its disk.
+func (s *segment) reclaimable() int64 {
+	garbage := s.size - s.footprint()
+	slight := garbage < minGarbage && s.end-s.footprint() < minDead
+	if !s.sealed || slight || float64(s.footprint()) >= worthWhenFull*float64(s.size) {
+		return 0
+	}
+	return garbage
+}
+
 // chores is what the segments need, as of one state of the index.
 type chores struct {
 	seal                     bool
@@ -164,7 +176,7 @@ func (e *Engine) survey(full bool) chores {
 			size = s.end
 		}
 		live := float64(s.footprint()) / float64(max(size, 1))
-		ripe := size-s.footprint() >= minGarbage && (s.settled(now) || s.sealed && (full || live < 0.1))
+		ripe := size-s.footprint() >= minGarbage && (s.settled(now) || s.sealed && live < 0.1) || full && s.reclaimable() > 0
 		switch {
 		case !s.sealed:
 			plan.seal = ripe && live < worth || s.footprint() == 0 && now.Sub(s.changed) >= settleFor

@@ -179,6 +179,7 @@ type Stats struct {
 	CapacityBytes int64
 	WrittenBytes  int64
 	Full          bool
+	LastFull      time.Time // When it was last found to be.
 }
 
 // Stats returns the present figures.
@@ -190,10 +191,7 @@ func (e *Engine) Stats() Stats {
 	stats.Versions = e.head.versions
 	for _, segment := range e.segments {
 		stats.StoredBytes += segment.data
-		garbage := segment.size - segment.footprint()
-		if segment.sealed && garbage >= minGarbage && float64(segment.footprint()) < worthWhenFull*float64(segment.size) {
-			stats.GarbageBytes += garbage
-		}
+		stats.GarbageBytes += segment.reclaimable()
 	}
 	stats.RoomBytes = max(stats.RoomBytes+stats.GarbageBytes, 0)
 	return stats

@@ -9,7 +9,7 @@ import (
 )
 
 func TestGroupSizesAreKeptAndAreCountedForAnOlderIndex(t *testing.T) {
-	r := newRig(t, vfs.NewCrashableMem(), "/store", 0)
+	r := newRig(t, vfs.NewCrashableMem(), "", 0)
 	base := r.create(100_000)
 	r.write(base, 100_000, 100_000, Range{0, 1000}) // Shared bytes count once.
 	other, _ := r.prepare(ID{}, 0, 5000, Range{0, 5000})

@@ -38,6 +38,7 @@ type space struct {
 	index     int64
 	promised  int64 // To writes in the queue.
 	full      bool
+	lastFull  time.Time
 	ranOutAt  time.Time
 	ballast   int64
 	slack     int64
@@ -141,9 +142,12 @@ func (s *space) stats() Stats {
 	// It takes a little more to stop being full, so that the map does not flap.
 	s.full = room <= 0 || s.full && room < s.margin()/16 || time.Since(s.ranOutAt) < ranOutFor
 	if s.full {
-		room = 0
+		room, s.lastFull = 0, time.Now()
 	}
-	return Stats{DiskBytes: s.segments + s.index, FreeBytes: room, RoomBytes: s.free() - s.reserve(), CapacityBytes: s.capacity, Full: s.full}
+	return Stats{
+		DiskBytes: s.segments + s.index, FreeBytes: room, RoomBytes: s.free() - s.reserve(), CapacityBytes: s.capacity,
+		Full: s.full, LastFull: s.lastFull,
+	}
 }
 
 // Full reports whether clients should stop writing. Those under way still fit.

@@ -543,6 +543,7 @@ type StoreStatus struct {
 	RoomBytes     uint64 `protobuf:"varint,153,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
 	OutOfRoom     bool   `protobuf:"varint,154,opt,name=out_of_room,json=outOfRoom,proto3" json:"out_of_room,omitempty"`     // For some seconds, no copy that it fetched has fitted.
 	HungSeconds   uint32 `protobuf:"varint,155,opt,name=hung_seconds,json=hungSeconds,proto3" json:"hung_seconds,omitempty"` // For how long its disk has not answered, once that is too long.
+	LatelyFull    bool   `protobuf:"varint,157,opt,name=lately_full,json=latelyFull,proto3" json:"lately_full,omitempty"`    // It is full, or was so lately that clients may still think so.
 	Listed        uint64 `protobuf:"varint,156,opt,name=listed,proto3" json:"listed,omitempty"`                              // Names that it has had from the shards since it started.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -723,6 +724,13 @@ func (x *StoreStatus) GetHungSeconds() uint32 {
 		return x.HungSeconds
 	}
 	return 0
+}
+
+func (x *StoreStatus) GetLatelyFull() bool {
+	if x != nil {
+		return x.LatelyFull
+	}
+	return false
 }
 
 func (x *StoreStatus) GetListed() uint64 {
@@ -1042,7 +1050,7 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
-	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xb0\x05\n" +
+	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xd2\x05\n" +
 	"\vStoreStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1b\n" +
@@ -1068,7 +1076,9 @@ const file_store_proto_rawDesc = "" +
 	"\n" +
 	"room_bytes\x18\x99\x01 \x01(\x04R\troomBytes\x12\x1f\n" +
 	"\vout_of_room\x18\x9a\x01 \x01(\bR\toutOfRoom\x12\"\n" +
-	"\fhung_seconds\x18\x9b\x01 \x01(\rR\vhungSeconds\x12\x17\n" +
+	"\fhung_seconds\x18\x9b\x01 \x01(\rR\vhungSeconds\x12 \n" +
+	"\vlately_full\x18\x9d\x01 \x01(\bR\n" +
+	"latelyFull\x12\x17\n" +
 	"\x06listed\x18\x9c\x01 \x01(\x04R\x06listed\"\x9f\x01\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
