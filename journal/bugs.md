@@ -686,3 +686,17 @@ and the others in its file, `TestRecoveries`, and `TestARepeatMustHaveTheSameByt
 
 **Symptom.** A rollback of one shot gave EIO to a writer in another show on the same mount, and ended that mount's locks.
 **Cause and fix.** See [a rollback and its writers](rollback-and-writers.md). Tests: `sim/rivals_test.go`, and `TestRollbackUnderAWriter` on real mounts.
+
+## Repair that never ended
+
+**Symptom.** After one store was lost in a nearly full cluster, data stayed at two copies, even when empty stores were added.
+**Cause.** Repair chose a newcomer without regard to its room, and never chose again.
+**Fix.** See [placing by bytes](placing-by-bytes.md). Tests: `TestNearlyFullStores`, `TestANewcomerThatFillsUpIsReplaced`.
+
+A hung disk, a group without a source and a long backlog could each stop repair too: see [repair that always finishes](repair-that-finishes.md).
+
+## Healthy while full
+
+**Symptom.** `status` said Healthy while every write got ENOSPC, and `snapshot frames` succeeded on a snapshot without frames.
+**Cause.** Both looked only for faults in what was there.
+**Fix.** A cluster is healthy only if some group has room, and a snapshot is ready only if it has frames.

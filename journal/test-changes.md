@@ -91,3 +91,15 @@ refreshed, and plants what it did. Second reader: none yet.
 - `TestPausedWriterDelaysNoRollbackAndGetsAnError` expects ESTALE in place of EIO, with the same time limit. It asks for no flush, as before;
   `TestRollbackAsksWritersToFlushAndWaitsOnlyAMoment` bounds the wait with one.
 - `TestRollbackUnderOnesOwnWritesTellsItsOutcome` expects ESTALE too. The rollback no longer ends the session, so the test fences it, to reach the same code.
+
+## Repair on full stores and hung disks
+
+No limit, workload or seed of an existing test changed. None of these has had a second reader yet.
+
+- `faults/disks.go`: `fill` now calls `fillWhile`, so that a round can keep a disk full until a repair has ended. For its old callers it does the same as before.
+- `faults/rounds.go` lists the new rounds `hung-store` and `full-newcomers`. They are played only when named, so other seeds play as before.
+- `sim/inspect.go`: the listing of names moved from `checkNames` into a function of its own. It checks the same.
+- The planted bug `drain-does-not-wait` was written anew for the new planner. It still makes a group count as whole before its new member has fetched anything.
+- `TestNearlyFullStores` is new, and was changed once after it failed (seed 14). It had demanded the words "the cluster is full" after the first ENOSPC, though a move had just made
+  room and `status` rightly named the move. It now fails if `status` is healthy after any ENOSPC, and writes on until it gets those words.
+- An idle store now syncs a probe file every three seconds. A simulated power cut that waits for a store's next sync can therefore fall on the probe, if the store is idle for that long.
