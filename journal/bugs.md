@@ -700,3 +700,21 @@ A hung disk, a group without a source and a long backlog could each stop repair 
 **Symptom.** `status` said Healthy while every write got ENOSPC, and `snapshot frames` succeeded on a snapshot without frames.
 **Cause.** Both looked only for faults in what was there.
 **Fix.** A cluster is healthy only if some group has room, and a snapshot is ready only if it has frames.
+
+## Two commits with one number shared one decision
+
+**Symptom.** A client that was limited to one subtree removed a directory that had a held snapshot.
+**Cause.** An attempt across shards did not name the shard that drove it.
+**Fix.** It does. [The journal](bounded-commands.md) has more. Test: `TestTwoCommitsWithOneNumberShareNoDecision`.
+
+## Writing many files with large extended attributes lost the session
+
+**Symptom.** A client that had changed 140 open files, each with 64 KiB of extended attributes, got EIO.
+**Cause.** The answer to the commit held every inode, and was larger than a message may be.
+**Fix.** The answer has only the first MiB of inodes, and the client ends a step at 4 MiB of them.
+Test: `TestAnHonestClientsStepsStayLight`.
+
+## Commits were accepted after `clients fence` had returned
+
+**Cause.** The command returned when the timeline had the entry, and the shards apply that a moment later.
+**Fix.** It waits for all shards. Test: `TestNoCommitIsAcceptedOnceAFenceHasReturned`.

@@ -103,3 +103,14 @@ No limit, workload or seed of an existing test changed. None of these has had a 
 - `TestNearlyFullStores` is new, and was changed once after it failed (seed 14). It had demanded the words "the cluster is full" after the first ENOSPC, though a move had just made
   room and `status` rightly named the move. It now fails if `status` is healthy after any ENOSPC, and writes on until it gets those words.
 - An idle store now syncs a probe file every three seconds. A simulated power cut that waits for a store's next sync can therefore fall on the probe, if the store is idle for that long.
+
+## Changes that came with the bounds on commands
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| `p3-only-first-link.patch` cuts the list of parents at another line. | The loop that it patched has moved into `Table.NewestOfAny`. | It plants the same bug. |
+| `sim.NoRestores` takes the length of a list instead of a count. | The timeline's status now lists the restores. | The condition is the same. |
+| The audit that `sim.Tidy` and `fsck` use also compares entries with the tree and the snapshots. | It missed damage. | Its old check of entries is kept, except for the names that a rollback or a clone is changing at that moment. `Tidy` demands that none is running. |
+| `TestSnapshotsShowOnlyWhatWasInside` (hostile) expects the owner, mode and parent of an ancestor in a snapshot, where it expected ESTALE. | A limited mount needs them to check who may read an inherited snapshot. | It is looser by those fields, and demands that no other is sent. `docs/security.md` lists the leak. |
+
+No second reader yet.
