@@ -195,7 +195,7 @@ func (s *session) addRelease(first int, n *inode) {
 	shard, weight := n.node.shard(), wire.InodeWeight(n.record)
 	for _, e := range slices.Backward(s.queue[first:]) {
 		if e.shard == shard || slices.ContainsFunc(e.changes, func(ch *change) bool { return ch.span.Shard == shard }) {
-			if len(e.releases) >= maxStepFiles || e.released >= maxStepInodes {
+			if len(e.changes)+len(e.releases) >= maxStepFiles || e.released >= maxStepInodes {
 				break
 			}
 			e.releases, e.released = append(e.releases, n), e.released+weight

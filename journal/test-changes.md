@@ -109,6 +109,7 @@ No limit, workload or seed of an existing test changed. None of these has had a 
 | Change | Why | Why it is as strict |
 |---|---|---|
 | `p3-only-first-link.patch` cuts the list of parents at another line. | The loop that it patched has moved into `Table.NewestOfAny`. | It plants the same bug. |
+| `p1-snapshot-takes-effect-late.patch` has another line of context. | A line was added after the place where it sleeps. | It plants the same bug. |
 | `sim.NoRestores` takes the length of a list instead of a count. | The timeline's status now lists the restores. | The condition is the same. |
 | The audit that `sim.Tidy` and `fsck` use also compares entries with the tree and the snapshots. | It missed damage. | Its old check of entries is kept, except for the names that a rollback or a clone is changing at that moment. `Tidy` demands that none is running. |
 | `TestSnapshotsShowOnlyWhatWasInside` (hostile) expects the owner, mode and parent of an ancestor in a snapshot, where it expected ESTALE. | A limited mount needs them to check who may read an inherited snapshot. | It is looser by those fields, and demands that no other is sent. `docs/security.md` lists the leak. |
