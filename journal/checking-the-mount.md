@@ -54,6 +54,27 @@ Most wrong readings by path were the lag of `stat`, `chdir` and `O_PATH` that th
 `wake` run, an `unlink` through io_uring removed a file from the directory that had had the name before. In an earlier run a file that was
 created after `chdir` went into the old directory. The mount in its own pid namespace also gave ESTALE for no reason.
 
+## The first runs after those bugs were fixed
+
+The machine was crowded, with a load of 40 to 100 on 32 cores. None of the bugs above came back.
+
+| Commit | Run | Faults | Result |
+|---|---|--:|---|
+| 808378d | `--seed 21 --duration 130s` | 60 | No violation |
+| 808378d | `--seed 4 --duration 120s --rounds wake` | 41 | No wrong answer. Reading one snapshot took 5.02 s, and the final reading did not end in two minutes. |
+| c0404b4 | `--seed 3 --duration 120s --rounds clients` | 21 | No violation |
+| c0404b4 | `--seed 31 --duration 150s --harsh --operator --tls --crowds --metas 4` | 116 | Nine mapped files lost stores, while the stores' disks were full |
+| f46a5e3 | `--seed 41 --duration 60s --rounds wake,fences` | 34 | No violation |
+| f46a5e3 | `--seed 42 --duration 30s --rounds full` | 2 | Two mapped files lost stores |
+
+**On a full cluster, `close` confirmed stores that were lost.** Several descriptors had mapped one file. The mount refused the
+kernel's writeback with ENOSPC, and only the first descriptor to be closed heard of that. The descriptor that had made the store was
+then closed with success, and no snapshot or reader ever saw the store.
+
+**Reading a snapshot has become slower.** The final reading took 3.1 to 3.7 ms for each name, against 1.4 to 1.9 ms at d6cd3c2
+with the same load. Those runs were not side by side, so some of the difference may be the machine's. The new writers also make
+the tree larger. We changed no limit.
+
 ## Wrong guesses
 
 - We expected the ordinary writers to show half a write in a pid namespace. They did not in two runs, since one save in 25 is large and a
