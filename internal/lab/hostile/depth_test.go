@@ -72,7 +72,7 @@ func TestNoDirectoryGetsDeeperThanTheLimit(t *testing.T) {
 		s.clonesKeepTheLimit(room)
 		s.rollbacksKeepTheLimit(room)
 		s.allWorksAtTheBottom(room[0])
-		s.ok(sim.Await(s.ctx, s.Tidy))
+		s.ok(sim.Await(s.ctx, s.NoRestores))
 		s.sound()
 	})
 }
