@@ -40,10 +40,11 @@ func proveGroups(dir *os.File) uint64 {
 		return 0
 	}
 	snap, err := unix.Openat(int(dir.Fd()), realm.SnapDir, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return 0
+	if err == nil {
+		defer unix.Close(snap)
+	} else {
+		snap = int(dir.Fd()) // A directory in a snapshot has no .snap, and takes claims itself.
 	}
-	defer unix.Close(snap)
 	var random [8]byte
 	rand.Read(random[:])
 	token := binary.BigEndian.Uint64(random[:])

@@ -19,12 +19,10 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	r := f.begin(interrupt, in)
 	defer r.end()
 	at := place{r.node, name}
-	if r.node.id.SnapDir {
-		claim, ok := control.ParseClaim(name)
-		if ok {
-			f.table.enterClaim(at, claim, out)
-			return fuse.OK
-		}
+	claim, isClaim := control.ParseClaim(name)
+	if isClaim && r.node.id.SnapDir {
+		f.table.enterClaim(at, claim, out)
+		return fuse.OK
 	}
 	attr, err := f.client.Lookup(r.ctx, at.byID())
 	if err == nil {
@@ -40,6 +38,10 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	if r.node.id.Snapshot == 0 {
 		return fuse.ENOENT
 	}
+	if isClaim { // A snapshot has no .snap to make claims in.
+		f.table.enterClaim(at, claim, out)
+		return fuse.OK
+	}
 	*out = fuse.EntryOut{} // An answer without a node is an absence that the kernel may keep.
 	out.SetEntryTimeout(forever)
 	return fuse.OK
@@ -48,22 +50,62 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 func (p place) byID() client.Place { return client.Place{Dir: p.dir.id, Name: p.name} }
 
 // found gives the kernel a node for what a lookup has found.
-func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) (err error) {
-	var checked linkState
-	if !attr.IsDir() && !attr.Node.ReadOnly() {
-		// The kernel keeps a node locked while a write to it waits. Whoever removes or renames
-		// that node then waits too, with the directory locked, and so holds up every snapshot
-		// and every save there (P5). A node of its own keeps this caller out of that queue.
-		if r.client.AwaitsOtherWriter(r.ctx, attr.Node) {
-			r.table.enterAlone(at, attr, out)
-			return nil
+func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
+	if attr.IsDir() || attr.Node.ReadOnly() {
+		r.refreshAttr(r.table.enter(at, attr, linkState{}, out), attr)
+		return nil
+	}
+	// The kernel keeps a node locked while a write to it waits. Whoever removes or renames
+	// that node then waits too, with the directory locked, and so holds up every snapshot
+	// and every save there (P5). A node of its own keeps this caller out of that queue.
+	if r.client.AwaitsOtherWriter(r.ctx, attr.Node) {
+		r.table.enterStandIn(at, attr, &standIn{}, out)
+		return nil
+	}
+	known, others, checked := r.table.uncheckedNames(at, attr)
+	moved, err := r.hasMoved(attr, others)
+	switch {
+	case err != nil:
+		return err
+	case moved && r.table.mayBeMapped(known):
+		r.table.enterStandIn(at, attr, &standIn{known, others}, out)
+		return nil
+	case moved:
+		r.table.retire(known)
+		checked = linkState{}
+	}
+	r.refreshAttr(r.table.enter(at, attr, checked, out), attr)
+	return nil
+}
+
+// standIn marks a node that only one lookup gives. It has pages of its own, and two mappings with
+// different pages would lose each other's stores. So an open that could lead to that is sent
+// back to look the name up again, once the reason for the stand-in has passed.
+type standIn struct {
+	// If the file has moved, these are its usual node and that node's former names. Otherwise
+	// a write to the file is waiting for another client.
+	usual       *node
+	formerNames []client.Place
+}
+
+// forgetFormerNames follows a request on the stand-in for a moved file. The kernel has taken the
+// directory's lock to install it, so no rename into that directory still holds a former name.
+func (t *table) forgetFormerNames(s *standIn) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s.usual.names = slices.DeleteFunc(s.usual.names, func(d *dentry) bool {
+		former := slices.Contains(s.formerNames, d.byID())
+		if former {
+			d.detach()
 		}
-		checked, err = r.retireIfMoved(at, attr)
-	}
-	if err == nil {
-		r.refreshAttr(r.table.enter(at, attr, checked, out), attr)
-	}
-	return err
+		return former
+	})
+}
+
+func (t *table) mayBeMapped(n *node) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return n.pages.mayBeMapped()
 }
 
 // linkState changes whenever a file's names may have changed, in the cluster or in the table.
@@ -72,26 +114,26 @@ type linkState struct {
 	namesAdded uint64
 }
 
-// retireIfMoved makes a file a new node if one of its other names no longer leads to it.
+// hasMoved reports whether one of a file's other names no longer leads to it. The file must then
+// be a new node to the kernel.
 //
 // The kernel looks up both names of a rename. If it gets the same node twice, it takes them
 // for hard links, reports success and asks nobody. That would be wrong if another client had
 // moved the file from the first name to the second between the two lookups.
-func (r *request) retireIfMoved(at place, attr client.Attr) (linkState, error) {
-	n, others, state := r.table.uncheckedNames(at, attr)
-	moved := len(others) >= min(int(attr.Links), maxOtherNames+1)
-	for i := 0; i < len(others) && !moved; i++ {
-		other, err := r.client.Lookup(r.ctx, others[i])
+func (r *request) hasMoved(attr client.Attr, others []client.Place) (bool, error) {
+	if len(others) > 0 && len(others) >= min(int(attr.Links), maxOtherNames+1) {
+		return true, nil
+	}
+	for _, name := range others {
+		other, err := r.client.Lookup(r.ctx, name)
 		if err != nil && !isGone(err) {
-			return state, err
+			return false, err
 		}
-		moved = other.Node != attr.Node
+		if other.Node != attr.Node {
+			return true, nil
+		}
 	}
-	if moved && len(others) > 0 {
-		r.table.retire(n)
-		return linkState{}, nil
-	}
-	return state, nil
+	return false, nil
 }
 
 // uncheckedNames returns a file's node with its other names, unless those have been checked
@@ -100,8 +142,7 @@ func (t *table) uncheckedNames(at place, attr client.Attr) (n *node, others []cl
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n = t.files[attr.Node]
-	// A second node would have pages of its own, and two mappings would lose each other's stores.
-	if n == nil || n.pages.mayBeMapped() {
+	if n == nil {
 		return nil, nil, state
 	}
 	state = linkState{attr.Ctime, n.namesAdded}

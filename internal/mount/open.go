@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -20,7 +21,7 @@ const lockedPatience = time.Second
 var errWalkAgain = errors.New("the open must start again")
 
 // Open is where a writer waits for another client's lease, since the kernel holds no lock here.
-// An open for reading and writing may never write, so it waits for nobody.
+// An open for reading and writing may never write, so as a rule it waits for nobody.
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
@@ -30,13 +31,22 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		}
 		return fuse.EROFS
 	}
+	if s := r.node.standIn; s != nil && s.usual != nil {
+		f.table.forgetFormerNames(s)
+		return fuse.Status(syscall.ESTALE)
+	}
 	r.dropPrivilegesAtOpen(in.Mode)
 	file, err := f.client.OpenNode(r.ctx, r.node.id, client.OpenOptions{Flags: int(in.Flags) & openFlags})
 	if err != nil {
 		return r.status(err)
 	}
-	if in.Flags&syscall.O_ACCMODE == syscall.O_WRONLY {
+	mode := in.Flags & syscall.O_ACCMODE
+	mappableStandIn := mode == syscall.O_RDWR && r.node.standIn != nil
+	if mode == syscall.O_WRONLY || mappableStandIn {
 		_ = file.AwaitOtherWriter(r.ctx) // The first write meets the same error.
+	}
+	if mappableStandIn {
+		return r.status(cmp.Or(file.Close(r.ctx), error(syscall.ESTALE)))
 	}
 	return r.status(r.opened(file, in.Flags, out))
 }

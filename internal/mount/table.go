@@ -23,9 +23,10 @@ const forever = 365 * 24 * time.Hour
 // fail the lookup if it could not take the locks for that at once. A file has a second
 // node only in the two cases that lookup.go explains.
 type node struct {
-	id     client.Node
-	number uint64         // The kernel's name for it. No number is used twice.
-	claim  *control.Claim // Set for a made-up file, whose id is that of its .snap (access.go).
+	id      client.Node
+	number  uint64         // The kernel's name for it. No number is used twice.
+	claim   *control.Claim // Set for a made-up file, whose id is that of its directory (access.go).
+	standIn *standIn
 
 	// The table's lock guards these.
 	lookups uint64 // The kernel's references.
@@ -146,13 +147,13 @@ func (t *table) enter(at place, attr client.Attr, checked linkState, out *fuse.E
 	return n
 }
 
-// enterAlone is enter with a node that no other lookup will give.
-func (t *table) enterAlone(at place, attr client.Attr, out *fuse.EntryOut) *node {
+// enterStandIn is enter with a node that no other lookup will give.
+func (t *table) enterStandIn(at place, attr client.Attr, why *standIn, out *fuse.EntryOut) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := t.newNodeLocked(attr)
+	n.standIn = why
 	t.enterLocked(at, n, attr, out)
-	return n
 }
 
 func (t *table) newNodeLocked(attr client.Attr) *node {

@@ -49,7 +49,9 @@ func testClaimsByRename(t *testing.T, d dirs) {
 		}
 		if i%3 == 1 {
 			check(t, os.Link(d.a+from, d.a+from+".link"))
-			defer open(t, d.b+from, os.O_RDONLY).Close()
+			open(t, d.b+from, os.O_RDONLY)
+		} else if i%3 == 2 {
+			open(t, d.b+from, os.O_RDWR) // It may be mapped, and so must stay one inode to the kernel.
 		}
 		var winners atomic.Int32
 		claim := func(mount string, delay int) func() error {

@@ -3,7 +3,7 @@
 mkdir "$T/mnt"
 unshare --pid --kill-child=TERM realmfs mount "$T/mnt" --metas "$METAS" 2>"$T/log" &
 mount=$!
-trap 'umount -l "$T/mnt"; kill -KILL $mount' EXIT
+trap 'umount -l "$T/mnt"; kill -KILL $mount 2>/dev/null || :' EXIT
 C=$T/mnt/${A##*/}
 until [[ -e $C ]]; do kill -0 $mount && sleep 0.05; done
 
@@ -23,6 +23,6 @@ done
 
 # The caller's other groups count too.
 install -d -m 2770 -g 500 "$A/team"
-as 1002:500 realmfs snapshot create "$C/team" s
+is "Created $C/team/.snap/s" as 1002:500 sh -c 'realmfs snapshot create "$0" s 2>&1' "$C/team"
 chmod 2775 "$A/team"
 fails 'permission denied' as 1002:501 realmfs snapshot create "$C/team" t
