@@ -16,8 +16,10 @@ type interest struct {
 	pins   map[uint64]bool   // Of requests whose replies are not yet dealt with.
 	// active is set by each use. The poll goes on until one passes without any, so
 	// that saving file after file does not start and stop it each time.
-	active bool
-	voided uint64 // The latest that the shard has told of.
+	active   bool
+	renewing bool   // A renewal of the read leases is on its way,
+	renewed  signal // and this is raised at its end.
+	voided   uint64 // The latest that the shard has told of.
 }
 
 func (c *Client) interest(shard realm.Shard) *interest {
@@ -84,6 +86,7 @@ func (c *Client) poll(s *session, shard realm.Shard) {
 		}
 		if err == nil && !s.ended {
 			c.sawAlive(s, sent)
+			c.hearRecalls(c.meta, shard, reply.Leases)
 			c.heed(s, reply)
 			c.yieldLeases(shard, reply)
 			if reply.Flush != 0 && c.flushFor(s) == nil {
@@ -103,6 +106,12 @@ func (c *Client) report(s *session, shard realm.Shard, flushed uint64) *pb.Atten
 		Header: c.header(shard, s), Flushed: flushed, UnpinBelow: c.stamp().tick,
 		Leaving: !interest.active && len(interest.inodes)+len(interest.pins) == 0,
 		Marked:  s.commits, Voided: interest.voided,
+	}
+	request.Header.Leases = c.claim(shard, request.UnpinBelow)
+	// A client whose term is running must be polling, or a writer would wait for the whole term.
+	request.Leaving = request.Leaving && !c.meta.RanSince(shard, time.Now())
+	if request.Leaving {
+		c.meta.EndTerm(shard)
 	}
 	for ino, n := range interest.inodes {
 		if request.Open = append(request.Open, ino); n.unfinished || n.lease.state != unleased {

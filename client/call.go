@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -118,12 +119,14 @@ func ask[Q, R any](ctx context.Context, c *Client, method wire.Method[Q, R], gro
 // query is one read of a shard's records.
 type query struct {
 	stamp
-	session *session // Set if it pins what it finds.
-	shard   realm.Shard
+	session  *session         // Set if it may pin or lease what it finds.
+	cache    *metacache.Cache // As it was when the query was sent.
+	snapshot uint64
+	shard    realm.Shard
 }
 
 // inquire reads from the shard of a node, without Client.mu. With pin, what it
-// finds stays pinned until the caller has called finish.
+// finds stays pinned. After a success, the caller must call finish.
 func inquire[Q, R any](
 	ctx context.Context, c *Client, method wire.Method[Q, R], node Node, pin bool, build func(*pb.Header) *Q,
 ) (*R, query, error) {
@@ -133,11 +136,14 @@ func inquire[Q, R any](
 	for {
 		c.mu.Lock()
 		c.counters.MetaReads++
-		q := query{stamp: c.stamp(), shard: node.shard()}
+		q := query{stamp: c.stamp(), shard: node.shard(), cache: c.meta, snapshot: node.Snapshot}
 		header := c.header(q.shard, c.session)
-		if pin && node.Snapshot == 0 && !c.session.ended {
-			q.session, header.Pin = c.session, q.tick
+		if node.Snapshot == 0 && !c.session.ended && (pin || !c.config.NoReadLeases) {
+			q.session, header.Leases = c.session, c.claim(q.shard, q.tick)
 			c.interest(q.shard).pins[q.tick] = true
+			if pin {
+				header.Pin = q.tick
+			}
 		}
 		c.mu.Unlock()
 
@@ -158,7 +164,7 @@ func inquire[Q, R any](
 			c.lose(q.session, err)
 		}
 		if node.Snapshot != 0 && errors.Is(err, syscall.ENOENT) {
-			delete(c.snapshots, node.Snapshot)
+			c.meta.DropSnapshot(node.Snapshot)
 			err = syscall.ESTALE
 		}
 		c.mu.Unlock()

@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/cache"
+	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/client/internal/stores"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -46,9 +47,12 @@ type Config struct {
 	Network    wire.Network // Nil for sockets.
 	Credential string       // The file with which those use TLS; empty for a cluster without.
 	Name       string       // Shown in the list of sessions.
-	CacheBytes int64        // For file data that was read; 0 for 128 MiB.
+	CacheBytes int64        // For file data that was read; 0 for 128 MiB. Metadata may take half as much again.
 	DirtyBytes int64        // For writes that are not committed yet; 0 for 64 MiB.
-	Log        *slog.Logger // Nil for none.
+	// NoReadLeases makes every call by path ask the shards. It is for a virtual machine whose
+	// clocks stand still while it is paused, and which could not tell that its leases have ended.
+	NoReadLeases bool
+	Log          *slog.Logger // Nil for none.
 }
 
 // Client is a connection to a cluster.
@@ -90,7 +94,7 @@ type Client struct {
 
 	inodes    map[Node]*inode
 	names     map[name]named
-	snapshots map[uint64]time.Time // When each was last seen to exist.
+	meta      *metacache.Cache // Replaced when a session or an era ends.
 	interests map[realm.Shard]*interest
 	sweepAt   int
 }
@@ -108,7 +112,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
 		backlog: backlog{window: initialWindow},
 		ties:    map[*File]*tie{}, silent: map[*File]bool{},
-		inodes: map[Node]*inode{}, names: map[name]named{}, snapshots: map[uint64]time.Time{},
+		inodes: map[Node]*inode{}, names: map[name]named{}, meta: newMetaCache(config),
 		interests: map[realm.Shard]*interest{},
 	}
 	if config.Network == nil {
@@ -159,10 +163,12 @@ func (c *Client) Close(ctx context.Context) error {
 		err = c.barrier(ctx)
 	}
 	s := c.session
+	giveBack := c.giveBack(s)
 	c.abandon(s)
 	c.mu.Unlock()
 
 	if ctx.Err() == nil {
+		giveBack(ctx)
 		_, ending := wire.EndSession.Ask(ctx, c.router, realm.Timeline, &pb.EndSessionRequest{Session: uint64(s.id), Pass: s.pass})
 		if ending != nil && !wire.Is(ending, pb.Failure_FENCED) {
 			err = errors.Join(err, fmt.Errorf("ending the session: %w", ending))
@@ -227,26 +233,27 @@ func (c *Client) StatFS(context.Context) (Space, error) {
 
 // Counters say what a client has done since it connected.
 type Counters struct {
-	Commits          uint64 `json:"commits"`
-	Steps            uint64 `json:"steps"`
-	CrossShardSteps  uint64 `json:"cross_shard_steps"` // Of writes.
-	StagedObjects    uint64 `json:"staged_objects"`
-	StagedBytes      uint64 `json:"staged_bytes"` // One copy counted.
-	Restaged         uint64 `json:"restaged"`     // Objects whose holders no longer counted.
-	MovedWrites      uint64 `json:"moved_writes"` // Tried again under a new version number.
-	FetchedBytes     uint64 `json:"fetched_bytes"`
-	CacheHits        uint64 `json:"cache_hits"`
-	CacheMisses      uint64 `json:"cache_misses"`
-	HedgedReads      uint64 `json:"hedged_reads"`
-	MetaReads        uint64 `json:"meta_reads"`
-	Recalls          uint64 `json:"recalls"`
-	ContextPushes    uint64 `json:"context_pushes"`
-	LastPushUnixNano int64  `json:"last_push_unix_nano"` // When the newest of those came.
-	SessionsLost     uint64 `json:"sessions_lost"`
-	DirtyBytes       int64  `json:"dirty_bytes"`
-	CachedBytes      int64  `json:"cached_bytes"`
-	KernelInodes     int    `json:"kernel_inodes"` // Only a mount knows this.
-	Stuck            bool   `json:"stuck"`         // Changes are refused until a loss is reported.
+	Commits             uint64 `json:"commits"`
+	Steps               uint64 `json:"steps"`
+	CrossShardSteps     uint64 `json:"cross_shard_steps"` // Of writes.
+	StagedObjects       uint64 `json:"staged_objects"`
+	StagedBytes         uint64 `json:"staged_bytes"` // One copy counted.
+	Restaged            uint64 `json:"restaged"`     // Objects whose holders no longer counted.
+	MovedWrites         uint64 `json:"moved_writes"` // Tried again under a new version number.
+	FetchedBytes        uint64 `json:"fetched_bytes"`
+	CacheHits           uint64 `json:"cache_hits"`
+	CacheMisses         uint64 `json:"cache_misses"`
+	HedgedReads         uint64 `json:"hedged_reads"`
+	MetaReads           uint64 `json:"meta_reads"`
+	Recalls             uint64 `json:"recalls"`
+	ContextPushes       uint64 `json:"context_pushes"`
+	LastPushUnixNano    int64  `json:"last_push_unix_nano"` // When the newest of those came.
+	SessionsLost        uint64 `json:"sessions_lost"`
+	DirtyBytes          int64  `json:"dirty_bytes"`
+	CachedBytes         int64  `json:"cached_bytes"`
+	CachedMetadataBytes int64  `json:"cached_metadata_bytes"`
+	KernelInodes        int    `json:"kernel_inodes"` // Only a mount knows this.
+	Stuck               bool   `json:"stuck"`         // Changes are refused until a loss is reported.
 }
 
 // Counters returns the present counts.
@@ -257,6 +264,7 @@ func (c *Client) Counters() Counters {
 	counters.StagedObjects, counters.StagedBytes = pool.StagedObjects.Load(), pool.StagedBytes.Load()
 	counters.MovedWrites, counters.HedgedReads = pool.Moved.Load(), pool.Hedged.Load()
 	counters.FetchedBytes, counters.CachedBytes = pool.FetchedBytes.Load(), c.cache.Bytes()
+	counters.CachedMetadataBytes = c.meta.Bytes()
 	counters.DirtyBytes, counters.Stuck = c.backlog.dirty, c.stuck()
 	return counters
 }

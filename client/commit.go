@@ -34,10 +34,12 @@ func (c *Client) dispatch(s *session) {
 			request.Header.Pin = sent.tick
 			c.interest(shard).pins[sent.tick] = true
 		}
+		resume := c.surrender(request.Header, c.leasesBrokenBy(request.Steps))
 		c.spawn(func() {
 			reply, err := ask(s.ctx, c, wire.Commit, shard, request)
 			c.mu.Lock()
 			defer c.mu.Unlock()
+			resume()
 			if request.Header.Pin != 0 {
 				defer c.unpin(shard, sent.tick)
 			}

@@ -25,7 +25,7 @@ func (c *Client) enterEra(era uint64) {
 		c.doubt(n)
 	}
 	clear(c.names)
-	clear(c.snapshots)
+	c.meta = newMetaCache(c.config)
 	c.changed.raise()
 }
 

@@ -18,7 +18,7 @@ func (f *File) Find(ctx context.Context, offset uint64, hole bool) (uint64, erro
 		return 0, syscall.EBADF
 	}
 	if !c.isRecent(n) {
-		if err := c.refresh(ctx, n, min(offset, realm.MaxFileSize)/realm.ObjectSize); err != nil {
+		if err := c.refresh(ctx, n, min(offset, realm.MaxFileSize)/realm.ObjectSize, false); err != nil {
 			return 0, err
 		}
 	}
@@ -30,7 +30,7 @@ func (f *File) Find(ctx context.Context, offset uint64, hole bool) (uint64, erro
 		if len(n.changes) == 0 {
 			object, known := n.objects.Get(index)
 			if !known {
-				if err := c.refresh(ctx, n, index); err != nil {
+				if err := c.refresh(ctx, n, index, false); err != nil {
 					return 0, err
 				}
 				continue

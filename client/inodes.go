@@ -94,8 +94,7 @@ func (c *Client) inode(node Node) *inode {
 // sweep forgets inodes: those that have expired and then, if need be, any.
 func (c *Client) sweep() {
 	now := time.Now()
-	maps.DeleteFunc(c.snapshots, func(_ uint64, seen time.Time) bool { return now.Sub(seen) >= MaxAge })
-	maps.DeleteFunc(c.inodes, func(_ Node, n *inode) bool { return !n.inUse() && !now.Before(c.expiry(n.node, n.asOf)) })
+	maps.DeleteFunc(c.inodes, func(_ Node, n *inode) bool { return !n.inUse() && !now.Before(n.expiry()) })
 	maps.DeleteFunc(c.inodes, func(_ Node, n *inode) bool { return !n.inUse() && len(c.inodes) > maxCached*3/4 })
 	c.inodes, c.sweepAt = repacked(c.inodes), len(c.inodes)+maxCached/4
 }
@@ -108,17 +107,11 @@ func repacked[K comparable, V any](m map[K]V) map[K]V {
 	return fresh
 }
 
-// expiry returns until when something learnt about a tree may be believed. What
-// is in a snapshot lasts as long as the snapshot.
-func (c *Client) expiry(in Node, asOf time.Time) time.Time {
-	if in.Snapshot != 0 {
-		asOf = c.snapshots[in.Snapshot]
-	}
-	return asOf.Add(MaxAge)
-}
+// expiry returns until when the record may be believed without asking the shard or the metadata cache.
+func (n *inode) expiry() time.Time { return n.asOf.Add(MaxAge) }
 
 func (c *Client) isRecent(n *inode) bool {
-	return n != nil && n.record != nil && time.Now().Before(c.expiry(n.node, n.asOf))
+	return n != nil && n.record != nil && time.Now().Before(n.expiry())
 }
 
 // doubt makes the next use of an inode ask its shard.
@@ -143,9 +136,6 @@ func (c *Client) absorb(n *inode, record *pb.Inode, sent stamp) bool {
 	}
 	if sent.tick > n.doubted && sent.at.After(n.asOf) {
 		n.asOf = sent.at
-	}
-	if snapshot := n.node.Snapshot; snapshot != 0 && sent.at.After(c.snapshots[snapshot]) {
-		c.snapshots[snapshot] = sent.at
 	}
 	return true
 }
@@ -188,7 +178,7 @@ func (c *Client) attr(n *inode) Attr {
 	attr := Attr{
 		Node: n.node, Mode: r.Mode, UID: r.Uid, GID: r.Gid, Links: r.Links, Rdev: r.Rdev,
 		Size: r.Size, Allocated: r.Allocated, Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
-		Generation: n.era + r.Generation, Writing: r.Writer != 0 || len(r.OpenIn) > 0, Expires: c.expiry(n.node, n.asOf),
+		Generation: n.era + r.Generation, Writing: r.Writer != 0 || len(r.OpenIn) > 0, Expires: n.expiry(),
 		version: c.versionOf(n),
 	}
 	for _, ch := range n.changes {

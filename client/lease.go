@@ -106,13 +106,16 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 	c.mu.Lock()
 	sent, claim := c.stamp(), s.nextClaim
 	s.nextClaim, s.claims = claim+1, append(s.claims, claim)
-	c.mu.Unlock()
 	shard := n.node.shard()
+	header := c.header(shard, s)
+	resume := c.surrender(header, wire.LeasesOn(n.record))
+	c.mu.Unlock()
 	reply, err := ask(s.ctx, c, wire.Acquire, shard,
-		&pb.AcquireRequest{Header: c.header(shard, s), Ino: n.node.Ino, Objects: objectmap.PageObjects, Claim: claim})
+		&pb.AcquireRequest{Header: header, Ino: n.node.Ino, Objects: objectmap.PageObjects, Claim: claim})
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	resume()
 	s.claims = slices.DeleteFunc(s.claims, func(other uint64) bool { return other == claim })
 	switch {
 	case s.ended:

@@ -5,35 +5,30 @@ import (
 	"errors"
 	"syscall"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/client/internal/objectmap"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-const (
-	defaultListLimit = 1024
-	maxParallelStats = 16
-)
-
 // intent says what a caller wants with an inode that it asks for.
 type intent struct {
-	pin     bool
-	objects uint32 // How much of the object map, from start.
-	start   uint64
+	pin      bool
+	uncached bool   // The shard must be asked.
+	objects  uint32 // How much of the object map, from start.
+	start    uint64
 	// use is given the inode under Client.mu, while it is still pinned.
 	use func(*inode)
 }
 
-// stat asks a shard for an inode.
+// stat finds the latest state of an inode.
 func (c *Client) stat(ctx context.Context, node Node, want intent) error {
+	if done, err := c.statCached(ctx, node, want); done {
+		return err
+	}
 	reply, q, err := inquire(ctx, c, wire.Stat, node, want.pin, func(h *pb.Header) *pb.StatRequest {
-		return &pb.StatRequest{
-			Header: h, Snapshot: node.Snapshot, Ino: node.Ino,
-			FirstObject: want.start, Objects: want.objects,
-		}
+		return &pb.StatRequest{Header: h, Snapshot: node.Snapshot, Ino: node.Ino, FirstObject: want.start, Objects: want.objects}
 	})
 	if err != nil {
 		return err
@@ -41,12 +36,17 @@ func (c *Client) stat(ctx context.Context, node Node, want intent) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer c.finish(q)
-	return c.deliver(ctx, node, reply.Inode, reply.Objects, q, want)
+	file := metacache.File{Inode: reply.Inode}
+	if want.objects == objectmap.PageObjects && want.start == 0 {
+		file.Objects, file.Mapped = reply.Objects, true
+	}
+	c.accept(q, reply.Leases).File(file)
+	return c.deliver(ctx, node, reply.Inode, reply.Objects, q.stamp, want)
 }
 
 // deliver hands an answer to whoever wanted it, with Client.mu held.
-func (c *Client) deliver(ctx context.Context, tree Node, record *pb.Inode, objects []*pb.Object, q query, want intent) error {
-	n, err := c.learn(ctx, tree, record, q.stamp)
+func (c *Client) deliver(ctx context.Context, tree Node, record *pb.Inode, objects []*pb.Object, sent stamp, want intent) error {
+	n, err := c.learn(ctx, tree, record, sent)
 	if err != nil {
 		return err
 	}
@@ -54,53 +54,79 @@ func (c *Client) deliver(ctx context.Context, tree Node, record *pb.Inode, objec
 		want.use(n)
 	}
 	if want.objects > 0 && n.inUse() {
-		n.loadPage(record, q.stamp, want.start, objects)
+		n.loadPage(record, sent, want.start, objects)
 	}
 	return nil
 }
 
 // refresh fetches an inode that is in use, with the page of its object map that
 // holds an index. It gives up Client.mu meanwhile.
-func (c *Client) refresh(ctx context.Context, n *inode, index uint64) error {
+func (c *Client) refresh(ctx context.Context, n *inode, index uint64, uncached bool) error {
 	c.mu.Unlock()
 	defer c.mu.Lock()
-	return c.stat(ctx, n.node, intent{objects: objectmap.PageObjects, start: objectmap.PageStart(index)})
+	return c.stat(ctx, n.node, intent{uncached: uncached, objects: objectmap.PageObjects, start: objectmap.PageStart(index)})
 }
 
-// lookup asks a shard for a name in an ordinary directory, and then for its inode
-// if that lives on another.
+// lookup finds what a name in an ordinary directory leads to now.
 func (c *Client) lookup(ctx context.Context, at Place, want intent) error {
 	for backoff := (wire.Backoff{}); ; {
-		reply, q, err := inquire(ctx, c, wire.Lookup, at.Dir, want.pin, func(h *pb.Header) *pb.LookupRequest {
-			return &pb.LookupRequest{Header: h, Snapshot: at.Dir.Snapshot, Place: at.encode(), Objects: want.objects}
-		})
-		if err != nil {
-			return err
+		elsewhere, done, err := c.lookupCached(ctx, at, want)
+		if !done {
+			elsewhere, err = c.lookupAtShard(ctx, at, want)
 		}
-		c.mu.Lock()
-		if reply.Entry == nil {
-			delete(c.names, at.key())
-			err = syscall.ENOENT
-		} else {
-			c.remember(at.key(), at.Dir.beside(reply.Entry.Ino), q.stamp)
-		}
-		if reply.Inode != nil {
-			err = c.deliver(ctx, at.Dir, reply.Inode, reply.Objects, q, want)
-		}
-		c.finish(q)
-		c.mu.Unlock()
-		if err != nil || reply.Inode != nil {
+		if err != nil || elsewhere == 0 {
 			return err
 		}
 		// If the inode is gone by now, the name may well lead to its replacement.
-		err = c.stat(ctx, at.Dir.beside(reply.Entry.Ino), want)
+		err = c.stat(ctx, at.Dir.beside(elsewhere), want)
 		if !errors.Is(err, syscall.ESTALE) || at.Dir.Snapshot != 0 {
 			return err
 		}
 		if backoff.Wait(ctx) != nil {
 			return interrupted(ctx)
 		}
+		want.uncached = true
 	}
+}
+
+// lookupAtShard delivers the inode too, or else returns its number because it lives on another shard.
+func (c *Client) lookupAtShard(ctx context.Context, at Place, want intent) (elsewhere uint64, err error) {
+	reply, q, err := inquire(ctx, c, wire.Lookup, at.Dir, want.pin, func(h *pb.Header) *pb.LookupRequest {
+		return &pb.LookupRequest{Header: h, Snapshot: at.Dir.Snapshot, Place: at.encode(), Objects: want.objects}
+	})
+	if err != nil {
+		return 0, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer c.finish(q)
+	answer := c.accept(q, reply.Leases)
+	answer.Name(at.Dir.Ino, at.Name, reply.Entry)
+	answer.File(metacache.File{Inode: reply.Dir})
+	answer.File(metacache.File{Inode: reply.Inode, Objects: reply.Objects, Mapped: reply.Mapped})
+	if reply.Dir != nil {
+		c.absorb(c.inode(at.Dir), reply.Dir, q.stamp)
+	}
+	if err := c.noteName(at, reply.Entry.GetIno(), q.stamp); err != nil || reply.Inode == nil {
+		return reply.Entry.GetIno(), err
+	}
+	return 0, c.deliver(ctx, at.Dir, reply.Inode, reply.Objects, q.stamp, want)
+}
+
+// noteName keeps the hint of what a name leads to, and gives ENOENT for inode 0.
+func (c *Client) noteName(at Place, ino uint64, sent stamp) error {
+	if ino == 0 {
+		delete(c.names, at.key())
+		return syscall.ENOENT
+	}
+	c.remember(at.key(), at.Dir.beside(ino), sent)
+	return nil
+}
+
+// Exists asks a shard whether a node is still there. It says yes if it cannot tell.
+func (c *Client) Exists(ctx context.Context, node Node) bool {
+	node.SnapDir = false
+	return !errors.Is(c.stat(ctx, node, intent{uncached: true}), syscall.ESTALE)
 }
 
 // checkLookup returns why there can be nothing at a place, or nil.
@@ -123,12 +149,21 @@ func (c *Client) Lookup(ctx context.Context, at Place) (attr Attr, err error) {
 	case err != nil:
 		return Attr{}, err
 	case at.Name == realm.SnapDir:
-		return c.Stat(ctx, Node{Ino: at.Dir.Ino, SnapDir: true}, Latest)
+		return c.lookupSnapDir(ctx, at.Dir)
 	case at.Dir.SnapDir:
 		return c.lookupSnapshot(ctx, at)
 	}
 	err = c.lookup(ctx, at, intent{use: func(n *inode) { attr = c.attr(n) }})
 	return attr, err
+}
+
+// lookupSnapDir needs only the directory's mode and owner to be the latest.
+func (c *Client) lookupSnapDir(ctx context.Context, dir Node) (Attr, error) {
+	fresh, err := c.confirmPlace(ctx, dir)
+	if err != nil {
+		return Attr{}, err
+	}
+	return c.Stat(ctx, Node{Ino: dir.Ino, SnapDir: true}, fresh)
 }
 
 // inspect shows an inode to a function, under Client.mu.
@@ -168,95 +203,4 @@ func (c *Client) Readlink(ctx context.Context, node Node) (string, error) {
 		return "", syscall.EINVAL
 	}
 	return string(record.Target), nil
-}
-
-// Entry is a name in a listing.
-type Entry struct {
-	Name string
-	Node Node
-	Type uint32 // The S_IFMT bits.
-	Attr *Attr  // If asked for, and not removed meanwhile.
-}
-
-// Page is a part of a listing.
-type Page struct {
-	Entries []Entry
-	More    bool
-	Dir     Attr
-	Parent  Node
-}
-
-// List returns the latest names after the given one, in byte order, without "."
-// and "..". It may return fewer than the limit, for which 0 picks a default.
-func (c *Client) List(ctx context.Context, dir Node, after string, limit int, attrs bool) (page Page, err error) {
-	if !dir.IsDir() {
-		return Page{}, syscall.ENOTDIR
-	}
-	if limit <= 0 {
-		limit = defaultListLimit
-	}
-	if dir.SnapDir {
-		page, err = c.listSnapshots(ctx, dir, after, limit)
-	} else {
-		page, err = c.list(ctx, dir, after, limit, attrs)
-	}
-	if err == nil && attrs {
-		err = c.fillAttrs(ctx, page.Entries)
-	}
-	return page, err
-}
-
-func (c *Client) list(ctx context.Context, dir Node, after string, limit int, attrs bool) (Page, error) {
-	reply, q, err := inquire(ctx, c, wire.List, dir, false, func(h *pb.Header) *pb.ListRequest {
-		return &pb.ListRequest{
-			Header: h, Snapshot: dir.Snapshot, Dir: dir.Ino, After: []byte(after),
-			Limit: uint32(min(limit, maxCached/4)), Inodes: attrs,
-		}
-	})
-	if err != nil {
-		return Page{}, err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	n, err := c.learn(ctx, dir, reply.Dir, q.stamp)
-	if err != nil {
-		return Page{}, err
-	}
-	page := Page{Entries: make([]Entry, len(reply.Entries)), More: reply.More, Dir: c.attr(n), Parent: dir}
-	if parents := reply.Dir.Parents; len(parents) > 0 {
-		page.Parent = dir.beside(parents[0])
-	}
-	found := make(map[uint64]*Attr, len(reply.Inodes))
-	for _, record := range reply.Inodes {
-		if n := c.inode(dir.beside(record.Ino)); c.absorb(n, record, q.stamp) {
-			found[record.Ino] = new(c.attr(n))
-		}
-	}
-	for i, e := range reply.Entries {
-		entry := Entry{Name: string(e.Name), Node: dir.beside(e.Ino), Type: e.Type, Attr: found[e.Ino]}
-		if page.Entries[i] = entry; attrs {
-			c.remember(name{dir, entry.Name}, entry.Node, q.stamp)
-		}
-	}
-	return page, nil
-}
-
-// fillAttrs asks for the inodes that did not come with a listing.
-func (c *Client) fillAttrs(ctx context.Context, entries []Entry) error {
-	var group errgroup.Group
-	group.SetLimit(maxParallelStats)
-	for i := range entries {
-		if entry := &entries[i]; entry.Attr == nil {
-			group.Go(func() error {
-				attr, err := c.Stat(ctx, entry.Node, Latest)
-				if err == nil {
-					entry.Attr = &attr
-				} else if errors.Is(err, syscall.ESTALE) {
-					return nil
-				}
-				return err
-			})
-		}
-	}
-	return group.Wait()
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// Node names an inode in the live tree (Snapshot 0) or in a snapshot. Every call
-// on a node of a deleted snapshot gives ESTALE.
+// Node names an inode in the live tree (Snapshot 0) or in a snapshot. A call on a
+// node of a deleted snapshot gives ESTALE, unless the answer is still cached.
 type Node struct {
 	Snapshot uint64
 	Ino      uint64
@@ -43,9 +43,9 @@ func (p Place) encode() *pb.Place { return &pb.Place{Dir: p.Dir.Ino, Name: []byt
 type Freshness bool
 
 const (
-	// Latest asks the shard.
+	// Latest is true at some moment of the call. It asks the shard, unless a read lease covers the answer.
 	Latest Freshness = false
-	// Recent may be answered from the cache, up to MaxAge behind.
+	// Recent may be up to MaxAge behind.
 	Recent Freshness = true
 
 	// MaxAge is how far cached attributes, and open files, may lag.

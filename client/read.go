@@ -98,7 +98,7 @@ func (f *File) plan(ctx context.Context, offset uint64, length int, retry bool) 
 			return nil, syscall.EBADF
 		}
 		if stale {
-			if err := c.refresh(ctx, n, index); err != nil {
+			if err := c.refresh(ctx, n, index, retry); err != nil {
 				return nil, err
 			}
 		}

@@ -16,18 +16,19 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-func TestAHotAssetCostsNoData(t *testing.T) {
+func TestAHotAssetCostsNothing(t *testing.T) {
 	run(t, func(w *world) {
 		asset := noise(1, 2*mib+7)
 		w.ok(w.b.FS().MkdirAll(w.ctx, "assets/trees", 0o755))
 		w.save(w.b, "assets/trees/oak", asset)
+		time.Sleep(quiet)
 		cold := w.cost(func() {
 			other := background(func() error { return second(w.a.FS().ReadFile(w.ctx, "assets/trees/oak")) })
 			w.holds(w.a, "assets/trees/oak", asset)
 			w.ok(other())
 		})
 		w.equal("fetched for two readers", cold.FetchedBytes, len(asset))
-		w.equal("a second read", w.cost(func() { w.holds(w.a, "assets/trees/oak", asset) }), client.Counters{MetaReads: 5})
+		w.equal("a second read", w.cost(func() { w.holds(w.a, "assets/trees/oak", asset) }), client.Counters{})
 		w.save(w.b, "assets/trees/oak", []byte("new"))
 		w.holds(w.a, "assets/trees/oak", []byte("new"))
 	})
@@ -231,6 +232,7 @@ func TestSnapDirectories(t *testing.T) {
 		w.ok(fs.Rmdir(w.ctx, own))
 		w.mkdir(w.a, own)
 		w.holds(w.b, own+"/f", []byte("v2"))
+		w.equal("the deleted snapshot's file exists", w.b.Exists(w.ctx, reader.Node()), false)
 		time.Sleep(client.MaxAge)
 		w.fails(second(reader.ReadAt(w.ctx, make([]byte, 1), 0)), syscall.ESTALE)
 	})

@@ -257,7 +257,7 @@ func (c *Client) abandon(s *session) {
 	if s.ended {
 		return
 	}
-	s.ended = true
+	s.ended, c.meta = true, newMetaCache(c.config)
 	s.cancel()
 	if s.tender != nil {
 		s.tender.Stop()

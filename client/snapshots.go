@@ -95,7 +95,7 @@ func (c *Client) DeleteSnapshot(ctx context.Context, dir Node, name string) erro
 	})
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	delete(c.snapshots, reply.GetSnapshot().GetSequence())
+	c.meta.DropSnapshot(reply.GetSnapshot().GetSequence())
 	return err
 }
 
@@ -166,14 +166,20 @@ func (c *Client) snapshotsNamed(ctx context.Context, dir Node, name string) ([]S
 	if dir.Snapshot != 0 {
 		return nil, nil
 	}
-	reply, _, err := inquire(ctx, c, wire.Snapshots, dir, false, func(h *pb.Header) *pb.SnapshotsRequest {
+	reply, q, err := inquire(ctx, c, wire.Snapshots, dir, false, func(h *pb.Header) *pb.SnapshotsRequest {
 		return &pb.SnapshotsRequest{Header: h, Dir: dir.Ino, Name: []byte(name)}
 	})
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	c.finish(q)
+	c.mu.Unlock()
 	var snapshots []Snapshot
-	for _, snapshot := range reply.GetSnapshots() {
+	for _, snapshot := range reply.Snapshots {
 		snapshots = append(snapshots, describe(snapshot, dir.Ino))
 	}
-	return snapshots, err
+	return snapshots, nil
 }
 
 // findSnapshot returns what a name in a directory's .snap stands for.

@@ -191,7 +191,7 @@ func (c *Client) committedObject(ctx context.Context, n *inode, index uint64) (*
 		if object, known := n.objects.Get(index); known {
 			return object, nil
 		}
-		if err := c.refresh(ctx, n, index); err != nil {
+		if err := c.refresh(ctx, n, index, true); err != nil {
 			return nil, err
 		}
 	}

@@ -60,6 +60,7 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	registerCredential(cmd, &connect.Credential)
 	flags.Var((*byteCount)(&connect.CacheBytes), "cache", "memory for cached file data and inodes, besides the kernel's (default 128M)")
 	flags.Var((*byteCount)(&connect.DirtyBytes), "dirty", "memory for writes that are not yet committed (default 64M)")
+	flags.BoolVar(&connect.NoReadLeases, "no-read-leases", false, "ask the servers at every step of a path; for a virtual machine whose clock stops while it is paused")
 	flags.StringSliceVarP(&config.Options, "options", "o", nil, "mount `OPTIONS`, such as suid and dev, which are off by default")
 	flags.DurationVar(&m.patience, "connect-timeout", time.Minute, "give up if the cluster has not answered after this long")
 	flags.BoolVar(&m.keepTrying, "keep-trying", false, "mount after that time all the same, and let calls wait for the cluster")

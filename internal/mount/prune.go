@@ -47,11 +47,7 @@ type pruner struct {
 }
 
 func (f *fileSystem) prune(tableBytes int64) {
-	exists := func(ctx context.Context, id client.Node) bool {
-		_, err := f.client.Stat(ctx, id, client.Latest)
-		return !isGone(err)
-	}
-	pruner{f.table, f.kernel, exists, max(int(tableBytes/nodeBytes), minNodes)}.run(f.ctx)
+	pruner{f.table, f.kernel, func(ctx context.Context, id client.Node) bool { return f.client.Exists(ctx, id) }, max(int(tableBytes/nodeBytes), minNodes)}.run(f.ctx)
 }
 
 // run earns two tries with each new node, so that it comes to rest even if the

@@ -93,6 +93,11 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 	if err := u.allow(step); err != nil {
 		return nil, err
 	}
+	if ino := wire.InodeOf(step); ino.Shard() == u.id {
+		if err := u.checkRecalled(leasesOn(u.Reader, uint64(ino))); err != nil {
+			return nil, err
+		}
+	}
 	switch op := step.Op.(type) {
 	case *pb.Step_SetAttr:
 		return u.setAttr(op.SetAttr, step.Time)
@@ -110,6 +115,9 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 	}
 	part := plan.Parts[u.id]
 	if err := u.check(session, part); err != nil {
+		return nil, err
+	}
+	if err := u.checkRecalled(brokenByPart(u.Reader, part)); err != nil {
 		return nil, err
 	}
 	if step.GetMake().GetLease() && u.writing(session) >= u.maxHeld {
@@ -166,6 +174,10 @@ func (u *update) prepare(prepared *pb.Prepared) any {
 		reply.Retry = true
 		return reply
 	}
+	if err := u.checkRecalled(brokenByPart(u.Reader, prepared.Part)); err != nil {
+		return err
+	}
+	prepared.Recalled = u.recalled
 	err := u.check(id, prepared.Part)
 	if errno, refused := errors.AsType[syscall.Errno](err); refused {
 		reply.Errno = uint32(errno)

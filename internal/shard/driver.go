@@ -11,6 +11,8 @@ import (
 
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/shard/namespace"
+	"github.com/realmfs/realmfs/internal/shard/readlease"
+	"github.com/realmfs/realmfs/internal/shard/records"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -37,7 +39,7 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 		if across {
 			done, err = l.drive(ctx, request)
 		} else {
-			done, err = propose[answer](ctx, l, &pb.ShardCommand{Limits: limitsOf(ctx), What: &pb.ShardCommand_Commit{Commit: request}})
+			done, err = l.commitHere(ctx, request)
 		}
 		switch {
 		case errors.Is(err, errAcross):
@@ -74,6 +76,16 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	return reply, nil
 }
 
+// commitHere proposes the steps that need no other shard.
+func (l *leader) commitHere(ctx context.Context, request *pb.CommitRequest) (*answer, error) {
+	header := request.Header
+	logged := &pb.CommitRequest{Header: &pb.Header{Session: header.Session}, Number: request.Number, Steps: request.Steps, Local: request.Local}
+	command := &pb.ShardCommand{Limits: limitsOf(ctx), What: &pb.ShardCommand_Commit{Commit: logged}}
+	return proposeChange[answer](ctx, l, readlease.ChangerOf(header.Session, header), command, func(r records.Reader) []wire.ReadLease {
+		return l.brokenBySteps(scopeOf(ctx, r), request.Steps)
+	})
+}
+
 // drive makes one attempt at a commit's first step across shards (R4). It fails
 // with errLocked if the attempt was aborted.
 func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *answer, err error) {
@@ -104,7 +116,7 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 		plan, err = namespace.For(request.Steps[0], view)
 	}
 	if err == nil {
-		err = l.prepareAll(attempt, plan, decision, view.position)
+		err = l.prepareAll(attempt, plan, decision, &pb.Header{Position: view.position, Surrendered: request.Header.Surrendered, Leases: request.Header.Leases})
 	}
 	if errno, refused := errors.AsType[syscall.Errno](err); refused {
 		decision.Errno = uint32(errno)
@@ -127,13 +139,13 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 }
 
 // prepareAll has each shard lock its part, and fills in the decision to commit.
-func (l *leader) prepareAll(ctx context.Context, plan *namespace.Plan, decision *pb.Decision, position uint64) error {
-	shards := plan.Shards()
+func (l *leader) prepareAll(ctx context.Context, plan *namespace.Plan, decision *pb.Decision, header *pb.Header) error {
+	shards, position := plan.Shards(), header.Position
 	replies, failures := make([]*pb.PrepareReply, len(shards)), make([]error, len(shards))
 	var calls sync.WaitGroup
 	for i, shard := range shards {
 		request := &pb.PrepareRequest{
-			Header:   &pb.Header{Shard: uint32(shard), Position: position},
+			Header:   &pb.Header{Shard: uint32(shard), Position: position, Surrendered: header.Surrendered, Leases: header.Leases},
 			Prepared: &pb.Prepared{Attempt: decision.Attempt, Part: plan.Parts[shard]},
 		}
 		calls.Go(func() { replies[i], failures[i] = wire.Prepare.Ask(ctx, l.router, shard, request) })
@@ -168,7 +180,11 @@ func (l *leader) prepare(ctx context.Context, request *pb.PrepareRequest) (*pb.P
 	if err := l.checkWeight(request.Prepared.Part); err != nil {
 		return nil, err
 	}
-	return propose[pb.PrepareReply](ctx, l, &pb.ShardCommand{What: &pb.ShardCommand_Prepare{Prepare: request.Prepared}})
+	who := readlease.ChangerOf(request.Prepared.Attempt.Session, request.Header)
+	command := &pb.ShardCommand{What: &pb.ShardCommand_Prepare{Prepare: request.Prepared}}
+	return proposeChange[pb.PrepareReply](ctx, l, who, command, func(r records.Reader) []wire.ReadLease {
+		return brokenByPart(r, request.Prepared.Part)
+	})
 }
 
 // remoteView is the live tree as the shards tell it.

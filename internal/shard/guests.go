@@ -204,6 +204,18 @@ func (g *guests) push(id realm.Session, ino realm.Ino, context *pb.Context) {
 	}
 }
 
+// wakeAll answers some sessions' polls now, or their next ones at once.
+func (g *guests) wakeAll(ids []realm.Session) {
+	if len(ids) == 0 {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, id := range ids {
+		g.guest(id).tell()
+	}
+}
+
 // tellPushed wakes the sessions that have new contexts, a few at a time. Each
 // then flushes, and thousands of flushes in one instant would hold up every save.
 func (g *guests) tellPushed(ctx context.Context) {
@@ -259,8 +271,8 @@ func (g *guests) announce(voided uint64) {
 	}
 }
 
-// attend takes a session's report, and returns its news once there is any.
-func (g *guests) attend(ctx context.Context, request *pb.AttendRequest) *pb.AttendReply {
+// attend takes a session's report, calls pinned, and returns the session's news once there is any.
+func (g *guests) attend(ctx context.Context, request *pb.AttendRequest, pinned func()) *pb.AttendReply {
 	id := realm.Session(request.Header.Session)
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -269,6 +281,7 @@ func (g *guests) attend(ctx context.Context, request *pb.AttendRequest) *pb.Atte
 		return &pb.AttendReply{}
 	}
 	g.report(s, request)
+	pinned()
 	s.call++
 	s.wake()
 	for call := s.call; !s.news && !request.Leaving; {

@@ -11,8 +11,8 @@ func TestLateRequestsPinNothing(t *testing.T) {
 	w := newWorld(t)
 	g, ino := newGuests(w.shards[1]), realm.FileIno(1, 1)
 	header := &pb.Header{Session: w.session, Pin: 3}
-	g.attend(t.Context(), &pb.AttendRequest{Header: header, UnpinBelow: 5, Leaving: true})
-	g.attend(t.Context(), &pb.AttendRequest{Header: header, UnpinBelow: 4, Open: []uint64{uint64(ino)}, Leaving: true})
+	g.attend(t.Context(), &pb.AttendRequest{Header: header, UnpinBelow: 5, Leaving: true}, func() {})
+	g.attend(t.Context(), &pb.AttendRequest{Header: header, UnpinBelow: 4, Open: []uint64{uint64(ino)}, Leaving: true}, func() {})
 	if err := g.pin(header, ino, realm.Live); err != nil || !g.condemn(ino, 0) {
 		t.Errorf("a file that its client has closed is pinned: %v", err)
 	}
@@ -28,7 +28,7 @@ func TestAMissingStoreExcusesOnlyAHolderThatAttends(t *testing.T) {
 		fenced := false
 		for range 2 * ticksIn(recallLimit) {
 			if c.attends {
-				g.attend(t.Context(), &pb.AttendRequest{Header: &pb.Header{Session: w.session}, Leaving: true})
+				g.attend(t.Context(), &pb.AttendRequest{Header: &pb.Header{Session: w.session}, Leaving: true}, func() {})
 			}
 			fenced = fenced || len(g.tend(m, func() bool { return false }, func() bool { return c.degraded })) > 0
 		}

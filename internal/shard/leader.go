@@ -12,6 +12,7 @@ import (
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/shard/quota"
+	"github.com/realmfs/realmfs/internal/shard/readlease"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/warrant"
@@ -36,16 +37,17 @@ type leader struct {
 	term  uint64
 	tasks sync.WaitGroup
 
-	position watermark // The shard has applied at least this.
-	warrants atomic.Pointer[warrant.Key]
-	tries    atomic.Uint64
-	drivers  turns[realm.Session]
-	writers  turns[realm.Ino]
-	readers  turns[uint64] // By inode.
-	guests   *guests
-	courier  courier
-	closed   closedFiles
-	accounts accounts
+	position   watermark // The shard has applied at least this.
+	warrants   atomic.Pointer[warrant.Key]
+	tries      atomic.Uint64
+	drivers    turns[realm.Session]
+	writers    turns[realm.Ino]
+	readers    turns[uint64] // By inode.
+	guests     *guests
+	readLeases *readlease.Table
+	courier    courier
+	closed     closedFiles
+	accounts   accounts
 
 	preparedTicks map[*pb.Prepared]int // Only abortStalled uses this.
 	firstOrphan   kv.Key               // None comes before it. Only reap uses this.
@@ -59,6 +61,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		Service: s, ctx: ctx, term: term, firstOrphan: s.machine.keys.orphans, readers: turns[uint64]{width: maxReaders},
 		courier: courier{sent: map[queueID]uint64{}, removed: map[queueID]uint64{}, busy: map[queueID]bool{}},
 	}
+	l.readLeases = readlease.New(term)
 	l.accounts.book, l.accounts.wake = quota.NewBook(term), make(chan struct{}, 1)
 	s.group.View(func(pebble.Reader) {
 		l.position.Store(s.machine.totals.Position)
@@ -77,7 +80,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	// These are apart because each may wait for other nodes.
 	l.tasks.Go(func() { l.everyTick(l.noteIndex, l.shareUsage, l.sendNotices) })
 	l.tasks.Go(func() { l.everyTick(l.abortStalled, l.tendGuests) })
-	l.tasks.Go(func() { l.everyTick(l.removeMarks) })
+	l.tasks.Go(func() { l.everyTick(l.removeMarks, l.sweepReadLeases) })
 	l.tasks.Go(l.keepCounting)
 	l.everyTick(l.reap)
 	l.tasks.Wait()
@@ -162,7 +165,11 @@ func (l *leader) paced(command *pb.ShardCommand, rest int) error {
 // reap removes the orphans that have had their grace and that nobody has open.
 func (l *leader) reap() {
 	keys := l.machine.keys.orphans
-	from, to := l.firstOrphan, keys.Uint(l.indexBefore(orphanGrace)+1)
+	last := l.indexBefore(orphanGrace)
+	if index, found := l.readLeases.OrphansFrom(); found {
+		last = min(last, index)
+	}
+	from, to := l.firstOrphan, keys.Uint(last+1)
 	for first := true; l.guests.complete(); {
 		var doomed []*pb.ShardCommand_Orphan
 		seen := 0

@@ -8,6 +8,8 @@ import (
 
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/shard/readlease"
+	"github.com/realmfs/realmfs/internal/shard/records"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -42,7 +44,10 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 		wanted = l.writers.crowded(ino)
 	}
 	command := &pb.ShardCommand_Acquire{Session: uint64(session), Ino: request.Ino, Claim: request.Claim, Position: request.Header.Position}
-	if err := l.run(ctx, &pb.ShardCommand{What: &pb.ShardCommand_Acquire_{Acquire: command}}); err != nil {
+	_, err := proposeChange[pb.Empty](ctx, l, readlease.ChangerOf(uint64(session), request.Header),
+		&pb.ShardCommand{What: &pb.ShardCommand_Acquire_{Acquire: command}},
+		func(r records.Reader) []wire.ReadLease { return leasesOn(r, request.Ino) })
+	if err != nil {
 		return nil, err
 	}
 	var reply *pb.AcquireReply
@@ -81,11 +86,13 @@ func (l *leader) attend(ctx context.Context, request *pb.AttendRequest) (reply *
 	}
 	poll, done := l.poll(ctx)
 	defer done()
+	l.readLeases.Acknowledge(session, request.Header.Leases)
 	if err := l.checkMarks(poll, request); err != nil {
 		return nil, err
 	}
 	l.allowPins(ctx, request)
-	reply = l.guests.attend(poll, request)
+	reply = l.guests.attend(poll, request, func() { l.readLeases.Reported(session, request.Header.Leases, request.Leaving) })
+	reply.Leases = l.readLeases.News(session)
 	if reply.Voided > request.Voided {
 		l.group.View(func(pebble.Reader) { reply.Spared = l.guests.leased(l.machine, session) })
 	}

@@ -5,7 +5,7 @@
 //
 // The Machine applies the timeline's events in order, through its own Raft log,
 // and never waits to do so (R1). Its state survives a crash. What only the leader
-// knows (pins, recalls, who waits for a lease) does not; clients tell the next
+// knows (pins, recalls, read leases, who waits for a lease) does not; clients tell the next
 // leader again.
 //
 // Keys, after the group's prefix:
@@ -145,9 +145,10 @@ func loadBySession[M any](state pebble.Reader, prefix kv.Key) map[realm.Session]
 type update struct {
 	*Machine
 	*records.Writer
-	state   *kv.State
-	limits  *pb.Holder // Of a commit's caller, or nil.
-	notices map[queueID]*pb.Notices
+	state    *kv.State
+	limits   *pb.Holder // Of a commit's caller, or nil.
+	recalled []uint64   // The read leases that the command may break.
+	notices  map[queueID]*pb.Notices
 
 	overwrites []overwrite
 }
@@ -159,6 +160,7 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	defer u.finish()
 	u.watchInodes()
 	command := kv.Decode[pb.ShardCommand](encoded)
+	u.recalled = command.Recalled
 	for _, mark := range command.Finished {
 		u.unmark(realm.Session(mark.Session), realm.Ino(mark.Ino), mark.Number)
 	}
@@ -297,6 +299,9 @@ func (u *update) acquire(session realm.Session, ino realm.Ino, claim uint64) any
 	case inode.Writer == 0 && u.writing(session) >= u.maxHeld && !slices.Contains(inode.OpenIn, uint64(session)):
 		return wire.Refused(syscall.ENFILE)
 	case inode.Writer == 0:
+		if err := u.checkRecalled(wire.LeasesOn(inode)); err != nil {
+			return err
+		}
 		inode = u.Edit(ino)
 		inode.Writer = uint64(session)
 		u.putInode(inode)

@@ -18,9 +18,10 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// A page of a listing keeps commits waiting while it is read, so it is small.
+// A read keeps commits waiting, so a page of a listing is small, and its inodes are read a few at a time.
 const (
 	maxListEntries = 512
+	inodesAtATime  = 32
 	maxListBytes   = 1 << 20
 )
 
@@ -38,13 +39,20 @@ func (l *leader) read(ctx context.Context, snapshot uint64, use func(records.Rea
 	}
 	l.group.View(func(state pebble.Reader) {
 		m := l.machine
-		if position = m.totals.Position; snapshot != 0 && m.records.Snapshot(realm.Position(snapshot)) == nil {
-			err = wire.Refused(syscall.ENOENT)
-		} else {
+		position, err = m.totals.Position, m.checkSnapshot(realm.Position(snapshot))
+		if err == nil {
 			err = use(m.records.Read(state))
 		}
 	})
 	return position, err
+}
+
+// checkSnapshot refuses a read in a snapshot that has been deleted.
+func (m *Machine) checkSnapshot(at realm.Position) error {
+	if at != realm.Live && m.records.Snapshot(at) == nil {
+		return wire.Refused(syscall.ENOENT)
+	}
+	return nil
 }
 
 // maxReaders is how many may read one directory or file at once. In a job launch all
@@ -52,19 +60,55 @@ func (l *leader) read(ctx context.Context, snapshot uint64, use func(records.Rea
 // in the queues of the scheduler and the network, ahead of every save.
 const maxReaders = 256
 
-// readInTurn is read, for a client that asks about an inode.
-func (l *leader) readInTurn(ctx context.Context, ino, snapshot uint64, use func(records.Reader) error) (position uint64, err error) {
+// readInTurn is read, for a caller that asks about an inode, or about the names in it that pass a test.
+func (l *leader) readInTurn(
+	ctx context.Context, ino, snapshot uint64, asksFor func(name []byte) bool, use func(records.Reader) error,
+) (position uint64, err error) {
 	leave, err := l.readers.enter(ctx, ino)
 	if err != nil {
 		return 0, err
 	}
 	defer leave()
-	return l.read(ctx, snapshot, func(r records.Reader) error {
+	var undecided []*pb.Prepared
+	look := func(r records.Reader) error {
 		if err := l.machine.checkSettled(r, ino, realm.Position(snapshot)); err != nil {
 			return err
 		}
 		return use(r)
+	}
+	position, err = l.read(ctx, snapshot, func(r records.Reader) error {
+		if snapshot == 0 && asksFor != nil {
+			undecided = l.machine.preparedIn(ino, asksFor)
+		}
+		if len(undecided) > 0 {
+			return nil
+		}
+		return look(r)
 	})
+	if len(undecided) == 0 {
+		return position, err
+	}
+	// Another shard may have applied its part already, and shown it to another client.
+	poll, done := l.poll(ctx)
+	defer done()
+	if l.group.Await(poll, func(pebble.Reader) bool { return !slices.ContainsFunc(undecided, l.machine.isUndecided) }) != nil {
+		return 0, wire.Unavailable("a change to a name in directory %d is undecided", ino)
+	}
+	return l.read(ctx, snapshot, look)
+}
+
+// preparedIn returns the undecided operations that change some of a directory's names.
+func (m *Machine) preparedIn(dir uint64, asksFor func(name []byte) bool) (found []*pb.Prepared) {
+	for _, prepared := range m.prepared {
+		if slices.ContainsFunc(prepared.Part.Entries, func(edit *pb.Part_EntryEdit) bool { return edit.Dir == dir && asksFor(edit.Entry.Name) }) {
+			found = append(found, prepared)
+		}
+	}
+	return found
+}
+
+func (m *Machine) isUndecided(prepared *pb.Prepared) bool {
+	return m.prepared[realm.Session(prepared.Attempt.Session)] == prepared
 }
 
 // barrier also makes sure that it is still this leadership, whose pins count.
@@ -115,20 +159,39 @@ func objects(r records.Reader, file *pb.Inode, first uint64, count uint32, at re
 
 func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *pb.LookupReply, err error) {
 	reply = &pb.LookupReply{}
-	at := realm.Position(request.Snapshot)
-	reply.Position, err = l.readInTurn(ctx, request.Place.GetDir(), request.Snapshot, func(r records.Reader) (err error) {
+	dir, at := request.Place.GetDir(), realm.Position(request.Snapshot)
+	asksFor := func(name []byte) bool {
+		// A server that plans an operation meets the locks when it prepares.
+		return request.Header.Session != 0 && bytes.Equal(name, request.Place.GetName())
+	}
+	var g grants
+	reply.Position, err = l.readInTurn(ctx, dir, request.Snapshot, asksFor, func(r records.Reader) (err error) {
 		s := scopeOf(ctx, r)
-		reply.Crowded = l.readers.crowded(request.Place.GetDir())
-		reply.Entry, err = s.lookup(request.Place, at)
-		if ino := realm.Ino(reply.Entry.GetIno()); ino.Shard() == l.machine.id {
-			if reply.Inode, err = s.stat(0, ino, at); err != nil {
-				return err
-			}
-			reply.Objects = objects(r, reply.Inode, 0, request.Objects, at)
-			return l.guests.pin(request.Header, ino, at)
+		reply.Crowded = l.readers.crowded(dir)
+		if reply.Entry, err = s.lookup(request.Place, at); err != nil {
+			return err
 		}
-		return err
+		g = l.beginGrants(request.Header, at)
+		if g.answer != nil {
+			reply.Dir, _ = s.stat(0, realm.Ino(dir), at) // The lookup has shown that it can be seen.
+			g.dir(s, reply.Dir)
+		}
+		ino := realm.Ino(reply.Entry.GetIno())
+		if ino.Shard() != l.machine.id {
+			return nil
+		}
+		if reply.Inode, err = s.stat(0, ino, at); err != nil {
+			return err
+		}
+		count := request.Objects
+		reply.Mapped = (at != realm.Live || g.child(s, reply.Inode)) && wire.HasBriefMap(reply.Inode)
+		if reply.Mapped {
+			count = wire.MaxBriefMap
+		}
+		reply.Objects = objects(r, reply.Inode, 0, count, at)
+		return l.guests.pin(request.Header, ino, at)
 	})
+	reply.Leases = g.answer.Finish()
 	l.permit(ctx, reply.Objects)
 	return reply, err
 }
@@ -136,9 +199,10 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.StatReply, err error) {
 	reply = &pb.StatReply{}
 	ino, at := realm.Ino(request.Ino), realm.Position(request.Snapshot)
-	reply.Position, err = l.readInTurn(ctx, request.Ino, request.Snapshot, func(r records.Reader) (err error) {
-		reply.Crowded = l.readers.crowded(request.Ino)
+	var g grants
+	reply.Position, err = l.readInTurn(ctx, request.Ino, request.Snapshot, nil, func(r records.Reader) (err error) {
 		s := scopeOf(ctx, r)
+		reply.Crowded = l.readers.crowded(request.Ino)
 		reply.Inode, err = s.stat(request.Header.Session, ino, at)
 		if err != nil && at != realm.Live {
 			reply.Inode = s.guardOf(ino, at)
@@ -146,9 +210,16 @@ func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.S
 		if reply.Inode == nil {
 			return err
 		}
+		g = l.beginGrants(request.Header, at)
+		if ino.IsDir() {
+			g.dir(s, reply.Inode)
+		} else {
+			g.child(s, reply.Inode)
+		}
 		reply.Objects = objects(r, reply.Inode, request.FirstObject, request.Objects, at)
 		return l.guests.pin(request.Header, ino, at)
 	})
+	reply.Leases = g.answer.Finish()
 	l.permit(ctx, reply.Objects)
 	return reply, err
 }
@@ -160,31 +231,71 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 		return nil, wire.Refused(syscall.ENOTDIR)
 	}
 	limit := int(min(request.Limit-1, maxListEntries-1)) + 1 // No limit means the largest.
-	reply.Position, err = l.readInTurn(ctx, request.Dir, request.Snapshot, func(r records.Reader) (err error) {
+	asksFor := func(name []byte) bool { return bytes.Compare(name, request.After) > 0 }
+	var g grants
+	var leased bool
+	reply.Position, err = l.readInTurn(ctx, request.Dir, request.Snapshot, asksFor, func(r records.Reader) (err error) {
 		s := scopeOf(ctx, r)
 		if reply.Dir, err = s.stat(0, dir, at); err != nil {
 			return err
 		}
-		entries, size := r.Entries(dir, request.After, at), 0
+		g = l.beginGrants(request.Header, at)
+		leased = g.dir(s, reply.Dir)
+		entries := r.Entries(dir, request.After, at)
 		if !s.hasDir(dir, at) {
 			entries = slices.Values(s.waysOn(dir, request.After))
 		}
 		for entry := range entries {
-			if reply.More = len(reply.Entries) == limit || size > maxListBytes; reply.More {
+			if reply.More = len(reply.Entries) == limit; reply.More {
 				break
 			}
 			reply.Entries = append(reply.Entries, entry)
-			if ino := realm.Ino(entry.Ino); request.Inodes && ino.Shard() == l.machine.id {
-				inode, err := s.stat(0, ino, at)
-				if err != nil {
-					return err
-				}
-				reply.Inodes, size = append(reply.Inodes, inode), size+proto.Size(inode)
-			}
 		}
 		return nil
 	})
+	if err == nil && (request.Inodes || leased) {
+		err = l.addInodes(ctx, request, g, reply)
+	}
+	reply.Leases = g.answer.Finish()
 	return reply, err
+}
+
+// addInodes gives a page the inodes that live here, and shortens it if they are too large.
+func (l *leader) addInodes(ctx context.Context, request *pb.ListRequest, g grants, page *pb.ListReply) (err error) {
+	at, done, size := realm.Position(request.Snapshot), 0, 0
+	for done < len(page.Entries) && size < maxListBytes && err == nil {
+		l.group.View(func(state pebble.Reader) {
+			s := scopeOf(ctx, l.machine.records.Read(state))
+			err = cmp.Or(l.machine.checkSnapshot(at), l.machine.checkSettled(s.Reader, request.Dir, at))
+			for end := min(done+inodesAtATime, len(page.Entries)); done < end && size < maxListBytes && err == nil; done++ {
+				size += l.addInode(s, g, realm.Ino(page.Entries[done].Ino), at, page)
+			}
+		})
+	}
+	page.Entries, page.More = page.Entries[:done], page.More || done < len(page.Entries)
+	for _, m := range page.Maps {
+		l.permit(ctx, m.Objects)
+	}
+	return err
+}
+
+// addInode returns how many bytes it has added. It leaves out an inode that has just gone.
+func (l *leader) addInode(s scope, g grants, ino realm.Ino, at realm.Position, page *pb.ListReply) int {
+	if ino.Shard() != l.machine.id {
+		return 0
+	}
+	inode, err := s.stat(0, ino, at)
+	if err != nil {
+		return 0
+	}
+	page.Inodes = append(page.Inodes, inode)
+	cacheable := at != realm.Live || g.child(s, inode)
+	if !cacheable || !wire.HasBriefMap(inode) || inode.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return proto.Size(inode)
+	}
+	objectMap := &pb.ListReply_Map{Ino: inode.Ino, Objects: objects(s.Reader, inode, 0, wire.MaxBriefMap, at)}
+	page.Maps = append(page.Maps, objectMap)
+	return proto.Size(inode) + proto.Size(objectMap)
 }
 
 func (l *leader) snapshots(ctx context.Context, request *pb.SnapshotsRequest) (reply *pb.SnapshotsReply, err error) {
@@ -275,7 +386,7 @@ func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *
 			Position: m.totals.Position, Inodes: m.totals.Inodes, OldRecords: old, TrimBacklog: untrimmed + m.totals.Orphans,
 			ContextClones: m.totals.ContextClones, LateClones: m.totals.LateClones,
 			NeedlessClones: m.totals.NeedlessClones, ExpiredClones: m.totals.ExpiredClones,
-			Leases: uint64(len(m.leases)), Undecided: uint64(len(m.prepared)),
+			Leases: uint64(len(m.leases)), Undecided: uint64(len(m.prepared)), ReadLeases: uint64(l.readLeases.Held()),
 		}
 		for _, marked := range m.marks {
 			status.Leases += uint64(len(marked))

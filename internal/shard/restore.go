@@ -12,6 +12,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/shard/readlease"
 	"github.com/realmfs/realmfs/internal/shard/records"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -20,6 +21,12 @@ import (
 // A shard's share of a rollback or a clone (R16). The timeline's events freeze the
 // target, close it to readers and open it again, and none of them waits for anything.
 // In between, the edits come as ordinary commands. See package restore.
+
+// editBudget is how many edits, or objects of a copy, one command deals with.
+const editBudget = 2 * trimBudget
+
+// maxEditRest keeps a wait for read leases from counting as work.
+const maxEditRest = 50 * time.Millisecond
 
 func (m *Machine) loadRestores(state pebble.Reader) {
 	m.restores = map[uint64]*pb.Restore{}
@@ -160,11 +167,14 @@ func (l *leader) edits(ctx context.Context, request *pb.EditsRequest) (*pb.Edits
 		return nil, wire.Malformed("an edit makes no sense at shard %d", l.machine.id)
 	}
 	start := time.Now()
-	reply, err := propose[pb.EditsReply](ctx, l, &pb.ShardCommand{What: &pb.ShardCommand_Edits{Edits: request}})
+	command := &pb.ShardCommand{What: &pb.ShardCommand_Edits{Edits: request}}
+	reply, err := proposeChange[pb.EditsReply](ctx, l, readlease.Changer{}, command, func(r records.Reader) []wire.ReadLease {
+		return brokenByEdits(r, l.machine.restores[request.Restore], request)
+	})
 	if err != nil {
 		return nil, err
 	}
-	return reply, wire.Sleep(ctx, time.Since(start))
+	return reply, wire.Sleep(ctx, min(time.Since(start), maxEditRest))
 }
 
 func soundEdit(edit *pb.Edit, shard realm.Shard) bool {
@@ -189,7 +199,10 @@ func (u *update) applyEdits(request *pb.EditsRequest) any {
 	} else if request.First > job.Applied {
 		return wire.Malformed("edit %d comes before edit %d", request.First, job.Applied)
 	}
-	for budget := 2 * trimBudget; budget > 0 && job.Applied-request.First < uint64(len(request.Edits)); budget-- {
+	if err := u.checkRecalled(brokenByEdits(u.Reader, job, request)); err != nil {
+		return err
+	}
+	for budget := editBudget; budget > 0 && job.Applied-request.First < uint64(len(request.Edits)); budget-- {
 		switch what := request.Edits[job.Applied-request.First].What.(type) {
 		case *pb.Edit_Copy_:
 			budget -= u.copyInode(job, what.Copy, budget)

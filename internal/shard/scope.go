@@ -148,20 +148,13 @@ func (s scope) waysOn(dir realm.Ino, after []byte) (entries []*pb.Entry) {
 	return slices.CompactFunc(entries, func(a, b *pb.Entry) bool { return a.Ino == b.Ino })
 }
 
-// placesOf returns the names that a step uses, among nils.
-func placesOf(step *pb.Step) [5]*pb.Place {
-	return [...]*pb.Place{
-		step.GetMake().GetPlace(), step.GetLink().GetPlace(), step.GetRemove().GetPlace(), step.GetRename().GetFrom(), step.GetRename().GetTo(),
-	}
-}
-
 // subjectOf returns the inode that a step names by number, or 0. Contents are left
 // out, for which the lease is the authority, and so is giving up a lock.
 func subjectOf(step *pb.Step) realm.Ino {
 	if lock := step.GetSetLock(); lock.GetLock().GetKind() != pb.Lock_UNLOCKED {
 		return realm.Ino(lock.Ino)
 	}
-	return realm.Ino(step.GetLink().GetIno() | step.GetSetAttr().GetIno() | step.GetSetXattr().GetIno())
+	return wire.InodeOf(step)
 }
 
 // allow judges a step before it is planned, so that no other errno tells of what is
@@ -176,7 +169,7 @@ func (s scope) allow(step *pb.Step, subject *pb.Inode) error {
 		}
 		return errHidden
 	}
-	for _, place := range placesOf(step) {
+	for _, place := range wire.PlacesOf(step) {
 		if place != nil && !s.hasDir(realm.Ino(place.Dir), realm.Live) {
 			return outside(realm.Ino(place.Dir))
 		}

@@ -112,7 +112,7 @@ func isOneFile(changes *pb.Changes) bool {
 
 // addStep reports whether the step is light enough to be applied at all.
 func (s *scale) addStep(step *pb.Step) bool {
-	for _, place := range placesOf(step) {
+	for _, place := range wire.PlacesOf(step) {
 		s.addPlace(place)
 	}
 	if lock := step.GetSetLock(); lock != nil {

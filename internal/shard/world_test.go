@@ -79,12 +79,18 @@ func (w *world) next() uint64 {
 	return w.counter
 }
 
+// apply also does the leader's part for read leases, of which there are no holders here.
 func (w *world) apply(machine replica.Machine, command proto.Message) any {
 	state := kv.NewState(w.db)
 	result := machine.Apply(state, w.next(), kv.Encode(nil, command))
 	state.Cut()
 	if err := state.WriteBack(); err != nil {
 		w.Fatal(err)
+	}
+	if missing, ok := result.(unrecalled); ok {
+		again := command.(*pb.ShardCommand)
+		again.Recalled = append(again.Recalled, wire.EncodeLeases(missing)...)
+		return w.apply(machine, again)
 	}
 	return result
 }

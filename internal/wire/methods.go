@@ -106,6 +106,7 @@ var (
 	Lookup         = Method[pb.LookupRequest, pb.LookupReply]{ID: 40, Who: Everyone}
 	Stat           = Method[pb.StatRequest, pb.StatReply]{ID: 41, Who: Everyone}
 	List           = Method[pb.ListRequest, pb.ListReply]{ID: 42, Who: Everyone}
+	Renew          = Method[pb.RenewRequest, pb.RenewReply]{ID: 54, Who: Everyone}
 	Snapshots      = Method[pb.SnapshotsRequest, pb.SnapshotsReply]{ID: 43, Who: Everyone}
 	Acquire        = Method[pb.AcquireRequest, pb.AcquireReply]{ID: 44, Who: Writers, Work: logWork}
 	Attend         = Method[pb.AttendRequest, pb.AttendReply]{ID: 45, Who: Everyone, Patient: true}

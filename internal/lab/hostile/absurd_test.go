@@ -171,6 +171,7 @@ func TestAbsurdRequestsTakeLittleTimeAndMemory(t *testing.T) {
 		exaggerate(b, wire.Commit, "")
 		exaggerate(b, wire.Lookup, "")
 		exaggerate(b, wire.Stat, "")
+		exaggerate(b, wire.Renew, "")
 		exaggerate(b, wire.List, "")
 		exaggerate(b, wire.Snapshots, "")
 		exaggerate(b, wire.Attend, "")

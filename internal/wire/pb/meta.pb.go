@@ -648,6 +648,7 @@ type Prepared struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Part          *Part                  `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
+	Recalled      []uint64               `protobuf:"varint,3,rep,packed,name=recalled,proto3" json:"recalled,omitempty"` // The read leases that it breaks. Each shard fills this in.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,6 +693,13 @@ func (x *Prepared) GetAttempt() *Attempt {
 func (x *Prepared) GetPart() *Part {
 	if x != nil {
 		return x.Part
+	}
+	return nil
+}
+
+func (x *Prepared) GetRecalled() []uint64 {
+	if x != nil {
+		return x.Recalled
 	}
 	return nil
 }
@@ -1887,7 +1895,8 @@ type ShardCommand struct {
 	//	*ShardCommand_GiveUp
 	//	*ShardCommand_Found
 	What          isShardCommand_What `protobuf_oneof:"what"`
-	Finished      []*Mark             `protobuf:"bytes,70,rep,name=finished,proto3" json:"finished,omitempty"` // These go first.
+	Finished      []*Mark             `protobuf:"bytes,70,rep,name=finished,proto3" json:"finished,omitempty"`        // These go first.
+	Recalled      []uint64            `protobuf:"varint,8,rep,packed,name=recalled,proto3" json:"recalled,omitempty"` // The read leases that the command may break.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2056,6 +2065,13 @@ func (x *ShardCommand) GetFound() *LossRequest {
 func (x *ShardCommand) GetFinished() []*Mark {
 	if x != nil {
 		return x.Finished
+	}
+	return nil
+}
+
+func (x *ShardCommand) GetRecalled() []uint64 {
+	if x != nil {
+		return x.Recalled
 	}
 	return nil
 }
@@ -4308,10 +4324,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
-	"\x04name\x18( \x01(\fR\x04name\"Y\n" +
+	"\x04name\x18( \x01(\fR\x04name\"u\n" +
 	"\bPrepared\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.realmfs.AttemptR\aattempt\x12!\n" +
-	"\x04part\x18\x02 \x01(\v2\r.realmfs.PartR\x04part\"h\n" +
+	"\x04part\x18\x02 \x01(\v2\r.realmfs.PartR\x04part\x12\x1a\n" +
+	"\brecalled\x18\x03 \x03(\x04R\brecalled\"h\n" +
 	"\x0ePrepareRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12-\n" +
 	"\bprepared\x18\x02 \x01(\v2\x11.realmfs.PreparedR\bprepared\"t\n" +
@@ -4411,7 +4428,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
-	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xd8\b\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xf4\b\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -4427,7 +4444,8 @@ const file_meta_proto_rawDesc = "" +
 	"\adiscard\x18x \x01(\v2\x17.realmfs.DiscardRequestH\x00R\adiscard\x120\n" +
 	"\agive_up\x18\x96\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x06giveUp\x12-\n" +
 	"\x05found\x18\x97\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x05found\x12)\n" +
-	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x1ag\n" +
+	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x12\x1a\n" +
+	"\brecalled\x18\b \x03(\x04R\brecalled\x1ag\n" +
 	"\aAcquire\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +

@@ -69,7 +69,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{30, 0}
+	return file_shard_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type JudgeReply_Verdict int32
@@ -122,7 +122,7 @@ func (x JudgeReply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JudgeReply_Verdict.Descriptor instead.
 func (JudgeReply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{33, 0}
+	return file_shard_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Header opens every request to a shard. The shard catches up with `position`,
@@ -135,9 +135,12 @@ type Header struct {
 	Session  uint64                 `protobuf:"varint,3,opt,name=session,proto3" json:"session,omitempty"` // 0 for a server or a tool.
 	// If not 0, the live inodes in the reply are pinned for the session: they
 	// stay readable after their last link goes. See AttendRequest.
-	Pin           uint64 `protobuf:"varint,4,opt,name=pin,proto3" json:"pin,omitempty"`
-	Pass          []byte `protobuf:"bytes,5,opt,name=pass,proto3" json:"pass,omitempty"`  // Of the session.
-	Era           uint64 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"` // That the session's client knows of. In any other the answer is FENCED.
+	Pin    uint64      `protobuf:"varint,4,opt,name=pin,proto3" json:"pin,omitempty"`
+	Pass   []byte      `protobuf:"bytes,5,opt,name=pass,proto3" json:"pass,omitempty"`     // Of the session.
+	Era    uint64      `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`    // That the session's client knows of. In any other the answer is FENCED.
+	Leases *LeaseClaim `protobuf:"bytes,6,opt,name=leases,proto3" json:"leases,omitempty"` // Set in a read or a poll of a session that uses read leases. A change has only the tick.
+	// In a change: the read leases that the session has stopped using until it is answered.
+	Surrendered   []uint64 `protobuf:"varint,7,rep,packed,name=surrendered,proto3" json:"surrendered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +217,267 @@ func (x *Header) GetEra() uint64 {
 	return 0
 }
 
+func (x *Header) GetLeases() *LeaseClaim {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+func (x *Header) GetSurrendered() []uint64 {
+	if x != nil {
+		return x.Surrendered
+	}
+	return nil
+}
+
+// LeaseClaim acknowledges recalls of read leases (see wire.ReadLease).
+type LeaseClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"` // With the serial, as in the newest Leases that the session has seen.
+	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Heard         uint64                 `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"` // It has dropped what the recalls up to this number cover.
+	Tick          uint64                 `protobuf:"varint,4,opt,name=tick,proto3" json:"tick,omitempty"`   // Rises through the session's requests.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseClaim) Reset() {
+	*x = LeaseClaim{}
+	mi := &file_shard_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseClaim) ProtoMessage() {}
+
+func (x *LeaseClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseClaim.ProtoReflect.Descriptor instead.
+func (*LeaseClaim) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LeaseClaim) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LeaseClaim) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *LeaseClaim) GetHeard() uint64 {
+	if x != nil {
+		return x.Heard
+	}
+	return 0
+}
+
+func (x *LeaseClaim) GetTick() uint64 {
+	if x != nil {
+		return x.Tick
+	}
+	return 0
+}
+
+// Leases is news of a session's read leases at one shard. With the answer to a read, it
+// also starts a new term (see wire.LeaseTerm).
+type Leases struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The leader's Raft term and a serial number name its record of the session. A newer
+	// record voids all that was granted under older ones.
+	Term   uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Serial uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The recalls that have not been acknowledged. Their numbers are consecutive and end at `latest`.
+	Recalled      []uint64 `protobuf:"varint,3,rep,packed,name=recalled,proto3" json:"recalled,omitempty"`
+	Latest        uint64   `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	Granted       []uint64 `protobuf:"varint,5,rep,packed,name=granted,proto3" json:"granted,omitempty"` // These cover the records in the same answer.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leases) Reset() {
+	*x = Leases{}
+	mi := &file_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leases) ProtoMessage() {}
+
+func (x *Leases) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leases.ProtoReflect.Descriptor instead.
+func (*Leases) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Leases) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Leases) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Leases) GetRecalled() []uint64 {
+	if x != nil {
+		return x.Recalled
+	}
+	return nil
+}
+
+func (x *Leases) GetLatest() uint64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+func (x *Leases) GetGranted() []uint64 {
+	if x != nil {
+		return x.Granted
+	}
+	return nil
+}
+
+// Renew only starts a new term.
+type RenewRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewRequest) Reset() {
+	*x = RenewRequest{}
+	mi := &file_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewRequest) ProtoMessage() {}
+
+func (x *RenewRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
+func (*RenewRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RenewRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+type RenewReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Leases        *Leases                `protobuf:"bytes,2,opt,name=leases,proto3" json:"leases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewReply) Reset() {
+	*x = RenewReply{}
+	mi := &file_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewReply) ProtoMessage() {}
+
+func (x *RenewReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewReply.ProtoReflect.Descriptor instead.
+func (*RenewReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RenewReply) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *RenewReply) GetLeases() *Leases {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
 // Reads of the live tree (snapshot 0) are linearizable. A read in a deleted
 // snapshot is refused with ENOENT.
 type LookupRequest struct {
@@ -228,7 +492,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_shard_proto_msgTypes[1]
+	mi := &file_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +504,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[1]
+	mi := &file_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +517,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{1}
+	return file_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LookupRequest) GetHeader() *Header {
@@ -291,13 +555,16 @@ type LookupReply struct {
 	Inode         *Inode                 `protobuf:"bytes,3,opt,name=inode,proto3" json:"inode,omitempty"` // Unset if it lives on another shard.
 	Objects       []*Object              `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`
 	Crowded       bool                   `protobuf:"varint,5,opt,name=crowded,proto3" json:"crowded,omitempty"` // Readers wait in line: go through the rest of the crew for a while.
+	Leases        *Leases                `protobuf:"bytes,6,opt,name=leases,proto3" json:"leases,omitempty"`
+	Dir           *Inode                 `protobuf:"bytes,7,opt,name=dir,proto3" json:"dir,omitempty"`        // Only with leases.
+	Mapped        bool                   `protobuf:"varint,8,opt,name=mapped,proto3" json:"mapped,omitempty"` // The objects are the file's whole map, which a cache may keep.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_shard_proto_msgTypes[2]
+	mi := &file_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +576,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[2]
+	mi := &file_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +589,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{2}
+	return file_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LookupReply) GetPosition() uint64 {
@@ -360,6 +627,27 @@ func (x *LookupReply) GetCrowded() bool {
 	return false
 }
 
+func (x *LookupReply) GetLeases() *Leases {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+func (x *LookupReply) GetDir() *Inode {
+	if x != nil {
+		return x.Dir
+	}
+	return nil
+}
+
+func (x *LookupReply) GetMapped() bool {
+	if x != nil {
+		return x.Mapped
+	}
+	return false
+}
+
 // An inode that is gone is refused with ESTALE.
 type StatRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -374,7 +662,7 @@ type StatRequest struct {
 
 func (x *StatRequest) Reset() {
 	*x = StatRequest{}
-	mi := &file_shard_proto_msgTypes[3]
+	mi := &file_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +674,7 @@ func (x *StatRequest) String() string {
 func (*StatRequest) ProtoMessage() {}
 
 func (x *StatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[3]
+	mi := &file_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +687,7 @@ func (x *StatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatRequest.ProtoReflect.Descriptor instead.
 func (*StatRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{3}
+	return file_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StatRequest) GetHeader() *Header {
@@ -443,13 +731,14 @@ type StatReply struct {
 	Inode         *Inode                 `protobuf:"bytes,2,opt,name=inode,proto3" json:"inode,omitempty"`
 	Objects       []*Object              `protobuf:"bytes,3,rep,name=objects,proto3" json:"objects,omitempty"`
 	Crowded       bool                   `protobuf:"varint,4,opt,name=crowded,proto3" json:"crowded,omitempty"` // As in LookupReply.
+	Leases        *Leases                `protobuf:"bytes,5,opt,name=leases,proto3" json:"leases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatReply) Reset() {
 	*x = StatReply{}
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +750,7 @@ func (x *StatReply) String() string {
 func (*StatReply) ProtoMessage() {}
 
 func (x *StatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +763,7 @@ func (x *StatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatReply.ProtoReflect.Descriptor instead.
 func (*StatReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{4}
+	return file_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StatReply) GetPosition() uint64 {
@@ -505,21 +794,28 @@ func (x *StatReply) GetCrowded() bool {
 	return false
 }
 
+func (x *StatReply) GetLeases() *Leases {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
 type ListRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Snapshot      uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Dir           uint64                 `protobuf:"varint,3,opt,name=dir,proto3" json:"dir,omitempty"`
-	After         []byte                 `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`  // Names come in byte order.
-	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"` // The shard may send fewer.
-	Inodes        bool                   `protobuf:"varint,6,opt,name=inodes,proto3" json:"inodes,omitempty"`
+	After         []byte                 `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`    // Names come in byte order.
+	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`   // The shard may send fewer.
+	Inodes        bool                   `protobuf:"varint,6,opt,name=inodes,proto3" json:"inodes,omitempty"` // They also come unasked with a lease on the directory.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +827,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +840,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{5}
+	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRequest) GetHeader() *Header {
@@ -596,13 +892,15 @@ type ListReply struct {
 	Inodes        []*Inode               `protobuf:"bytes,3,rep,name=inodes,proto3" json:"inodes,omitempty"` // Of those entries whose inodes live here.
 	More          bool                   `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	Dir           *Inode                 `protobuf:"bytes,5,opt,name=dir,proto3" json:"dir,omitempty"`
+	Leases        *Leases                `protobuf:"bytes,6,opt,name=leases,proto3" json:"leases,omitempty"`
+	Maps          []*ListReply_Map       `protobuf:"bytes,7,rep,name=maps,proto3" json:"maps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListReply) Reset() {
 	*x = ListReply{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +912,7 @@ func (x *ListReply) String() string {
 func (*ListReply) ProtoMessage() {}
 
 func (x *ListReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +925,7 @@ func (x *ListReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
 func (*ListReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListReply) GetPosition() uint64 {
@@ -665,6 +963,20 @@ func (x *ListReply) GetDir() *Inode {
 	return nil
 }
 
+func (x *ListReply) GetLeases() *Leases {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+func (x *ListReply) GetMaps() []*ListReply_Map {
+	if x != nil {
+		return x.Maps
+	}
+	return nil
+}
+
 // Asks the directory's shard for the snapshots that hold it, oldest first: its
 // own, and those of its ancestors, present or past.
 type SnapshotsRequest struct {
@@ -679,7 +991,7 @@ type SnapshotsRequest struct {
 
 func (x *SnapshotsRequest) Reset() {
 	*x = SnapshotsRequest{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +1003,7 @@ func (x *SnapshotsRequest) String() string {
 func (*SnapshotsRequest) ProtoMessage() {}
 
 func (x *SnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +1016,7 @@ func (x *SnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotsRequest) GetHeader() *Header {
@@ -745,7 +1057,7 @@ type SnapshotsReply struct {
 
 func (x *SnapshotsReply) Reset() {
 	*x = SnapshotsReply{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +1069,7 @@ func (x *SnapshotsReply) String() string {
 func (*SnapshotsReply) ProtoMessage() {}
 
 func (x *SnapshotsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +1082,7 @@ func (x *SnapshotsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotsReply.ProtoReflect.Descriptor instead.
 func (*SnapshotsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotsReply) GetPosition() uint64 {
@@ -803,7 +1115,7 @@ type AcquireRequest struct {
 
 func (x *AcquireRequest) Reset() {
 	*x = AcquireRequest{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +1127,7 @@ func (x *AcquireRequest) String() string {
 func (*AcquireRequest) ProtoMessage() {}
 
 func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +1140,7 @@ func (x *AcquireRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireRequest.ProtoReflect.Descriptor instead.
 func (*AcquireRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AcquireRequest) GetHeader() *Header {
@@ -872,7 +1184,7 @@ type Claims struct {
 
 func (x *Claims) Reset() {
 	*x = Claims{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +1196,7 @@ func (x *Claims) String() string {
 func (*Claims) ProtoMessage() {}
 
 func (x *Claims) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1209,7 @@ func (x *Claims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claims.ProtoReflect.Descriptor instead.
 func (*Claims) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Claims) GetNext() uint64 {
@@ -928,7 +1240,7 @@ type AcquireReply struct {
 
 func (x *AcquireReply) Reset() {
 	*x = AcquireReply{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1252,7 @@ func (x *AcquireReply) String() string {
 func (*AcquireReply) ProtoMessage() {}
 
 func (x *AcquireReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1265,7 @@ func (x *AcquireReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireReply.ProtoReflect.Descriptor instead.
 func (*AcquireReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AcquireReply) GetPosition() uint64 {
@@ -1021,7 +1333,7 @@ type AttendRequest struct {
 
 func (x *AttendRequest) Reset() {
 	*x = AttendRequest{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1345,7 @@ func (x *AttendRequest) String() string {
 func (*AttendRequest) ProtoMessage() {}
 
 func (x *AttendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1358,7 @@ func (x *AttendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendRequest.ProtoReflect.Descriptor instead.
 func (*AttendRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AttendRequest) GetHeader() *Header {
@@ -1117,7 +1429,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1441,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1454,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Mark) GetSession() uint64 {
@@ -1177,7 +1489,7 @@ type FinishedRequest struct {
 
 func (x *FinishedRequest) Reset() {
 	*x = FinishedRequest{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1501,7 @@ func (x *FinishedRequest) String() string {
 func (*FinishedRequest) ProtoMessage() {}
 
 func (x *FinishedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1514,7 @@ func (x *FinishedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishedRequest.ProtoReflect.Descriptor instead.
 func (*FinishedRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FinishedRequest) GetHeader() *Header {
@@ -1222,6 +1534,7 @@ func (x *FinishedRequest) GetMarks() []*Mark {
 type AttendReply struct {
 	state    protoimpl.MessageState    `protogen:"open.v1"`
 	Position uint64                    `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Leases   *Leases                   `protobuf:"bytes,5,opt,name=leases,proto3" json:"leases,omitempty"`           // Only recalls.
 	Recalls  []uint64                  `protobuf:"varint,2,rep,packed,name=recalls,proto3" json:"recalls,omitempty"` // Repeated every wire.LongPoll until released.
 	Contexts []*AttendReply_NewContext `protobuf:"bytes,3,rep,name=contexts,proto3" json:"contexts,omitempty"`
 	// If not 0: commit the whole log, then at once attend with this as `flushed`.
@@ -1237,7 +1550,7 @@ type AttendReply struct {
 
 func (x *AttendReply) Reset() {
 	*x = AttendReply{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1562,7 @@ func (x *AttendReply) String() string {
 func (*AttendReply) ProtoMessage() {}
 
 func (x *AttendReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1575,7 @@ func (x *AttendReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendReply.ProtoReflect.Descriptor instead.
 func (*AttendReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AttendReply) GetPosition() uint64 {
@@ -1270,6 +1583,13 @@ func (x *AttendReply) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *AttendReply) GetLeases() *Leases {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
 }
 
 func (x *AttendReply) GetRecalls() []uint64 {
@@ -1327,7 +1647,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1659,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1672,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommitRequest) GetHeader() *Header {
@@ -1396,7 +1716,7 @@ type CommitReply struct {
 
 func (x *CommitReply) Reset() {
 	*x = CommitReply{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1728,7 @@ func (x *CommitReply) String() string {
 func (*CommitReply) ProtoMessage() {}
 
 func (x *CommitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1741,7 @@ func (x *CommitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply.ProtoReflect.Descriptor instead.
 func (*CommitReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CommitReply) GetPosition() uint64 {
@@ -1474,7 +1794,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1806,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1819,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Step) GetTime() int64 {
@@ -1667,7 +1987,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1999,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +2012,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Outcome) GetErrno() uint32 {
@@ -1752,7 +2072,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +2084,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +2097,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Changes) GetFiles() []*FileChange {
@@ -1844,7 +2164,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +2176,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +2189,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FileChange) GetIno() uint64 {
@@ -1932,7 +2252,7 @@ type DropPrivileges struct {
 
 func (x *DropPrivileges) Reset() {
 	*x = DropPrivileges{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2264,7 @@ func (x *DropPrivileges) String() string {
 func (*DropPrivileges) ProtoMessage() {}
 
 func (x *DropPrivileges) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2277,7 @@ func (x *DropPrivileges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropPrivileges.ProtoReflect.Descriptor instead.
 func (*DropPrivileges) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DropPrivileges) GetGroups() []uint32 {
@@ -1977,7 +2297,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2309,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2322,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Staged) GetObject() *Object {
@@ -2036,7 +2356,7 @@ type Make struct {
 
 func (x *Make) Reset() {
 	*x = Make{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2368,7 @@ func (x *Make) String() string {
 func (*Make) ProtoMessage() {}
 
 func (x *Make) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2381,7 @@ func (x *Make) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Make.ProtoReflect.Descriptor instead.
 func (*Make) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Make) GetPlace() *Place {
@@ -2123,7 +2443,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2455,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2468,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Link) GetIno() uint64 {
@@ -2175,7 +2495,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2507,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2520,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26}
+	return file_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Remove) GetPlace() *Place {
@@ -2229,7 +2549,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2561,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2574,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{27}
+	return file_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Rename) GetFrom() *Place {
@@ -2301,7 +2621,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2633,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2646,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{28}
+	return file_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetAttr) GetIno() uint64 {
@@ -2391,7 +2711,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2723,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2736,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{29}
+	return file_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetXattr) GetIno() uint64 {
@@ -2470,7 +2790,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2802,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2815,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{30}
+	return file_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -2559,7 +2879,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2891,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2904,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{31}
+	return file_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetLock) GetIno() uint64 {
@@ -2619,7 +2939,7 @@ type JudgeRequest struct {
 
 func (x *JudgeRequest) Reset() {
 	*x = JudgeRequest{}
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2951,7 @@ func (x *JudgeRequest) String() string {
 func (*JudgeRequest) ProtoMessage() {}
 
 func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2964,7 @@ func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeRequest.ProtoReflect.Descriptor instead.
 func (*JudgeRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{32}
+	return file_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *JudgeRequest) GetHeader() *Header {
@@ -2671,7 +2991,7 @@ type JudgeReply struct {
 
 func (x *JudgeReply) Reset() {
 	*x = JudgeReply{}
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +3003,7 @@ func (x *JudgeReply) String() string {
 func (*JudgeReply) ProtoMessage() {}
 
 func (x *JudgeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +3016,7 @@ func (x *JudgeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeReply.ProtoReflect.Descriptor instead.
 func (*JudgeReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{33}
+	return file_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *JudgeReply) GetPosition() uint64 {
@@ -2729,7 +3049,7 @@ type NamedRequest struct {
 
 func (x *NamedRequest) Reset() {
 	*x = NamedRequest{}
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +3061,7 @@ func (x *NamedRequest) String() string {
 func (*NamedRequest) ProtoMessage() {}
 
 func (x *NamedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +3074,7 @@ func (x *NamedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedRequest.ProtoReflect.Descriptor instead.
 func (*NamedRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{34}
+	return file_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NamedRequest) GetHeader() *Header {
@@ -2796,7 +3116,7 @@ type NamedReply struct {
 
 func (x *NamedReply) Reset() {
 	*x = NamedReply{}
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +3128,7 @@ func (x *NamedReply) String() string {
 func (*NamedReply) ProtoMessage() {}
 
 func (x *NamedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +3141,7 @@ func (x *NamedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedReply.ProtoReflect.Descriptor instead.
 func (*NamedReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{35}
+	return file_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NamedReply) GetPosition() uint64 {
@@ -2854,7 +3174,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +3186,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +3199,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{36}
+	return file_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ShardStatusRequest) GetHeader() *Header {
@@ -2906,13 +3226,14 @@ type ShardStatus struct {
 	ExpiredClones  uint64 `protobuf:"varint,161,opt,name=expired_clones,json=expiredClones,proto3" json:"expired_clones,omitempty"`    // Released at once: the context's snapshot had been deleted.
 	Leases         uint64 `protobuf:"varint,8,opt,name=leases,proto3" json:"leases,omitempty"`                                         // And marks.
 	Undecided      uint64 `protobuf:"varint,9,opt,name=undecided,proto3" json:"undecided,omitempty"`                                   // Operations across shards that hold locks here.
+	ReadLeases     uint64 `protobuf:"varint,10,opt,name=read_leases,json=readLeases,proto3" json:"read_leases,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3245,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3258,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{37}
+	return file_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ShardStatus) GetPosition() uint64 {
@@ -3017,6 +3338,13 @@ func (x *ShardStatus) GetUndecided() uint64 {
 	return 0
 }
 
+func (x *ShardStatus) GetReadLeases() uint64 {
+	if x != nil {
+		return x.ReadLeases
+	}
+	return 0
+}
+
 // Audit makes a shard check its own records: that the count of names of each
 // version is right, that each old record is filed under a snapshot, and that its
 // entries agree with the directory tree and with the table of snapshots.
@@ -3029,7 +3357,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3369,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3382,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{38}
+	return file_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AuditRequest) GetHeader() *Header {
@@ -3076,7 +3404,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_shard_proto_msgTypes[39]
+	mi := &file_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3416,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[39]
+	mi := &file_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3429,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{39}
+	return file_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AuditReply) GetPosition() uint64 {
@@ -3145,7 +3473,7 @@ type LossRequest struct {
 
 func (x *LossRequest) Reset() {
 	*x = LossRequest{}
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3485,7 @@ func (x *LossRequest) String() string {
 func (*LossRequest) ProtoMessage() {}
 
 func (x *LossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3498,7 @@ func (x *LossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRequest.ProtoReflect.Descriptor instead.
 func (*LossRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{40}
+	return file_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LossRequest) GetHeader() *Header {
@@ -3200,7 +3528,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3540,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3553,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{41}
+	return file_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LocateRequest) GetHeader() *Header {
@@ -3259,7 +3587,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3599,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3612,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{42}
+	return file_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LocateReply) GetUses() []*LocateReply_Use {
@@ -3313,7 +3641,7 @@ type CrossingsRequest struct {
 
 func (x *CrossingsRequest) Reset() {
 	*x = CrossingsRequest{}
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3325,7 +3653,7 @@ func (x *CrossingsRequest) String() string {
 func (*CrossingsRequest) ProtoMessage() {}
 
 func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3338,7 +3666,7 @@ func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsRequest.ProtoReflect.Descriptor instead.
 func (*CrossingsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{43}
+	return file_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CrossingsRequest) GetHeader() *Header {
@@ -3366,7 +3694,7 @@ type CrossingsReply struct {
 
 func (x *CrossingsReply) Reset() {
 	*x = CrossingsReply{}
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3706,7 @@ func (x *CrossingsReply) String() string {
 func (*CrossingsReply) ProtoMessage() {}
 
 func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3719,7 @@ func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply.ProtoReflect.Descriptor instead.
 func (*CrossingsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{44}
+	return file_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CrossingsReply) GetPosition() uint64 {
@@ -3415,6 +3743,59 @@ func (x *CrossingsReply) GetResume() []byte {
 	return nil
 }
 
+// The whole maps of those of the inodes that a cache may keep, if they are brief.
+type ListReply_Map struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Objects       []*Object              `protobuf:"bytes,2,rep,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReply_Map) Reset() {
+	*x = ListReply_Map{}
+	mi := &file_shard_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReply_Map) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReply_Map) ProtoMessage() {}
+
+func (x *ListReply_Map) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReply_Map.ProtoReflect.Descriptor instead.
+func (*ListReply_Map) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *ListReply_Map) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *ListReply_Map) GetObjects() []*Object {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
+
 type AttendReply_NewContext struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
@@ -3425,7 +3806,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3818,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +3831,7 @@ func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttendReply_NewContext.ProtoReflect.Descriptor instead.
 func (*AttendReply_NewContext) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15, 0}
+	return file_shard_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *AttendReply_NewContext) GetIno() uint64 {
@@ -3477,7 +3858,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3870,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3883,7 @@ func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitReply_Limits.ProtoReflect.Descriptor instead.
 func (*CommitReply_Limits) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17, 0}
+	return file_shard_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *CommitReply_Limits) GetIno() uint64 {
@@ -3530,7 +3911,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3923,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3936,7 @@ func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged_Holder.ProtoReflect.Descriptor instead.
 func (*Staged_Holder) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23, 0}
+	return file_shard_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *Staged_Holder) GetStore() uint32 {
@@ -3596,7 +3977,7 @@ type LocateReply_Use struct {
 
 func (x *LocateReply_Use) Reset() {
 	*x = LocateReply_Use{}
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3608,7 +3989,7 @@ func (x *LocateReply_Use) String() string {
 func (*LocateReply_Use) ProtoMessage() {}
 
 func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3621,7 +4002,7 @@ func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply_Use.ProtoReflect.Descriptor instead.
 func (*LocateReply_Use) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{42, 0}
+	return file_shard_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *LocateReply_Use) GetSnapshot() uint64 {
@@ -3691,7 +4072,7 @@ type CrossingsReply_Crossing struct {
 
 func (x *CrossingsReply_Crossing) Reset() {
 	*x = CrossingsReply_Crossing{}
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3703,7 +4084,7 @@ func (x *CrossingsReply_Crossing) String() string {
 func (*CrossingsReply_Crossing) ProtoMessage() {}
 
 func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3716,7 +4097,7 @@ func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply_Crossing.ProtoReflect.Descriptor instead.
 func (*CrossingsReply_Crossing) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{44, 0}
+	return file_shard_proto_rawDescGZIP(), []int{48, 0}
 }
 
 func (x *CrossingsReply_Crossing) GetDir() uint64 {
@@ -3744,49 +4125,78 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\arealmfs\x1a\vtypes.proto\"\x8d\x01\n" +
+	"\vshard.proto\x12\arealmfs\x1a\vtypes.proto\"\xdc\x01\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12\x10\n" +
 	"\x03pin\x18\x04 \x01(\x04R\x03pin\x12\x12\n" +
 	"\x04pass\x18\x05 \x01(\fR\x04pass\x12\x11\n" +
-	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\"\x94\x01\n" +
+	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12+\n" +
+	"\x06leases\x18\x06 \x01(\v2\x13.realmfs.LeaseClaimR\x06leases\x12 \n" +
+	"\vsurrendered\x18\a \x03(\x04R\vsurrendered\"b\n" +
+	"\n" +
+	"LeaseClaim\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
+	"\x05heard\x18\x03 \x01(\x04R\x05heard\x12\x12\n" +
+	"\x04tick\x18\x04 \x01(\x04R\x04tick\"\x82\x01\n" +
+	"\x06Leases\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1a\n" +
+	"\brecalled\x18\x03 \x03(\x04R\brecalled\x12\x16\n" +
+	"\x06latest\x18\x04 \x01(\x04R\x06latest\x12\x18\n" +
+	"\agranted\x18\x05 \x03(\x04R\agranted\"7\n" +
+	"\fRenewRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"Q\n" +
+	"\n" +
+	"RenewReply\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12'\n" +
+	"\x06leases\x18\x02 \x01(\v2\x0f.realmfs.LeasesR\x06leases\"\x94\x01\n" +
 	"\rLookupRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12$\n" +
 	"\x05place\x18\x03 \x01(\v2\x0e.realmfs.PlaceR\x05place\x12\x18\n" +
-	"\aobjects\x18\x04 \x01(\rR\aobjects\"\xba\x01\n" +
+	"\aobjects\x18\x04 \x01(\rR\aobjects\"\x9d\x02\n" +
 	"\vLookupReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x05entry\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x05entry\x12$\n" +
 	"\x05inode\x18\x03 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12)\n" +
 	"\aobjects\x18\x04 \x03(\v2\x0f.realmfs.ObjectR\aobjects\x12\x18\n" +
-	"\acrowded\x18\x05 \x01(\bR\acrowded\"\xa1\x01\n" +
+	"\acrowded\x18\x05 \x01(\bR\acrowded\x12'\n" +
+	"\x06leases\x18\x06 \x01(\v2\x0f.realmfs.LeasesR\x06leases\x12 \n" +
+	"\x03dir\x18\a \x01(\v2\x0e.realmfs.InodeR\x03dir\x12\x16\n" +
+	"\x06mapped\x18\b \x01(\bR\x06mapped\"\xa1\x01\n" +
 	"\vStatRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12!\n" +
 	"\ffirst_object\x18\x04 \x01(\x04R\vfirstObject\x12\x18\n" +
-	"\aobjects\x18\x05 \x01(\rR\aobjects\"\x92\x01\n" +
+	"\aobjects\x18\x05 \x01(\rR\aobjects\"\xbb\x01\n" +
 	"\tStatReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12)\n" +
 	"\aobjects\x18\x03 \x03(\v2\x0f.realmfs.ObjectR\aobjects\x12\x18\n" +
-	"\acrowded\x18\x04 \x01(\bR\acrowded\"\xa8\x01\n" +
+	"\acrowded\x18\x04 \x01(\bR\acrowded\x12'\n" +
+	"\x06leases\x18\x05 \x01(\v2\x0f.realmfs.LeasesR\x06leases\"\xa8\x01\n" +
 	"\vListRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03dir\x18\x03 \x01(\x04R\x03dir\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06inodes\x18\x06 \x01(\bR\x06inodes\"\xaf\x01\n" +
+	"\x06inodes\x18\x06 \x01(\bR\x06inodes\"\xc8\x02\n" +
 	"\tListReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.realmfs.EntryR\aentries\x12&\n" +
 	"\x06inodes\x18\x03 \x03(\v2\x0e.realmfs.InodeR\x06inodes\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12 \n" +
-	"\x03dir\x18\x05 \x01(\v2\x0e.realmfs.InodeR\x03dir\"\x84\x01\n" +
+	"\x03dir\x18\x05 \x01(\v2\x0e.realmfs.InodeR\x03dir\x12'\n" +
+	"\x06leases\x18\x06 \x01(\v2\x0f.realmfs.LeasesR\x06leases\x12*\n" +
+	"\x04maps\x18\a \x03(\v2\x16.realmfs.ListReply.MapR\x04maps\x1aB\n" +
+	"\x03Map\x12\x10\n" +
+	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12)\n" +
+	"\aobjects\x18\x02 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\x84\x01\n" +
 	"\x10SnapshotsRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -3828,9 +4238,10 @@ const file_shard_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\"_\n" +
 	"\x0fFinishedRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12#\n" +
-	"\x05marks\x18\x02 \x03(\v2\r.realmfs.MarkR\x05marks\"\x92\x02\n" +
+	"\x05marks\x18\x02 \x03(\v2\r.realmfs.MarkR\x05marks\"\xbb\x02\n" +
 	"\vAttendReply\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12'\n" +
+	"\x06leases\x18\x05 \x01(\v2\x0f.realmfs.LeasesR\x06leases\x12\x18\n" +
 	"\arecalls\x18\x02 \x03(\x04R\arecalls\x12;\n" +
 	"\bcontexts\x18\x03 \x03(\v2\x1f.realmfs.AttendReply.NewContextR\bcontexts\x12\x14\n" +
 	"\x05flush\x18\x04 \x01(\x04R\x05flush\x12\x16\n" +
@@ -3982,7 +4393,7 @@ const file_shard_proto_rawDesc = "" +
 	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\"=\n" +
 	"\x12ShardStatusRequest\x12'\n" +
-	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\xf5\x02\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\x96\x03\n" +
 	"\vShardStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06inodes\x18\x02 \x01(\x04R\x06inodes\x12\x1f\n" +
@@ -3998,7 +4409,10 @@ const file_shard_proto_rawDesc = "" +
 	"\x0fneedless_clones\x18\xa0\x01 \x01(\x04R\x0eneedlessClones\x12&\n" +
 	"\x0eexpired_clones\x18\xa1\x01 \x01(\x04R\rexpiredClones\x12\x16\n" +
 	"\x06leases\x18\b \x01(\x04R\x06leases\x12\x1c\n" +
-	"\tundecided\x18\t \x01(\x04R\tundecided\"7\n" +
+	"\tundecided\x18\t \x01(\x04R\tundecided\x12\x1f\n" +
+	"\vread_leases\x18\n" +
+	" \x01(\x04R\n" +
+	"readLeases\"7\n" +
 	"\fAuditRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"z\n" +
 	"\n" +
@@ -4051,149 +4465,164 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
 	(*Header)(nil),                  // 2: realmfs.Header
-	(*LookupRequest)(nil),           // 3: realmfs.LookupRequest
-	(*LookupReply)(nil),             // 4: realmfs.LookupReply
-	(*StatRequest)(nil),             // 5: realmfs.StatRequest
-	(*StatReply)(nil),               // 6: realmfs.StatReply
-	(*ListRequest)(nil),             // 7: realmfs.ListRequest
-	(*ListReply)(nil),               // 8: realmfs.ListReply
-	(*SnapshotsRequest)(nil),        // 9: realmfs.SnapshotsRequest
-	(*SnapshotsReply)(nil),          // 10: realmfs.SnapshotsReply
-	(*AcquireRequest)(nil),          // 11: realmfs.AcquireRequest
-	(*Claims)(nil),                  // 12: realmfs.Claims
-	(*AcquireReply)(nil),            // 13: realmfs.AcquireReply
-	(*AttendRequest)(nil),           // 14: realmfs.AttendRequest
-	(*Mark)(nil),                    // 15: realmfs.Mark
-	(*FinishedRequest)(nil),         // 16: realmfs.FinishedRequest
-	(*AttendReply)(nil),             // 17: realmfs.AttendReply
-	(*CommitRequest)(nil),           // 18: realmfs.CommitRequest
-	(*CommitReply)(nil),             // 19: realmfs.CommitReply
-	(*Step)(nil),                    // 20: realmfs.Step
-	(*Outcome)(nil),                 // 21: realmfs.Outcome
-	(*Changes)(nil),                 // 22: realmfs.Changes
-	(*FileChange)(nil),              // 23: realmfs.FileChange
-	(*DropPrivileges)(nil),          // 24: realmfs.DropPrivileges
-	(*Staged)(nil),                  // 25: realmfs.Staged
-	(*Make)(nil),                    // 26: realmfs.Make
-	(*Link)(nil),                    // 27: realmfs.Link
-	(*Remove)(nil),                  // 28: realmfs.Remove
-	(*Rename)(nil),                  // 29: realmfs.Rename
-	(*SetAttr)(nil),                 // 30: realmfs.SetAttr
-	(*SetXattr)(nil),                // 31: realmfs.SetXattr
-	(*Lock)(nil),                    // 32: realmfs.Lock
-	(*SetLock)(nil),                 // 33: realmfs.SetLock
-	(*JudgeRequest)(nil),            // 34: realmfs.JudgeRequest
-	(*JudgeReply)(nil),              // 35: realmfs.JudgeReply
-	(*NamedRequest)(nil),            // 36: realmfs.NamedRequest
-	(*NamedReply)(nil),              // 37: realmfs.NamedReply
-	(*ShardStatusRequest)(nil),      // 38: realmfs.ShardStatusRequest
-	(*ShardStatus)(nil),             // 39: realmfs.ShardStatus
-	(*AuditRequest)(nil),            // 40: realmfs.AuditRequest
-	(*AuditReply)(nil),              // 41: realmfs.AuditReply
-	(*LossRequest)(nil),             // 42: realmfs.LossRequest
-	(*LocateRequest)(nil),           // 43: realmfs.LocateRequest
-	(*LocateReply)(nil),             // 44: realmfs.LocateReply
-	(*CrossingsRequest)(nil),        // 45: realmfs.CrossingsRequest
-	(*CrossingsReply)(nil),          // 46: realmfs.CrossingsReply
-	(*AttendReply_NewContext)(nil),  // 47: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),      // 48: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),           // 49: realmfs.Staged.Holder
-	(*LocateReply_Use)(nil),         // 50: realmfs.LocateReply.Use
-	(*CrossingsReply_Crossing)(nil), // 51: realmfs.CrossingsReply.Crossing
-	(*Place)(nil),                   // 52: realmfs.Place
-	(*Entry)(nil),                   // 53: realmfs.Entry
-	(*Inode)(nil),                   // 54: realmfs.Inode
-	(*Object)(nil),                  // 55: realmfs.Object
-	(*Holder)(nil),                  // 56: realmfs.Holder
-	(*Snapshot)(nil),                // 57: realmfs.Snapshot
-	(*Context)(nil),                 // 58: realmfs.Context
-	(*Quota)(nil),                   // 59: realmfs.Quota
-	(*Xattr)(nil),                   // 60: realmfs.Xattr
-	(*Version)(nil),                 // 61: realmfs.Version
+	(*LeaseClaim)(nil),              // 3: realmfs.LeaseClaim
+	(*Leases)(nil),                  // 4: realmfs.Leases
+	(*RenewRequest)(nil),            // 5: realmfs.RenewRequest
+	(*RenewReply)(nil),              // 6: realmfs.RenewReply
+	(*LookupRequest)(nil),           // 7: realmfs.LookupRequest
+	(*LookupReply)(nil),             // 8: realmfs.LookupReply
+	(*StatRequest)(nil),             // 9: realmfs.StatRequest
+	(*StatReply)(nil),               // 10: realmfs.StatReply
+	(*ListRequest)(nil),             // 11: realmfs.ListRequest
+	(*ListReply)(nil),               // 12: realmfs.ListReply
+	(*SnapshotsRequest)(nil),        // 13: realmfs.SnapshotsRequest
+	(*SnapshotsReply)(nil),          // 14: realmfs.SnapshotsReply
+	(*AcquireRequest)(nil),          // 15: realmfs.AcquireRequest
+	(*Claims)(nil),                  // 16: realmfs.Claims
+	(*AcquireReply)(nil),            // 17: realmfs.AcquireReply
+	(*AttendRequest)(nil),           // 18: realmfs.AttendRequest
+	(*Mark)(nil),                    // 19: realmfs.Mark
+	(*FinishedRequest)(nil),         // 20: realmfs.FinishedRequest
+	(*AttendReply)(nil),             // 21: realmfs.AttendReply
+	(*CommitRequest)(nil),           // 22: realmfs.CommitRequest
+	(*CommitReply)(nil),             // 23: realmfs.CommitReply
+	(*Step)(nil),                    // 24: realmfs.Step
+	(*Outcome)(nil),                 // 25: realmfs.Outcome
+	(*Changes)(nil),                 // 26: realmfs.Changes
+	(*FileChange)(nil),              // 27: realmfs.FileChange
+	(*DropPrivileges)(nil),          // 28: realmfs.DropPrivileges
+	(*Staged)(nil),                  // 29: realmfs.Staged
+	(*Make)(nil),                    // 30: realmfs.Make
+	(*Link)(nil),                    // 31: realmfs.Link
+	(*Remove)(nil),                  // 32: realmfs.Remove
+	(*Rename)(nil),                  // 33: realmfs.Rename
+	(*SetAttr)(nil),                 // 34: realmfs.SetAttr
+	(*SetXattr)(nil),                // 35: realmfs.SetXattr
+	(*Lock)(nil),                    // 36: realmfs.Lock
+	(*SetLock)(nil),                 // 37: realmfs.SetLock
+	(*JudgeRequest)(nil),            // 38: realmfs.JudgeRequest
+	(*JudgeReply)(nil),              // 39: realmfs.JudgeReply
+	(*NamedRequest)(nil),            // 40: realmfs.NamedRequest
+	(*NamedReply)(nil),              // 41: realmfs.NamedReply
+	(*ShardStatusRequest)(nil),      // 42: realmfs.ShardStatusRequest
+	(*ShardStatus)(nil),             // 43: realmfs.ShardStatus
+	(*AuditRequest)(nil),            // 44: realmfs.AuditRequest
+	(*AuditReply)(nil),              // 45: realmfs.AuditReply
+	(*LossRequest)(nil),             // 46: realmfs.LossRequest
+	(*LocateRequest)(nil),           // 47: realmfs.LocateRequest
+	(*LocateReply)(nil),             // 48: realmfs.LocateReply
+	(*CrossingsRequest)(nil),        // 49: realmfs.CrossingsRequest
+	(*CrossingsReply)(nil),          // 50: realmfs.CrossingsReply
+	(*ListReply_Map)(nil),           // 51: realmfs.ListReply.Map
+	(*AttendReply_NewContext)(nil),  // 52: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),      // 53: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),           // 54: realmfs.Staged.Holder
+	(*LocateReply_Use)(nil),         // 55: realmfs.LocateReply.Use
+	(*CrossingsReply_Crossing)(nil), // 56: realmfs.CrossingsReply.Crossing
+	(*Place)(nil),                   // 57: realmfs.Place
+	(*Entry)(nil),                   // 58: realmfs.Entry
+	(*Inode)(nil),                   // 59: realmfs.Inode
+	(*Object)(nil),                  // 60: realmfs.Object
+	(*Holder)(nil),                  // 61: realmfs.Holder
+	(*Snapshot)(nil),                // 62: realmfs.Snapshot
+	(*Context)(nil),                 // 63: realmfs.Context
+	(*Quota)(nil),                   // 64: realmfs.Quota
+	(*Xattr)(nil),                   // 65: realmfs.Xattr
+	(*Version)(nil),                 // 66: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
-	2,  // 0: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	52, // 1: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	53, // 2: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	54, // 3: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	55, // 4: realmfs.LookupReply.objects:type_name -> realmfs.Object
-	2,  // 5: realmfs.StatRequest.header:type_name -> realmfs.Header
-	54, // 6: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	55, // 7: realmfs.StatReply.objects:type_name -> realmfs.Object
-	2,  // 8: realmfs.ListRequest.header:type_name -> realmfs.Header
-	53, // 9: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	54, // 10: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	54, // 11: realmfs.ListReply.dir:type_name -> realmfs.Inode
-	2,  // 12: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	56, // 13: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	57, // 14: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
-	2,  // 15: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	54, // 16: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	55, // 17: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	58, // 18: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	59, // 19: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	2,  // 20: realmfs.AttendRequest.header:type_name -> realmfs.Header
-	2,  // 21: realmfs.FinishedRequest.header:type_name -> realmfs.Header
-	15, // 22: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
-	47, // 23: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
-	2,  // 24: realmfs.CommitRequest.header:type_name -> realmfs.Header
-	20, // 25: realmfs.CommitRequest.steps:type_name -> realmfs.Step
-	21, // 26: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	48, // 27: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	22, // 28: realmfs.Step.changes:type_name -> realmfs.Changes
-	26, // 29: realmfs.Step.make:type_name -> realmfs.Make
-	27, // 30: realmfs.Step.link:type_name -> realmfs.Link
-	28, // 31: realmfs.Step.remove:type_name -> realmfs.Remove
-	29, // 32: realmfs.Step.rename:type_name -> realmfs.Rename
-	30, // 33: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	31, // 34: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	33, // 35: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	54, // 36: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	58, // 37: realmfs.Outcome.context:type_name -> realmfs.Context
-	32, // 38: realmfs.Outcome.conflict:type_name -> realmfs.Lock
-	23, // 39: realmfs.Changes.files:type_name -> realmfs.FileChange
-	12, // 40: realmfs.Changes.claims:type_name -> realmfs.Claims
-	25, // 41: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	24, // 42: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	55, // 43: realmfs.Staged.object:type_name -> realmfs.Object
-	49, // 44: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	52, // 45: realmfs.Make.place:type_name -> realmfs.Place
-	52, // 46: realmfs.Link.place:type_name -> realmfs.Place
-	52, // 47: realmfs.Remove.place:type_name -> realmfs.Place
-	52, // 48: realmfs.Rename.from:type_name -> realmfs.Place
-	52, // 49: realmfs.Rename.to:type_name -> realmfs.Place
-	24, // 50: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	60, // 51: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,  // 52: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	32, // 53: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,  // 54: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	61, // 55: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,  // 56: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	2,  // 57: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	61, // 58: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	61, // 59: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 60: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 61: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,  // 62: realmfs.LossRequest.header:type_name -> realmfs.Header
-	61, // 63: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,  // 64: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	61, // 65: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	50, // 66: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,  // 67: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	51, // 68: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	58, // 69: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	59, // 70: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	53, // 71: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	3,  // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
+	2,  // 1: realmfs.RenewRequest.header:type_name -> realmfs.Header
+	4,  // 2: realmfs.RenewReply.leases:type_name -> realmfs.Leases
+	2,  // 3: realmfs.LookupRequest.header:type_name -> realmfs.Header
+	57, // 4: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	58, // 5: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	59, // 6: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	60, // 7: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	4,  // 8: realmfs.LookupReply.leases:type_name -> realmfs.Leases
+	59, // 9: realmfs.LookupReply.dir:type_name -> realmfs.Inode
+	2,  // 10: realmfs.StatRequest.header:type_name -> realmfs.Header
+	59, // 11: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	60, // 12: realmfs.StatReply.objects:type_name -> realmfs.Object
+	4,  // 13: realmfs.StatReply.leases:type_name -> realmfs.Leases
+	2,  // 14: realmfs.ListRequest.header:type_name -> realmfs.Header
+	58, // 15: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	59, // 16: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	59, // 17: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	4,  // 18: realmfs.ListReply.leases:type_name -> realmfs.Leases
+	51, // 19: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
+	2,  // 20: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
+	61, // 21: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	62, // 22: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	2,  // 23: realmfs.AcquireRequest.header:type_name -> realmfs.Header
+	59, // 24: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	60, // 25: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	63, // 26: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	64, // 27: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	2,  // 28: realmfs.AttendRequest.header:type_name -> realmfs.Header
+	2,  // 29: realmfs.FinishedRequest.header:type_name -> realmfs.Header
+	19, // 30: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
+	4,  // 31: realmfs.AttendReply.leases:type_name -> realmfs.Leases
+	52, // 32: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	2,  // 33: realmfs.CommitRequest.header:type_name -> realmfs.Header
+	24, // 34: realmfs.CommitRequest.steps:type_name -> realmfs.Step
+	25, // 35: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
+	53, // 36: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	26, // 37: realmfs.Step.changes:type_name -> realmfs.Changes
+	30, // 38: realmfs.Step.make:type_name -> realmfs.Make
+	31, // 39: realmfs.Step.link:type_name -> realmfs.Link
+	32, // 40: realmfs.Step.remove:type_name -> realmfs.Remove
+	33, // 41: realmfs.Step.rename:type_name -> realmfs.Rename
+	34, // 42: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	35, // 43: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	37, // 44: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	59, // 45: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	63, // 46: realmfs.Outcome.context:type_name -> realmfs.Context
+	36, // 47: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	27, // 48: realmfs.Changes.files:type_name -> realmfs.FileChange
+	16, // 49: realmfs.Changes.claims:type_name -> realmfs.Claims
+	29, // 50: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	28, // 51: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
+	60, // 52: realmfs.Staged.object:type_name -> realmfs.Object
+	54, // 53: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	57, // 54: realmfs.Make.place:type_name -> realmfs.Place
+	57, // 55: realmfs.Link.place:type_name -> realmfs.Place
+	57, // 56: realmfs.Remove.place:type_name -> realmfs.Place
+	57, // 57: realmfs.Rename.from:type_name -> realmfs.Place
+	57, // 58: realmfs.Rename.to:type_name -> realmfs.Place
+	28, // 59: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
+	65, // 60: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,  // 61: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	36, // 62: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,  // 63: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	66, // 64: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,  // 65: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	2,  // 66: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	66, // 67: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	66, // 68: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	2,  // 69: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 70: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,  // 71: realmfs.LossRequest.header:type_name -> realmfs.Header
+	66, // 72: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,  // 73: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	66, // 74: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	55, // 75: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,  // 76: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	56, // 77: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	60, // 78: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	63, // 79: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	64, // 80: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	58, // 81: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -4202,7 +4631,7 @@ func file_shard_proto_init() {
 		return
 	}
 	file_types_proto_init()
-	file_shard_proto_msgTypes[18].OneofWrappers = []any{
+	file_shard_proto_msgTypes[22].OneofWrappers = []any{
 		(*Step_Changes)(nil),
 		(*Step_Make)(nil),
 		(*Step_Link)(nil),
@@ -4212,15 +4641,15 @@ func file_shard_proto_init() {
 		(*Step_SetXattr)(nil),
 		(*Step_SetLock)(nil),
 	}
-	file_shard_proto_msgTypes[21].OneofWrappers = []any{}
-	file_shard_proto_msgTypes[28].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[25].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   50,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,259 @@
+// Package metacache is a client's cache of names, absent names, listings, inodes and object maps.
+// It does no I/O and takes no locks.
+//
+// What lies in a snapshot never changes, and stays until the room is needed. Everything else is
+// held under a read lease (R17), and these invariants make it true:
+//
+//  1. A record is kept only if the answer that brought it also granted its lease.
+//  2. A recall drops all that its lease covers. An answer from before a recall that has been
+//     heard adds nothing.
+//  3. A lease that this client's own change may break is dropped before the change is sent, and
+//     no answer that overlaps the change brings it back.
+//  4. A caller may use a record only if the term with its shard was running at some moment since
+//     its call began (RanSince). The record was true at that moment, or was read later.
+package metacache
+
+import (
+	"bytes"
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// What a heap profile shows for each thing, without its names.
+const (
+	holdingBytes = 400
+	entryBytes   = 150
+	inodeBytes   = 400
+	objectBytes  = 250
+)
+
+// ID names an inode in a snapshot, or with snapshot 0 in the live tree.
+type ID struct{ Snapshot, Ino uint64 }
+
+// Source is the shard whose term a record needs, or Forever.
+type Source = realm.Shard
+
+// Forever is the source of what lies in a snapshot.
+const Forever Source = 0
+
+// File is an inode of any type. It never changes in place.
+type File struct {
+	Inode   *pb.Inode
+	Objects []*pb.Object // The first page of its object map,
+	Mapped  bool         // if that is known.
+
+	holding *holding
+}
+
+// holding is all that one lease covers. In a snapshot it only groups what is evicted together.
+type holding struct {
+	key   holdingKey
+	bytes int64
+	use   *list.Element
+
+	names map[string]*pb.Entry // Learnt one by one. Nil stands for an absent name.
+	// listed is a prefix of the directory's entries, in order, and all of them if complete.
+	listed   []*pb.Entry
+	complete bool
+	misses   int      // Names learnt since the last page was added.
+	files    []uint64 // Their keys in Cache.files.
+
+	placed *pb.Inode // Of a place lease: the directory, whose times may be old.
+}
+
+type holdingKey struct {
+	tree  tree
+	lease wire.ReadLease
+}
+
+// tree is one shard's part of the live tree, or all of one snapshot.
+type tree struct {
+	snapshot uint64
+	shard    realm.Shard
+}
+
+func treeOf(id ID) tree {
+	if id.Snapshot != 0 {
+		return tree{snapshot: id.Snapshot}
+	}
+	return tree{shard: realm.Ino(id.Ino).Shard()}
+}
+
+type place struct {
+	dir  uint64
+	name string
+}
+
+// Cache belongs to one session.
+type Cache struct {
+	limit, bytes int64
+	holdings     map[tree]map[wire.ReadLease]*holding
+	recent       list.List // Of holdings, the most recently used first.
+	files        map[ID]*File
+	places       map[place]*holding
+
+	terms map[realm.Shard]*term
+	own   ownChanges
+}
+
+// New returns a cache that takes about so many bytes at most.
+func New(limit int64) *Cache {
+	return &Cache{
+		limit: limit, holdings: map[tree]map[wire.ReadLease]*holding{}, files: map[ID]*File{}, places: map[place]*holding{},
+		terms: map[realm.Shard]*term{}, own: ownChanges{leases: map[wire.ReadLease]*ownChange{}},
+	}
+}
+
+// Bytes returns how much is cached.
+func (c *Cache) Bytes() int64 { return c.bytes }
+
+func (c *Cache) find(in tree, lease wire.ReadLease) *holding {
+	h := c.holdings[in][lease]
+	if h != nil {
+		c.recent.MoveToFront(h.use)
+	}
+	return h
+}
+
+func (c *Cache) contents(dir ID) *holding { return c.find(treeOf(dir), wire.ContentsLease(dir.Ino)) }
+
+// Name returns the inode that a name leads to, or 0 if the name is absent.
+func (c *Cache) Name(dir ID, name string) (ino uint64, from Source, known bool) {
+	if h := c.contents(dir); h != nil {
+		entry, known := h.entry(name)
+		if known {
+			return entry.GetIno(), h.key.tree.shard, true
+		}
+	}
+	h := c.places[place{dir.Ino, name}]
+	if h == nil || dir.Snapshot != 0 {
+		return 0, 0, false
+	}
+	c.recent.MoveToFront(h.use)
+	return h.placed.Ino, h.key.tree.shard, true
+}
+
+func (h *holding) entry(name string) (entry *pb.Entry, known bool) {
+	i, found := h.search(name)
+	if found {
+		return h.listed[i], true
+	} else if h.complete || i < len(h.listed) {
+		return nil, true
+	}
+	entry, known = h.names[name]
+	return entry, known
+}
+
+func (h *holding) search(name string) (int, bool) {
+	return slices.BinarySearchFunc(h.listed, []byte(name), func(e *pb.Entry, name []byte) int { return bytes.Compare(e.Name, name) })
+}
+
+// File returns an inode that is covered whole, or nil. Its source is SourceOf(id).
+func (c *Cache) File(id ID) *File {
+	file := c.files[id]
+	if file != nil {
+		c.recent.MoveToFront(file.holding.use)
+	}
+	return file
+}
+
+// Placed returns a live directory under a place lease, or nil. Its times and link count may be old.
+func (c *Cache) Placed(dir ID) *pb.Inode {
+	h := c.find(treeOf(dir), wire.PlaceLease(dir.Ino))
+	if h == nil {
+		return nil
+	}
+	return h.placed
+}
+
+// SourceOf returns the source of an inode, and of a directory's listing.
+func SourceOf(id ID) Source { return treeOf(id).shard }
+
+// Listing returns up to limit entries that follow a name. The caller must not change them.
+func (c *Cache) Listing(dir ID, after string, limit int) (entries []*pb.Entry, more, known bool) {
+	h := c.contents(dir)
+	if h == nil {
+		return nil, false, false
+	}
+	first, found := h.search(after)
+	if found {
+		first++
+	}
+	end := min(first+limit, len(h.listed))
+	return h.listed[first:end:end], end < len(h.listed) || !h.complete, first < end || h.complete
+}
+
+// missesPerPage is how many names are asked for one by one before a page is worth its cost. A
+// save looks up two names, and must not pay for a listing.
+const missesPerPage = 2
+
+// NextPage reports whether a directory's next page, which follows the given name, is likely to
+// be worth more than asking for one more name.
+func (c *Cache) NextPage(dir ID) (after string, worthIt bool) {
+	h := c.contents(dir)
+	if h == nil || h.complete || h.misses < missesPerPage || dir.Snapshot == 0 && c.own.isRecent(h.key.lease) {
+		return "", false
+	}
+	return h.lastListed(), true
+}
+
+func (h *holding) lastListed() string {
+	if len(h.listed) == 0 {
+		return ""
+	}
+	return string(h.listed[len(h.listed)-1].Name)
+}
+
+// DropSnapshot is for a snapshot that has been deleted.
+func (c *Cache) DropSnapshot(sequence uint64) {
+	if sequence != 0 {
+		c.dropTree(tree{snapshot: sequence})
+	}
+}
+
+func (c *Cache) dropTree(in tree) {
+	for _, h := range c.holdings[in] {
+		c.drop(h)
+	}
+}
+
+// drop accepts nil.
+func (c *Cache) drop(h *holding) {
+	if h == nil {
+		return
+	}
+	for _, ino := range h.files {
+		id := ID{h.key.tree.snapshot, ino}
+		if file := c.files[id]; file != nil && file.holding == h {
+			delete(c.files, id)
+		}
+	}
+	if at, ok := placeOf(h.placed); ok && c.places[at] == h {
+		delete(c.places, at)
+	}
+	delete(c.holdings[h.key.tree], h.key.lease)
+	if len(c.holdings[h.key.tree]) == 0 {
+		delete(c.holdings, h.key.tree)
+	}
+	c.recent.Remove(h.use)
+	c.bytes -= h.bytes
+}
+
+// placeOf accepts nil. The root has no place.
+func placeOf(dir *pb.Inode) (place, bool) {
+	if len(dir.GetParents()) != 1 || len(dir.Name) == 0 {
+		return place{}, false
+	}
+	return place{dir.Parents[0], string(dir.Name)}, true
+}
+
+// Request says when a read was sent. Ticks rise, and order reads against the client's own changes.
+type Request struct {
+	Tick uint64
+	At   time.Time
+}

@@ -1,0 +1,127 @@
+package metacache
+
+import (
+	"slices"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Answer takes the records of one reply into the cache, as far as its leases allow. It is good
+// only until the cache is next used in any other way. The zero Answer takes nothing.
+type Answer struct {
+	cache   *Cache
+	tree    tree
+	granted []uint64
+}
+
+// InSnapshot returns the Answer for a read in a snapshot.
+func (c *Cache) InSnapshot(sequence uint64) Answer {
+	c.evict()
+	return Answer{cache: c, tree: tree{snapshot: sequence}}
+}
+
+func (c *Cache) evict() {
+	for c.bytes > c.limit {
+		c.drop(c.recent.Back().Value.(*holding))
+	}
+}
+
+// holding returns nil unless the reply's records may be kept under a lease.
+func (a Answer) holding(lease wire.ReadLease) *holding {
+	c := a.cache
+	if c == nil || a.tree.snapshot == 0 && !slices.Contains(a.granted, uint64(lease)) {
+		return nil
+	}
+	h := c.find(a.tree, lease)
+	if h == nil {
+		h = &holding{key: holdingKey{a.tree, lease}}
+		h.use = c.recent.PushFront(h)
+		if c.holdings[a.tree] == nil {
+			c.holdings[a.tree] = map[wire.ReadLease]*holding{}
+		}
+		c.holdings[a.tree][lease] = h
+		c.charge(h, holdingBytes)
+	}
+	return h
+}
+
+func (c *Cache) charge(h *holding, bytes int) {
+	h.bytes += int64(bytes)
+	c.bytes += int64(bytes)
+}
+
+// Name keeps what a name leads to. A nil entry says that it is absent.
+func (a Answer) Name(dir uint64, name string, entry *pb.Entry) {
+	h := a.holding(wire.ContentsLease(dir))
+	if h == nil {
+		return
+	}
+	if _, known := h.entry(name); known {
+		return
+	}
+	if h.names == nil {
+		h.names = map[string]*pb.Entry{}
+	}
+	h.names[name] = entry
+	h.misses++
+	a.cache.charge(h, entryBytes+2*len(name))
+}
+
+// Page keeps a page of a listing, if it continues what is known.
+func (a Answer) Page(dir uint64, after string, entries []*pb.Entry, more bool) {
+	h := a.holding(wire.ContentsLease(dir))
+	if h == nil || h.complete || after != h.lastListed() {
+		return
+	}
+	h.listed, h.complete, h.misses = append(h.listed, entries...), !more, 0
+	for _, entry := range entries {
+		a.cache.charge(h, entryBytes+len(entry.Name))
+	}
+}
+
+// File keeps an inode, which may be nil.
+func (a Answer) File(file File) {
+	inode := file.Inode
+	cover, linked := wire.CoverOf(inode)
+	live := a.tree.snapshot == 0
+	if !linked || live && wire.BeingWritten(inode) {
+		return
+	}
+	if live && realm.Ino(inode.Ino).IsDir() {
+		a.place(inode)
+	}
+	h := a.holding(cover)
+	if h == nil {
+		return
+	}
+	id := ID{a.tree.snapshot, inode.Ino}
+	known := a.cache.files[id]
+	if known != nil && known.holding == h && (known.Mapped || !file.Mapped) {
+		return
+	}
+	file.holding, h.files = h, append(h.files, inode.Ino)
+	a.cache.files[id] = &file
+	a.cache.charge(h, sizeOf(inode)+objectBytes*len(file.Objects))
+}
+
+func (a Answer) place(dir *pb.Inode) {
+	h := a.holding(wire.PlaceLease(dir.Ino))
+	if h == nil || h.placed != nil {
+		return
+	}
+	h.placed = dir
+	a.cache.charge(h, sizeOf(dir))
+	if at, ok := placeOf(dir); ok {
+		a.cache.places[at] = h
+	}
+}
+
+func sizeOf(inode *pb.Inode) int {
+	size := inodeBytes + len(inode.Name) + len(inode.Target) + 8*len(inode.Parents)
+	for _, xattr := range inode.Xattrs {
+		size += entryBytes + len(xattr.Name) + len(xattr.Value)
+	}
+	return size
+}

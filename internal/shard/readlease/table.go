@@ -1,0 +1,475 @@
+// Package readlease is a shard leader's record of read leases (R17): which sessions may answer
+// from their caches, and until when. Nothing here survives the leadership.
+//
+// A session uses its leases only during its term, which each answer to a read starts anew.
+// Every answer also carries the recalls that the session has not acknowledged. So a change has
+// to wait only for the holders whose terms are running, and only until they acknowledge or
+// those terms end. An idle holder costs nothing, and may keep its cache for any time.
+//
+// The invariant: if a change to what a lease covers has been applied, then every session that
+// was granted the lease before has heard of its recall, or cannot start a term without hearing.
+package readlease
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+const (
+	// quietTime is how long nothing is granted after another session's change. Directories
+	// that are being rendered into thus have no holders for a save to wait for.
+	quietTime = time.Second
+	// A session that holds up changes twice within slowWindow gets no term for banTime.
+	slowWindow = time.Minute
+	banTime    = 30 * time.Second
+	// reportTime is how long a paused session has to report the files that it opened under a lease.
+	reportTime = wire.FenceAfter + wire.LongPoll + time.Second
+
+	// maxPerHolder and maxHeld bound the leases of one session and of all. Each takes about 100 bytes.
+	maxPerHolder = 16 << 10
+	maxHeld      = 2 << 20
+)
+
+// Table is safe for concurrent use.
+type Table struct {
+	term uint64 // Raft's.
+	// openAt is when every term that an earlier leader started has ended.
+	openAt time.Time
+
+	mu       sync.Mutex
+	serial   uint64 // Of the newest holder.
+	holders  map[realm.Session]*holder
+	granted  map[wire.ReadLease]map[*holder]struct{} // Not recalled. It mirrors holder.leases.
+	held     int                                     // The pairs in granted.
+	changing map[wire.ReadLease]*activity
+	// unreported are recalls of leases under which files may be open.
+	unreported []*recall
+}
+
+// holder is what the table knows of a session. A session that gets a new one must empty its cache.
+type holder struct {
+	session realm.Session
+	serial  uint64
+	termEnd time.Time                 // Zero once it has left.
+	leases  map[wire.ReadLease]uint64 // Each with the tick of the latest request that it was granted to.
+	// recalls are those not yet acknowledged. Their numbers are consecutive and end at latest.
+	recalls  []*recall
+	latest   uint64
+	reported uint64 // It has listed its open files since hearing of the recalls up to this.
+	tick     uint64 // Of the latest request that started a term.
+
+	slowAt, bannedUntil time.Time
+}
+
+type recall struct {
+	holder *holder
+	lease  wire.ReadLease
+	number uint64
+	// deadline is the end of the holder's term when the recall was queued. Later terms
+	// begin with an answer that carries the recall.
+	deadline time.Time
+	heard    chan struct{} // Closed once the holder has stopped using the lease. Nil if the deadline had passed.
+	settled  bool
+	index    uint64 // The Raft index that had been applied.
+}
+
+// activity is kept for a lease while changes are under way, and for quietTime afterwards.
+type activity struct {
+	changes int       // Under way.
+	pending []*recall // Their deadlines had not passed when they were queued.
+	// The latest change was the changer's. Others must wait until quietAt, and the
+	// changer only for the change before its own.
+	changer                 realm.Session
+	quietAt, quietToChanger time.Time
+}
+
+// New returns the table of a leader that has just been elected in a Raft term.
+func New(term uint64) *Table {
+	t := &Table{
+		term: term, holders: map[realm.Session]*holder{},
+		granted: map[wire.ReadLease]map[*holder]struct{}{}, changing: map[wire.ReadLease]*activity{},
+	}
+	if term > 1 {
+		t.openAt = time.Now().Add(wire.LeaseTerm)
+	}
+	return t
+}
+
+// Answer gathers the leases that go with the answer to one read. Nil grants nothing.
+type Answer struct {
+	table   *Table
+	holder  *holder
+	tick    uint64
+	latest  uint64 // The holder's, before anything was read.
+	granted []wire.ReadLease
+}
+
+// Begin starts a session's new term. The caller must have confirmed, since the request came, that
+// it leads, and must not have read any record yet. Begin returns nil if the session is banned.
+func (t *Table) Begin(session realm.Session, claim *pb.LeaseClaim, index uint64) *Answer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h, now := t.holders[session], time.Now()
+	if h == nil {
+		t.serial++
+		h = &holder{session: session, serial: t.serial, leases: map[wire.ReadLease]uint64{}}
+		t.holders[session] = h
+	}
+	t.acknowledgeLocked(h, claim)
+	if now.Before(h.bannedUntil) {
+		return nil
+	}
+	h.termEnd, h.tick = now.Add(wire.LeaseTerm), max(h.tick, claim.Tick)
+	if len(h.leases) >= maxPerHolder {
+		t.shedLocked(h, index, now)
+	}
+	return &Answer{table: t, holder: h, tick: claim.Tick, latest: h.latest}
+}
+
+// shedLocked recalls a quarter of a holder's leases, to make room for those that it uses now.
+func (t *Table) shedLocked(h *holder, index uint64, now time.Time) {
+	if len(h.recalls) > maxPerHolder {
+		return // It acknowledges nothing, so it gets nothing more.
+	}
+	for lease := range h.leases {
+		if len(h.leases) <= maxPerHolder*3/4 {
+			return
+		}
+		t.recallLocked(h, lease, index, now)
+	}
+}
+
+// Grant reports whether the answer carries a lease. No command may be applied between reading
+// what the lease covers and this call.
+func (a *Answer) Grant(lease wire.ReadLease) bool {
+	if a == nil {
+		return false
+	}
+	t, h := a.table, a.holder
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.holders[h.session] != h || !t.changing[lease].isQuietFor(h.session) {
+		return false
+	}
+	if _, has := h.leases[lease]; !has {
+		if len(h.leases) >= maxPerHolder || t.held >= maxHeld {
+			return false
+		}
+		if t.granted[lease] == nil {
+			t.granted[lease] = map[*holder]struct{}{}
+		}
+		t.granted[lease][h] = struct{}{}
+		t.held++
+	}
+	h.leases[lease] = max(h.leases[lease], a.tick)
+	if !slices.Contains(a.granted, lease) {
+		a.granted = append(a.granted, lease)
+	}
+	return true
+}
+
+func (a *activity) isQuietFor(session realm.Session) bool {
+	switch {
+	case a == nil:
+		return true
+	case a.changes > 0:
+		return false
+	case a.changer == session:
+		return !time.Now().Before(a.quietToChanger)
+	}
+	return !time.Now().Before(a.quietAt)
+}
+
+// Finish returns what the reply carries.
+func (a *Answer) Finish() *pb.Leases {
+	if a == nil {
+		return nil
+	}
+	a.table.mu.Lock()
+	defer a.table.mu.Unlock()
+	news := a.table.newsLocked(a.holder)
+	// The holder takes the recalls first, so none of them may be newer than a grant.
+	if a.holder.latest == a.latest {
+		news.Granted = wire.EncodeLeases(a.granted)
+	}
+	return news
+}
+
+func (t *Table) newsLocked(h *holder) *pb.Leases {
+	news := &pb.Leases{Term: t.term, Serial: h.serial, Latest: h.latest}
+	for _, r := range h.recalls {
+		news.Recalled = append(news.Recalled, uint64(r.lease))
+	}
+	return news
+}
+
+// News returns the recalls for the answer to a poll, or nil. It starts no term, since a
+// deposed leader may still answer polls.
+func (t *Table) News(session realm.Session) *pb.Leases {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h := t.holders[session]
+	if h == nil || len(h.recalls) == 0 {
+		return nil
+	}
+	return t.newsLocked(h)
+}
+
+// Acknowledge notes which recalls a session has heard of.
+func (t *Table) Acknowledge(session realm.Session, claim *pb.LeaseClaim) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.acknowledgeLocked(t.holders[session], claim)
+}
+
+func (t *Table) isAbout(h *holder, claim *pb.LeaseClaim) bool {
+	return h != nil && claim.GetTerm() == t.term && claim.Serial == h.serial
+}
+
+func (t *Table) acknowledgeLocked(h *holder, claim *pb.LeaseClaim) {
+	if !t.isAbout(h, claim) {
+		return
+	}
+	for len(h.recalls) > 0 && h.recalls[0].number <= claim.Heard {
+		h.recalls[0].settle()
+		h.recalls[0], h.recalls = nil, h.recalls[1:]
+	}
+}
+
+// Reported notes that the files that a session had open when it made a claim are pinned now.
+// A session that is leaving has ended its term, and has nothing open and no read under way.
+func (t *Table) Reported(session realm.Session, claim *pb.LeaseClaim, leaving bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h := t.holders[session]
+	if !t.isAbout(h, claim) {
+		return
+	}
+	h.reported = max(h.reported, min(claim.Heard, h.latest))
+	if leaving && claim.Tick > h.tick {
+		h.reported, h.termEnd = h.latest, time.Time{}
+		for _, r := range h.recalls {
+			r.settle()
+		}
+	}
+}
+
+// Change is a command on its way to the log. Until it ends, its leases are granted to nobody.
+type Change struct {
+	table   *Table
+	session realm.Session
+	leases  []wire.ReadLease
+	waits   []*recall
+	// Wake lists the sessions whose polls should be answered now.
+	Wake []realm.Session
+}
+
+// Changer is the session for which a command is proposed. The zero Changer is a server.
+type Changer struct {
+	Session realm.Session
+	// The session stopped using these leases at that tick, and takes none of them again until its
+	// change has been answered. So nobody waits to hear that from it.
+	Surrendered []uint64
+	Tick        uint64
+}
+
+// ChangerOf returns the Changer that a request's header describes.
+func ChangerOf(session uint64, header *pb.Header) Changer {
+	return Changer{realm.Session(session), header.Surrendered, header.Leases.GetTick()}
+}
+
+func (c Changer) surrenders(lease wire.ReadLease) bool {
+	return slices.Contains(c.Surrendered, uint64(lease))
+}
+
+// Recall begins a change to what some leases cover.
+func (t *Table) Recall(who Changer, leases []wire.ReadLease, index uint64) *Change {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	change, now := &Change{table: t, session: who.Session, leases: leases}, time.Now()
+	for _, lease := range leases {
+		for h := range t.granted[lease] {
+			grantedAt := h.leases[lease]
+			r := t.recallLocked(h, lease, index, now)
+			// A late repeat of the request must not pass off a newer grant as surrendered.
+			if h.session == who.Session && who.surrenders(lease) && grantedAt < who.Tick {
+				r.settle()
+			}
+		}
+		a := t.activityLocked(lease)
+		a.changes++
+		a.pending = slices.DeleteFunc(a.pending, func(r *recall) bool { return r.isOver(now) })
+		for _, r := range a.pending {
+			if r.holder.session != who.Session || !who.surrenders(lease) {
+				change.waits, change.Wake = append(change.waits, r), append(change.Wake, r.holder.session)
+			}
+		}
+	}
+	return change
+}
+
+func (t *Table) activityLocked(lease wire.ReadLease) *activity {
+	if t.changing[lease] == nil {
+		t.changing[lease] = &activity{}
+	}
+	return t.changing[lease]
+}
+
+func (t *Table) recallLocked(h *holder, lease wire.ReadLease, index uint64, now time.Time) *recall {
+	t.revokeLocked(h, lease)
+	h.latest++
+	r := &recall{holder: h, lease: lease, number: h.latest, deadline: h.termEnd, index: index}
+	h.recalls = append(h.recalls, r)
+	if now.Before(r.deadline) {
+		r.heard = make(chan struct{})
+		a := t.activityLocked(lease)
+		a.pending = append(a.pending, r)
+	}
+	if !lease.IsPlace() && now.Before(r.deadline.Add(reportTime)) {
+		t.unreported = append(t.unreported, r)
+	}
+	return r
+}
+
+func (t *Table) revokeLocked(h *holder, lease wire.ReadLease) {
+	delete(h.leases, lease)
+	delete(t.granted[lease], h)
+	if len(t.granted[lease]) == 0 {
+		delete(t.granted, lease)
+	}
+	t.held--
+}
+
+// settle ends the waits for a recall. It needs the table's lock.
+func (r *recall) settle() {
+	if r.heard != nil && !r.settled {
+		r.settled = true
+		close(r.heard)
+	}
+}
+
+func (r *recall) isOver(now time.Time) bool {
+	select {
+	case <-r.heard:
+		return true
+	default:
+		return !now.Before(r.deadline)
+	}
+}
+
+// Wait returns once no session can use the change's leases, which takes one term at most.
+func (c *Change) Wait(ctx context.Context) error {
+	began := time.Now()
+	if opening := c.table.openAt.Sub(began); opening > 0 && len(c.leases) > 0 {
+		if err := wire.Sleep(ctx, opening); err != nil {
+			return err
+		}
+	}
+	for _, r := range c.waits {
+		if r.isOver(time.Now()) {
+			continue
+		}
+		timer := time.NewTimer(time.Until(r.deadline))
+		select {
+		case <-r.heard:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+		timer.Stop()
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if time.Since(began) > wire.LeaseTerm/2 {
+			c.table.blame(r.holder)
+		}
+	}
+	return nil
+}
+
+// blame notes that a holder has held up a change. A pause explains that once.
+func (t *Table) blame(h *holder) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	since := now.Sub(h.slowAt)
+	if since < wire.LeaseTerm {
+		return // Several changes have waited for the same term.
+	}
+	h.slowAt = now
+	if since < slowWindow {
+		h.bannedUntil = now.Add(banTime)
+	}
+}
+
+// End must follow Recall, once the command has been applied or can no longer be.
+func (c *Change) End() {
+	c.table.mu.Lock()
+	defer c.table.mu.Unlock()
+	for _, lease := range c.leases {
+		a := c.table.changing[lease]
+		a.changes--
+		if a.changer != c.session {
+			a.changer, a.quietToChanger = c.session, a.quietAt
+		}
+		a.quietAt = time.Now().Add(quietTime)
+	}
+}
+
+// OrphansFrom returns a Raft index after which no orphan may be removed yet, if there is one.
+// An open under a lease sends nothing, so a file that lost its last name after a recall may be
+// open at a holder that has not reported since.
+func (t *Table) OrphansFrom() (index uint64, found bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	t.unreported = slices.DeleteFunc(t.unreported, func(r *recall) bool {
+		return r.number <= r.holder.reported || now.After(r.deadline.Add(reportTime))
+	})
+	for _, r := range t.unreported {
+		if !found || r.index < index {
+			index, found = r.index, true
+		}
+	}
+	return index, found
+}
+
+// Sweep forgets the changes that are long over, and the sessions that have ended. If the table
+// is nearly full, it also forgets idle sessions, which will then empty their caches.
+func (t *Table) Sweep(ended func(realm.Session) bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	for lease, a := range t.changing {
+		a.pending = slices.DeleteFunc(a.pending, func(r *recall) bool { return r.isOver(now) })
+		if a.changes == 0 && len(a.pending) == 0 && now.After(a.quietAt) {
+			delete(t.changing, lease)
+		}
+	}
+	for session, h := range t.holders {
+		// A session that has ended may not know it, and so may still use its term.
+		gone := ended(session) && now.After(h.termEnd)
+		if !gone && (t.held < maxHeld*7/8 || now.Before(h.termEnd.Add(reportTime))) {
+			continue
+		}
+		for lease := range h.leases {
+			t.revokeLocked(h, lease)
+		}
+		delete(t.holders, session)
+		if gone {
+			h.reported = h.latest // Its open files have lost their pins with it.
+		}
+	}
+}
+
+// Held returns how many leases are granted.
+func (t *Table) Held() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.held
+}

@@ -1,0 +1,186 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/shard/readlease"
+	"github.com/realmfs/realmfs/internal/shard/records"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Read leases (R17) live in the leader's memory, and applying the log waits for nothing (R1). So
+// the leader recalls leases before it proposes a change, and lists them in the command. The state
+// may have moved on by the time that the command is applied. The machine therefore works out
+// which leases the change really breaks, and turns the command back if one is not listed.
+
+// unrecalled is the refusal of a command that would break these leases. It changes nothing.
+type unrecalled []wire.ReadLease
+
+func (unrecalled) Error() string { return "a read lease has not been recalled" }
+
+func (u *update) checkRecalled(broken []wire.ReadLease) error {
+	missing := slices.DeleteFunc(broken, func(lease wire.ReadLease) bool { return slices.Contains(u.recalled, uint64(lease)) })
+	if len(missing) > 0 {
+		return unrecalled(missing)
+	}
+	return nil
+}
+
+func leasesOn(r records.Reader, ino uint64) []wire.ReadLease {
+	return wire.LeasesOn(r.Inode(realm.Ino(ino), realm.Live))
+}
+
+// brokenByPart leaves out changes to contents, since no lease covers a file that is being written.
+func brokenByPart(r records.Reader, part *pb.Part) (broken []wire.ReadLease) {
+	for _, edit := range part.GetEntries() {
+		broken = append(broken, wire.ContentsLease(edit.Dir))
+	}
+	for _, edit := range part.GetLinks() {
+		broken = append(broken, leasesOn(r, edit.Ino)...)
+	}
+	return broken
+}
+
+// brokenByEdits is for the edits that one command can apply.
+func brokenByEdits(r records.Reader, job *pb.Restore, request *pb.EditsRequest) (broken []wire.ReadLease) {
+	edits := request.Edits[min(max(job.GetApplied(), request.First)-request.First, uint64(len(request.Edits))):]
+	for _, edit := range edits[:min(len(edits), editBudget)] {
+		if name := edit.GetName(); name != nil {
+			broken = append(broken, wire.ContentsLease(name.Dir))
+		} else if edit.GetCopy() == nil { // A copy has no name yet.
+			broken = append(broken, leasesOn(r, edit.GetLink().GetIno()|edit.GetAttributes())...)
+		}
+	}
+	return broken
+}
+
+// brokenBySteps is a cheap guess. It misses a removed file whose first link is elsewhere. It leaves
+// out what the caller may not change, so that a refused commit costs no other client its cache.
+func (l *leader) brokenBySteps(s scope, steps []*pb.Step) (broken []wire.ReadLease) {
+	here := func(ino uint64) bool { return realm.Ino(ino).Shard() == l.machine.id }
+	for _, step := range steps {
+		var subject *pb.Inode
+		if ino := wire.InodeOf(step); here(uint64(ino)) {
+			subject = s.Inode(ino, realm.Live)
+		}
+		if step.GetChanges() != nil || s.allow(step, subject) != nil {
+			continue
+		}
+		broken = append(broken, wire.LeasesOn(subject)...)
+		for _, place := range wire.PlacesOf(step) {
+			if here(place.GetDir()) {
+				broken = append(broken, wire.ContentsLease(place.Dir))
+			}
+		}
+	}
+	return broken
+}
+
+// proposeChange is propose for a command that may break read leases. It waits for one term at most,
+// unless the guess was wrong.
+func proposeChange[R any](
+	ctx context.Context, l *leader, who readlease.Changer, command *pb.ShardCommand, guess func(records.Reader) []wire.ReadLease,
+) (*R, error) {
+	var broken []wire.ReadLease
+	var index uint64
+	l.group.View(func(state pebble.Reader) {
+		broken, index = guess(l.machine.records.Read(state)), l.machine.totals.Index
+	})
+	for {
+		slices.Sort(broken)
+		broken = slices.Compact(broken)
+		command.Recalled = append(command.Recalled, wire.EncodeLeases(broken)...)
+		change := l.readLeases.Recall(who, broken, index)
+		defer change.End()
+		l.guests.wakeAll(change.Wake)
+		if err := errors.Join(change.Wait(ctx), ctx.Err()); err != nil {
+			return nil, wire.Unavailable("recalling read leases: %v", err)
+		}
+		// The leases stay blocked until the command is applied, even if its caller gives up.
+		// It must not enter the log of a later leadership, which has granted leases of its own.
+		reply, err := propose[R](l.ctx, l, command)
+		missing, turnedBack := errors.AsType[unrecalled](err)
+		if err != nil && l.ctx.Err() != nil {
+			return nil, wire.Unavailable("the leader of shard %d has changed", l.machine.id)
+		} else if !turnedBack {
+			return reply, err
+		}
+		broken = missing
+	}
+}
+
+// grants hands out the leases that go with one read. Its methods need a View.
+type grants struct {
+	machine *Machine
+	answer  *readlease.Answer // Nil if the caller gets none.
+}
+
+// beginGrants starts the caller's term, if it asks for leases. A live read has passed the barrier.
+func (l *leader) beginGrants(header *pb.Header, at realm.Position) grants {
+	m, session := l.machine, realm.Session(header.Session)
+	if header.Leases == nil || at != realm.Live || m.sessions[session] == nil {
+		return grants{}
+	}
+	return grants{m, l.readLeases.Begin(session, header.Leases, m.totals.Index)}
+}
+
+func (g grants) grant(lease wire.ReadLease) bool {
+	if g.answer == nil {
+		return false
+	}
+	for _, prepared := range g.machine.prepared {
+		if slices.Contains(prepared.Recalled, uint64(lease)) {
+			return false // It is applied at its decision, with no further recall.
+		}
+	}
+	return g.answer.Grant(lease)
+}
+
+// dir grants both leases on a directory, and reports whether they cover its contents. A caller
+// for whom the directory is only on the way sees a filtered listing, which no lease covers.
+func (g grants) dir(s scope, dir *pb.Inode) bool {
+	if g.answer == nil || dir.GetLinks() == 0 {
+		return false
+	}
+	g.grant(wire.PlaceLease(dir.Ino))
+	return s.hasDir(realm.Ino(dir.Ino), realm.Live) && g.grant(wire.ContentsLease(dir.Ino))
+}
+
+// child grants the lease for an inode that a name has led to, and reports whether it covers all of it.
+func (g grants) child(s scope, inode *pb.Inode) bool {
+	cover, linked := wire.CoverOf(inode)
+	if g.answer == nil || !linked || wire.BeingWritten(inode) {
+		return false
+	}
+	if realm.Ino(inode.Ino).IsDir() {
+		g.grant(wire.PlaceLease(inode.Ino))
+		return false
+	}
+	return s.hasDir(realm.Ino(cover.Dir()), realm.Live) && g.grant(cover)
+}
+
+// renew starts a term and reads nothing, so it does not queue behind other reads.
+func (l *leader) renew(ctx context.Context, request *pb.RenewRequest) (reply *pb.RenewReply, err error) {
+	reply = &pb.RenewReply{}
+	reply.Position, err = l.read(ctx, 0, func(records.Reader) error {
+		session := realm.Session(request.Header.Session)
+		if l.machine.sessions[session] == nil {
+			return wire.Ended(session)
+		}
+		reply.Leases = l.beginGrants(request.Header, realm.Live).answer.Finish()
+		return nil
+	})
+	return reply, err
+}
+
+func (l *leader) sweepReadLeases() {
+	l.group.View(func(pebble.Reader) {
+		l.readLeases.Sweep(func(session realm.Session) bool { return l.machine.sessions[session] == nil })
+	})
+}
