@@ -37,8 +37,9 @@ func localCaller(r *http.Request) (uid uint64, known bool) {
 	if err != nil {
 		return 0, false
 	}
-	version4, _ := proc.NetTCP() // A machine may lack either list.
-	version6, _ := proc.NetTCP6()
+	// A machine may lack either list.
+	version4, _ := proc.NetTCP()  //nolint:staticcheck // Netlink is faster, but profiles are rare.
+	version6, _ := proc.NetTCP6() //nolint:staticcheck // As above.
 	for _, socket := range append(version4, version6...) {
 		if socket.St == tcpEstablished && socket.LocalPort == uint64(peer.Port()) && socket.LocalAddr.Equal(peer.Addr().AsSlice()) &&
 			socket.RemPort == uint64(own.Port) && socket.RemAddr.Equal(own.IP) {

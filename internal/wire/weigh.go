@@ -95,7 +95,10 @@ func (c *Cost) addMessage(message protoreflect.MessageDescriptor, data []byte, d
 	fields := message.Fields()
 	c.Memory += messageMemory + fieldMemory*fields.Len()
 	c.Work += messageWork
-	counts := append(make([]int, 0, 32), make([]int, fields.Len())...) // Stays on the stack.
+	counts := make([]int, 32) // With a constant size, it stays on the stack.
+	if fields.Len() > len(counts) {
+		counts = make([]int, fields.Len())
+	}
 	for len(data) > 0 {
 		number, encoding, value, rest, ok := nextField(data)
 		if !ok {
