@@ -718,3 +718,19 @@ Test: `TestAnHonestClientsStepsStayLight`.
 
 **Cause.** The command returned when the timeline had the entry, and the shards apply that a moment later.
 **Fix.** It waits for all shards. Test: `TestNoCommitIsAcceptedOnceAFenceHasReturned`.
+
+## A read-only credential could get every client fenced
+
+**Symptom.** A few KiB of headers filled a server's memory for calls, so heartbeats and the revocation itself were turned away.
+Requests full of empty elements took gigabytes to decode, and long lists of claims stayed on every replica.
+**Cause.** All callers shared one pool, and only the encoded size of a request had a limit.
+**Fix.** See [budgets](budgets.md). Tests: `transport/budget_test.go`, `wire/weigh_test.go` and `hostile/absurd_test.go`.
+
+## Other users of a machine could misuse `up`, the profiles and a mount
+
+**Symptom.** Root's `up --dir` overwrote the target of a link that another user had planted. Any local user could fetch
+profiles, or block everybody's diffs and rollbacks with 64 idle ioctls.
+**Cause.** `up` trusted the path that it was given, loopback was taken for a proof of identity, and one limit was shared by all users.
+**Fix.** `up` refuses a directory that another user can change. Opening each file without following links would not have covered the
+servers, which use their paths for as long as they run. Profiles go by the owner of the caller's socket, and the limit is for each user.
+Tests: `TestUpRefusesWhatAnotherUserControls`, `TestProfilesAreNotForOtherLocalUsers` and `TestDeskIsBounded`.

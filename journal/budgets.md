@@ -1,0 +1,73 @@
+# Budgets for clients
+
+## The problem
+
+A review of `d6cd3c2` stopped a cluster with a read-only credential. It sent a 28-byte header on each of 71
+connections to each meta node. A server reserved memory on the header alone, from 512 MiB that all callers shared.
+So stores were marked down, every session was fenced, and revoking the credential failed with "overloaded".
+
+The size of a request also said little about its cost. Two bytes decode to a struct of over a hundred, so sixteen
+requests of 8 MiB took 4.9 GiB. A commit's list of pending claims was kept on every replica, however long it was.
+
+## Memory
+
+A server now has separate pools for servers, for their heartbeats, for the calls that they pass on for clients, for
+administrators, for clients, and for clients' heartbeats. The code is `internal/wire/transport/budget.go`.
+
+A fixed limit for each credential does not work. A studio may give one credential to 4,000 machines, whose polls alone
+hold hundreds of MiB, and a limit that large lets two credentials fill the pool. So a credential may hold as much as it
+leaves free, which is the dynamic threshold that switches use for their buffers. Alone it gets 512 MiB, as before, and the
+next one can still get 256. Within a credential each IP address has a small fixed limit, so that one machine cannot shut
+out the others that share its credential.
+
+We considered allocating a request's memory as its bytes arrive. That only makes the attack cost 512 MiB of traffic,
+which is half a second on a render node's network, so the budget is needed anyway.
+
+## Decoding
+
+| Option | Why not |
+|---|---|
+| A check in each handler | It comes after the allocation, and the next field that somebody adds will lack one. |
+| A smaller limit on a request's size | An honest commit has up to 2 MiB, which can still decode to 100 MiB. |
+| A limit on the ratio of decoded to encoded size | Honest lists of extents already reach 10, and a refused commit loses writes. |
+
+So `internal/wire/weigh.go` walks over the encoded bytes with the message's descriptor, before the decoder runs. Every list
+and every string has a default limit, and the estimated memory is charged to the caller's budget. A message that
+occurs twice in a single field is refused, because the decoder would merge the two and join their lists.
+
+`TestAbsurdRequestsTakeLittleTimeAndMemory` inflates each list and string of the clients' requests in turn. Without the weighing, single
+requests allocated up to at least 644 MiB. The test allows 192 MiB for the sender and all replicas together.
+
+## Time
+
+Memory limits keep a cluster alive, but they do not keep saves fast. Each pair of a credential and an address therefore has a
+token bucket of estimated work. A plain rate limit would slow down an honest client on an idle cluster. So the bucket counts
+only while another client, which is well within its own bucket, is saving on that server.
+
+The first version was not enough. These are the honest clients' p99 saves in `realmfs bench --scenario hostile`, over that of
+the phase before the floods. They are single runs of 4 s on a busy machine, so only the large differences mean anything.
+
+| Flood | First version | `16fde73` | What changed |
+|---|--:|--:|---|
+| Commits of 256 steps | 5.9 | 1.2 | A call was charged after it had started, so 32 started at once. Now it waits for its turn. |
+| Writes of 1 MiB | 38 | 2.5 | The bucket held a second's earnings, and now holds 0.2 s. Bytes cost twice as much. |
+| Reads at a position that never comes | 4.5 | 1.7 | Every commit woke every waiting call. Now each is woken once. |
+
+Our wrong guess was that the average rate matters. For the slowest 1% of saves, it is the size of a burst that does.
+
+[docs/performance.md](../docs/performance.md#beside-a-hostile-client) has the figures from a quiet machine.
+
+## The price
+
+A server cannot tell a flood of writes from an honest stream. With six stores, a stream beside other clients' saves got 120 MB/s at 4 ns of
+work for each byte (`16fde73`) and 85 MB/s at 6 ns, against 480 MB/s for an administrator. The limit is for each store, so it
+rises with their number. The run at 6 ns was no better for the honest clients: beside the floods of commits and of everything,
+their p99 was 2.06 and 2.07 times that before, while the host was holding the machine's processors back. `7ade41f` went to 2 ns.
+
+## What is left
+
+- An attacker with many IP addresses gets a bucket for each. Its memory is still limited to half of a pool.
+- A TLS handshake comes before the credential is known, so nothing paces handshakes.
+- A call that is cancelled while it waits gets its work back, or an honest client's retries would pile up debt. An attacker
+  can use that to line up a larger burst, though not a higher rate.
+- The work of a call is an estimate from its method and its size. A diff or a listing of snapshots can take much longer.
