@@ -10,6 +10,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // quiet is long enough after a change for a directory to be leased again.
@@ -146,5 +147,31 @@ func TestR17ASnapshotIsFetchedInBulkAndKept(t *testing.T) {
 		w.atMost("reads for the first time", w.cost(read).MetaReads, 3)
 		time.Sleep(time.Minute)
 		w.equal("reads for the second time", w.cost(read).MetaReads, 0)
+	})
+}
+
+func TestR17ABusyReaderOfASnapshotAsksNoShardAndSeesItReplaced(t *testing.T) {
+	run(t, func(w *world) {
+		w.assets("shot", 1)
+		w.mkdir(w.b, "shot/.snap/s")
+		read := func() {
+			for range 100 {
+				w.holds(w.a, "shot/.snap/s/0", []byte("old"))
+				time.Sleep(20 * time.Millisecond)
+			}
+		}
+		read()
+		asked := 0
+		intercept(w, wire.Snapshots, func(*pb.SnapshotsRequest, simnet.Call) simnet.Fate {
+			asked++
+			return simnet.Fate{}
+		})
+		read()
+		w.equal("lookups of the snapshot's name", asked, 0)
+		w.save(w.b, "shot/0", []byte("new"))
+		w.within(wire.LeaseTerm+50*time.Millisecond, func() { w.ok(w.b.FS().Rmdir(w.ctx, "shot/.snap/s")) })
+		w.fails(second(w.a.FS().Stat(w.ctx, "shot/.snap/s")), syscall.ENOENT)
+		w.within(50*time.Millisecond, func() { w.mkdir(w.b, "shot/.snap/s") })
+		w.holds(w.a, "shot/.snap/s/0", []byte("new"))
 	})
 }

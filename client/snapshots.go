@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -182,12 +183,18 @@ func (c *Client) snapshotsNamed(ctx context.Context, dir Node, name string) ([]S
 	return snapshots, nil
 }
 
+// ownName returns what a snapshot is called in the directory on which it was taken.
+func ownName(name string) string {
+	last := strings.LastIndexByte(name, '_')
+	if last > 0 && name[0] == '_' {
+		return name[1:last]
+	}
+	return name
+}
+
 // findSnapshot returns what a name in a directory's .snap stands for.
 func (c *Client) findSnapshot(ctx context.Context, dir Node, name string) (Snapshot, error) {
-	own := name
-	if last := strings.LastIndexByte(name, '_'); last > 0 && name[0] == '_' {
-		own = name[1:last]
-	}
+	own := ownName(name)
 	if realm.CheckSnapshotName([]byte(own)) != 0 {
 		return Snapshot{}, syscall.ENOENT
 	}
@@ -201,12 +208,50 @@ func (c *Client) findSnapshot(ctx context.Context, dir Node, name string) (Snaps
 	return Snapshot{}, syscall.ENOENT
 }
 
-func (c *Client) lookupSnapshot(ctx context.Context, at Place) (attr Attr, err error) {
+// SnapshotAt returns the sequence of the snapshot that has a name in a .snap, and the directory on
+// which it was taken. A client that keeps passing one name asks the timeline to promise that the
+// snapshot stays, and then asks no shard (R17).
+func (c *Client) SnapshotAt(ctx context.Context, at Place) (sequence, dir uint64, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	cache := c.meta
+	if known := cache.SnapshotName(at.Dir.Ino, at.Name); known != nil && !c.config.NoReadLeases {
+		now := time.Now()
+		promised, ask := known.Use(now)
+		if ask {
+			c.spawn(func() { c.confirmSnapshot(known, now) })
+		}
+		if promised {
+			return known.Sequence, known.Dir, nil
+		}
+	}
+	c.mu.Unlock()
 	snapshot, err := c.findSnapshot(ctx, at.Dir, at.Name)
+	c.mu.Lock()
+	if err == nil {
+		cache.NoteSnapshotName(at.Dir.Ino, at.Name, metacache.SnapshotName{Sequence: snapshot.Sequence, Dir: snapshot.Dir, Own: ownName(at.Name)})
+	}
+	return snapshot.Sequence, snapshot.Dir, err
+}
+
+// confirmSnapshot takes Client.mu. If it fails, lookups go on asking the shard.
+func (c *Client) confirmSnapshot(name *metacache.SnapshotName, began time.Time) {
+	ctx, cancel := context.WithTimeout(c.ctx, wire.ClientTerm)
+	defer cancel()
+	reply, _ := ask(ctx, c, wire.ConfirmSnapshot, realm.Timeline, &pb.Snapshot{Sequence: name.Sequence, Dir: name.Dir, Name: []byte(name.Own)})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if reply.GetPromised() {
+		name.Promised(began)
+	}
+}
+
+func (c *Client) lookupSnapshot(ctx context.Context, at Place) (attr Attr, err error) {
+	sequence, _, err := c.SnapshotAt(ctx, at)
 	if err != nil {
 		return Attr{}, err
 	}
-	err = c.inspect(ctx, Node{Snapshot: snapshot.Sequence, Ino: at.Dir.Ino}, Recent, func(n *inode) { attr = c.attr(n) })
+	err = c.inspect(ctx, Node{Snapshot: sequence, Ino: at.Dir.Ino}, Recent, func(n *inode) { attr = c.attr(n) })
 	if errors.Is(err, syscall.ESTALE) {
 		err = syscall.ENOENT // It has just been deleted.
 	}

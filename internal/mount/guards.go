@@ -33,11 +33,11 @@ func (r *request) checkInherited(name string) error {
 	if !r.node.id.SnapDir || !strings.HasPrefix(name, "_") || r.caller.Uid == 0 {
 		return nil
 	}
-	snapshot, err := r.client.FindSnapshot(r.ctx, client.Node{Ino: r.node.id.Ino}, name)
+	sequence, dir, err := r.client.SnapshotAt(r.ctx, client.Place{Dir: r.node.id, Name: name})
 	if err != nil {
 		return err
 	}
-	return r.checkGuards(snapshot)
+	return r.checkGuards(client.Snapshot{Sequence: sequence, Dir: dir})
 }
 
 // pathFinder tells which paths from the root a caller could walk, for listings of paths.

@@ -54,7 +54,8 @@ type leader struct {
 	metas    roster.Health
 	saves    latency.History
 
-	drivers drivers
+	drivers       drivers
+	snapshotTerms *snapshotTerms
 
 	shardLost      atomic.Bool            // Some shard has said that it needs a recovery.
 	witnessed      atomic.Uint64          // A position that a store knew and the timeline did not.
@@ -64,9 +65,9 @@ type leader struct {
 	seeding *seeding
 }
 
-func (s *Service) lead(ctx context.Context, _ uint64) {
+func (s *Service) lead(ctx context.Context, term uint64) {
 	l := &leader{
-		Service: s, ctx: ctx,
+		Service: s, ctx: ctx, snapshotTerms: newSnapshotTerms(term),
 		applied: map[uint32]uint64{}, advanced: make(chan struct{}),
 		silent: map[realm.Session]time.Duration{}, stuck: map[realm.Session]*stuckClient{},
 		flushes: map[[2]uint64]time.Time{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
@@ -90,6 +91,7 @@ func (s *Service) lead(ctx context.Context, _ uint64) {
 		l.driveRestores()
 		clock.Tick(ctx, l.currentSchedules())
 		l.forgetEvents()
+		l.snapshotTerms.sweep()
 	}
 }
 

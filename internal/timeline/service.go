@@ -54,6 +54,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.Reset, (*leader).reset)
 	handle(s, wire.CreateSnapshot, (*leader).createSnapshot)
 	handle(s, wire.DeleteSnapshot, (*leader).deleteSnapshot)
+	handle(s, wire.ConfirmSnapshot, (*leader).confirmSnapshot)
 	handle(s, wire.Join, (*leader).join)
 	handle(s, wire.Report, (*leader).report)
 	handle(s, wire.TimelineStatus, (*leader).status)
@@ -115,7 +116,17 @@ func propose[R any](ctx context.Context, l *leader, command *pb.TimelineCommand)
 	if caller := wire.Caller(ctx); caller.Role != 0 {
 		command.Caller = wire.EncodeHolder(caller)
 	}
-	return replica.Ask[R](ctx, l.group, kv.Encode(nil, command))
+	names := deletedBy(command)
+	if len(names) == 0 {
+		return replica.Ask[R](ctx, l.group, kv.Encode(nil, command))
+	}
+	free, end := l.snapshotTerms.beginDeleting(names)
+	defer end()
+	if wait := time.Until(free); wait > 0 && wire.Sleep(ctx, wait) != nil || ctx.Err() != nil {
+		return nil, wire.Unavailable("a snapshot is still promised to its readers")
+	}
+	// Nothing may be promised until the command is applied, even if its caller gives up.
+	return replica.Ask[R](l.ctx, l.group, kv.Encode(nil, command))
 }
 
 func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotRequest) (*pb.SnapshotReply, error) {

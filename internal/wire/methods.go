@@ -76,6 +76,8 @@ var (
 	SaveTimes      = Method[pb.Empty, pb.SaveTimes]{ID: 33, Who: Observers}
 	Deeds          = Method[pb.DeedsRequest, pb.DeedsReply]{ID: 34, Who: Observers}
 	SetQuota       = Method[pb.SetQuotaRequest, pb.KeepReply]{ID: 35, Who: Administrators}
+	// ConfirmSnapshot spares a busy reader the lookups of .snap/NAME.
+	ConfirmSnapshot = Method[pb.Snapshot, pb.ConfirmSnapshotReply]{ID: 36, Who: Everyone}
 	// Spread asks the timeline which shards may hold something below a directory,
 	// now or in a snapshot.
 	Spread = Method[pb.Place, pb.Milestone]{ID: 55, Who: Everyone}

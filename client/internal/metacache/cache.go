@@ -97,6 +97,8 @@ type Cache struct {
 	files        map[ID]*File
 	places       map[place]*holding
 
+	snapshotNames map[place]*SnapshotName
+
 	terms map[realm.Shard]*term
 	own   ownChanges
 }
@@ -105,7 +107,7 @@ type Cache struct {
 func New(limit int64) *Cache {
 	return &Cache{
 		limit: limit, holdings: map[tree]map[wire.ReadLease]*holding{}, files: map[ID]*File{}, places: map[place]*holding{},
-		terms: map[realm.Shard]*term{}, own: ownChanges{leases: map[wire.ReadLease]*ownChange{}},
+		snapshotNames: map[place]*SnapshotName{}, terms: map[realm.Shard]*term{}, own: ownChanges{leases: map[wire.ReadLease]*ownChange{}},
 	}
 }
 

@@ -1656,6 +1656,51 @@ func (x *ArrangeStoresRequest) GetEmptyGroups() []uint32 {
 	return nil
 }
 
+// The answer to a Snapshot that has its sequence, directory and name.
+type ConfirmSnapshotReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Promised      bool                   `protobuf:"varint,1,opt,name=promised,proto3" json:"promised,omitempty"` // It exists, and is not deleted within wire.LeaseTerm.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmSnapshotReply) Reset() {
+	*x = ConfirmSnapshotReply{}
+	mi := &file_timeline_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmSnapshotReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmSnapshotReply) ProtoMessage() {}
+
+func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmSnapshotReply.ProtoReflect.Descriptor instead.
+func (*ConfirmSnapshotReply) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ConfirmSnapshotReply) GetPromised() bool {
+	if x != nil {
+		return x.Promised
+	}
+	return false
+}
+
 type SessionsReply_State struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -1667,7 +1712,7 @@ type SessionsReply_State struct {
 
 func (x *SessionsReply_State) Reset() {
 	*x = SessionsReply_State{}
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1724,7 @@ func (x *SessionsReply_State) String() string {
 func (*SessionsReply_State) ProtoMessage() {}
 
 func (x *SessionsReply_State) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1776,7 @@ type TimelineStatus_Restore struct {
 
 func (x *TimelineStatus_Restore) Reset() {
 	*x = TimelineStatus_Restore{}
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1788,7 @@ func (x *TimelineStatus_Restore) String() string {
 func (*TimelineStatus_Restore) ProtoMessage() {}
 
 func (x *TimelineStatus_Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +1997,9 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05DRAIN\x10\x00\x12\v\n" +
 	"\aUNDRAIN\x10\x01\x12\n" +
 	"\n" +
-	"\x06REMOVE\x10\x02B-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x06REMOVE\x10\x02\"2\n" +
+	"\x14ConfirmSnapshotReply\x12\x1a\n" +
+	"\bpromised\x18\x01 \x01(\bR\bpromisedB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_timeline_proto_rawDescOnce sync.Once
@@ -1967,7 +2014,7 @@ func file_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_timeline_proto_goTypes = []any{
 	(ArrangeStoresRequest_What)(0), // 0: realmfs.ArrangeStoresRequest.What
 	(*OpenSessionRequest)(nil),     // 1: realmfs.OpenSessionRequest
@@ -1992,36 +2039,37 @@ var file_timeline_proto_goTypes = []any{
 	(*MetaReportReply)(nil),        // 20: realmfs.MetaReportReply
 	(*ArrangeRequest)(nil),         // 21: realmfs.ArrangeRequest
 	(*ArrangeStoresRequest)(nil),   // 22: realmfs.ArrangeStoresRequest
-	(*SessionsReply_State)(nil),    // 23: realmfs.SessionsReply.State
-	(*TimelineStatus_Restore)(nil), // 24: realmfs.TimelineStatus.Restore
-	(*MapChange)(nil),              // 25: realmfs.MapChange
-	(*Cluster)(nil),                // 26: realmfs.Cluster
-	(*Snapshot)(nil),               // 27: realmfs.Snapshot
-	(*Recovery)(nil),               // 28: realmfs.Recovery
-	(*StoreStatus)(nil),            // 29: realmfs.StoreStatus
-	(*Session)(nil),                // 30: realmfs.Session
+	(*ConfirmSnapshotReply)(nil),   // 23: realmfs.ConfirmSnapshotReply
+	(*SessionsReply_State)(nil),    // 24: realmfs.SessionsReply.State
+	(*TimelineStatus_Restore)(nil), // 25: realmfs.TimelineStatus.Restore
+	(*MapChange)(nil),              // 26: realmfs.MapChange
+	(*Cluster)(nil),                // 27: realmfs.Cluster
+	(*Snapshot)(nil),               // 28: realmfs.Snapshot
+	(*Recovery)(nil),               // 29: realmfs.Recovery
+	(*StoreStatus)(nil),            // 30: realmfs.StoreStatus
+	(*Session)(nil),                // 31: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	25, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	26, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	23, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	26, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	27, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	24, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
 	9,  // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	27, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	28, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
 	9,  // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	27, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	25, // 7: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	26, // 8: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	28, // 9: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	29, // 10: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	25, // 11: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	26, // 12: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	28, // 13: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	25, // 14: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	24, // 15: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	28, // 16: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	26, // 17: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	28, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	26, // 7: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	27, // 8: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	29, // 9: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	30, // 10: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	26, // 11: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	27, // 12: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	29, // 13: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	26, // 14: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	25, // 15: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	29, // 16: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	27, // 17: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
 	0,  // 18: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	30, // 19: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	31, // 19: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
 	20, // [20:20] is the sub-list for method output_type
 	20, // [20:20] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
@@ -2049,7 +2097,7 @@ func file_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timeline_proto_rawDesc), len(file_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,106 @@
+package timeline
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Every path into a snapshot passes .snap/NAME, which is the one part of it that can change. So
+// the leader promises a busy reader that the snapshot will exist for one more term (R17), and a
+// deletion waits for such promises to run out. Nothing is recalled, and no client is waited for.
+
+type snapshotName struct {
+	dir  uint64
+	name string
+}
+
+// snapshotTerms are the promises of one leadership.
+type snapshotTerms struct {
+	openAt time.Time // When the promises of earlier leaders have run out.
+
+	mu       sync.Mutex
+	until    map[snapshotName]time.Time
+	deleting map[snapshotName]int // The commands under way. Nothing is promised meanwhile.
+}
+
+func newSnapshotTerms(raftTerm uint64) *snapshotTerms {
+	t := &snapshotTerms{until: map[snapshotName]time.Time{}, deleting: map[snapshotName]int{}}
+	if raftTerm > 1 {
+		t.openAt = time.Now().Add(wire.LeaseTerm)
+	}
+	return t
+}
+
+func (t *snapshotTerms) promise(name snapshotName) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.deleting[name] > 0 {
+		return false
+	}
+	t.until[name] = time.Now().Add(wire.LeaseTerm)
+	return true
+}
+
+// beginDeleting returns when the promises about some snapshots run out. The caller must call end
+// once its command has been applied or can no longer be.
+func (t *snapshotTerms) beginDeleting(names []snapshotName) (free time.Time, end func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	free = t.openAt
+	for _, name := range names {
+		t.deleting[name]++
+		if t.until[name].After(free) {
+			free = t.until[name]
+		}
+	}
+	return free, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		for _, name := range names {
+			t.deleting[name]--
+			if t.deleting[name] == 0 {
+				delete(t.deleting, name)
+			}
+		}
+	}
+}
+
+func (t *snapshotTerms) sweep() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(t.until, func(_ snapshotName, until time.Time) bool { return now.After(until) })
+}
+
+// deletedBy returns the snapshots that a command may delete. Those that a recovery deletes are
+// left out, since a recovery empties every client's cache.
+func deletedBy(command *pb.TimelineCommand) (names []snapshotName) {
+	if request := command.GetDelete(); request != nil {
+		names = append(names, snapshotName{request.Dir, string(request.Name)})
+	}
+	for _, name := range command.GetChore().GetExpire() {
+		names = append(names, snapshotName{command.GetChore().Dir, string(name)})
+	}
+	return names
+}
+
+func (l *leader) confirmSnapshot(ctx context.Context, asked *pb.Snapshot) (*pb.ConfirmSnapshotReply, error) {
+	if err := l.group.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	reply := &pb.ConfirmSnapshotReply{}
+	l.group.View(func(state pebble.Reader) {
+		snapshot := kv.Get[pb.Snapshot](state, snapshotKeys.Uint(asked.Dir).Bytes(asked.Name))
+		reply.Promised = snapshot != nil && snapshot.Sequence == asked.Sequence && l.ctx.Err() == nil &&
+			inside(state, wire.Caller(ctx), asked.Dir) && l.snapshotTerms.promise(snapshotName{asked.Dir, string(asked.Name)})
+	})
+	return reply, nil
+}
