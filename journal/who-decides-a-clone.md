@@ -57,18 +57,27 @@ We expected no gain in speed. The two commits took turns on a machine with 32 co
     realmfs bench --dir DIR --scenario clone-storm --count 8000 --rate 1000
     realmfs bench --dir DIR
 
-Times are in ms, and every run is shown in its order. In runs marked * the virtual machine waited for its host for 87 s or more.
+Times are in ms, and all eight runs of each are shown in their order. The host was noisy. In the runs marked † the virtual
+machine waited 87 s or more for its processors, and in the others 18 s at most. That hit the new commit four times and the old one once.
 
-| | The shard alone, `9230d57` | The store decides, `1508506` |
-|---|---|---|
-| Main job: p99 save | 22.0, 22.7, 26.2* | 21.7, 29.9*, 26.4* |
-| Main job: servers' CPU for a save | 20.7, 20.7, 22.4* | 21.2, 22.2*, 23.7* |
-| First writes after a snapshot: p99 | 16.2, 14.3, 759* | 16.2, 29.7*, 106* |
-| The same: servers' CPU for a save | 5.46, 4.88, 5.34* | 5.38, 5.84*, 5.38* |
+| | | Runs | Median | Without † |
+|---|---|---|--:|--:|
+| Main job: p99 save | before | 22.0, 22.7, 26.2†, 19.1, 30.3, 23.9, 21.8, 41.6 | 23.3 | 22.7 |
+| | after | 21.7, 29.9†, 26.4†, 19.7, 24.9†, 24.1, 18.7, 38.8† | 24.5 | 20.7 |
+| Main job: servers' CPU for a save | before | 20.7, 20.7, 22.4†, 19.1, 22.9, 22.9, 20.2, 26.1 | 21.6 | 20.7 |
+| | after | 21.2, 22.2†, 23.7†, 18.9, 23.3†, 23.0, 18.8, 27.7† | 22.6 | 20.0 |
+| First writes after a snapshot: p99 save | before | 16.2, 14.3, 759†, 15.5, 16.5, 23.8, 20.9, 16.2 | 16.3 | 16.2 |
+| | after | 16.2, 29.7†, 106†, 15.8, 739†, 42.1, 16.1, 571† | 35.9 | 16.1 |
+| The same: servers' CPU for a save | before | 5.46, 4.88, 5.34†, 5.08, 5.47, 6.01, 5.95, 5.33 | 5.40 | 5.46 |
+| | after | 5.38, 5.84†, 5.38†, 5.40, 5.93†, 5.78, 5.29, 6.35† | 5.59 | 5.39 |
 
-On the main job the stores made 718 clones. There were 2 corrections that kept a base and 4 that released one, which is 0.8% together.
-Another 9 bases were released because their snapshot was gone. The storm needed no correction. On a machine that was busy with
-other work, where a save took 14 ms and not 9, one run had 6 corrections beside 161 clones.
+The goal was a cost under 5%. Over all runs the CPU rose by 4.7% and 3.5%, the main job's p99 by 5.4%, and the storm's p99 doubled.
+Without the marked runs no cost shows. The noise is larger than the goal, so these runs suggest that it is met, and do not prove it.
+
+The goal for corrections was under 1% of the main job's clones. In the eight runs the stores made 1,883 clones, and the shards kept
+11 more by a correction, which is 0.6%. Another 8 corrections released a needless clone, which makes **1.0% together, just short of the goal**.
+Without the marked runs it is 5 beside 915, or 0.5%. The share grows with the time that a save takes: on a machine that was busy with other work,
+one run had 6 corrections beside 161 clones. The storm needed none. Apart from corrections, 23 bases were released because their snapshot was gone.
 
 ## What we left
 
