@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"syscall"
 
 	"github.com/realmfs/realmfs/internal/realm"
@@ -35,6 +36,37 @@ func (c *Client) GetXattr(ctx context.Context, node Node, name string, fresh Fre
 		}
 	}
 	return nil, syscall.ENODATA
+}
+
+// InheritedXattr returns an extended attribute of a directory, or else of the nearest
+// ancestor that has it, or else nil. Given a snapshot that holds the directory, it looks
+// there first. A snapshot does not hold the ancestors of its own directory, so for those
+// it gives what they have now. Ancestors that the credential hides count as having none.
+func (c *Client) InheritedXattr(ctx context.Context, dir Node, snapshot Snapshot, name string) ([]byte, error) {
+	var dirs []Node // The nearest is first.
+	var err error
+	live := dir.Ino
+	if snapshot.Sequence != 0 {
+		live = snapshot.Dir
+		err = c.climb(ctx, Node{Snapshot: snapshot.Sequence, Ino: dir.Ino}, live, func(a Attr) { dirs = append(dirs, a.Node) })
+	}
+	if err == nil {
+		err = c.climb(ctx, Node{Ino: live}, 0, func(a Attr) {
+			if a.Node.Ino != snapshot.Dir {
+				dirs = append(dirs, a.Node)
+			}
+		})
+	}
+	for _, node := range dirs {
+		value, err := c.GetXattr(ctx, node, name, Recent) // The climb has just fetched it.
+		if !errors.Is(err, syscall.ENODATA) {
+			return value, err
+		}
+	}
+	if errors.Is(err, syscall.ESTALE) { // That is how a shard hides a directory.
+		return nil, nil
+	}
+	return nil, err
 }
 
 // ListXattrs returns the names of a node's extended attributes.

@@ -734,3 +734,9 @@ profiles, or block everybody's diffs and rollbacks with 64 idle ioctls.
 **Fix.** `up` refuses a directory that another user can change. Opening each file without following links would not have covered the
 servers, which use their paths for as long as they run. Profiles go by the owner of the caller's socket, and the limit is for each user.
 Tests: `TestUpRefusesWhatAnotherUserControls`, `TestProfilesAreNotForOtherLocalUsers` and `TestDeskIsBounded`.
+
+## Safe to review with 11 of 24 frames
+
+**Symptom.** The console called a snapshot safe that had 11 beauty frames, one of them cut short, beside 24 depth frames.
+**Cause.** A sequence was held only to its own first and last number, and no frame was read.
+**Fix.** See [safe to review](safe-to-review.md). Tests: `TestVerdicts`, `frame-ranges.sh`, `TestConsole`.

@@ -115,3 +115,9 @@ No limit, workload or seed of an existing test changed. None of these has had a 
 | `TestSnapshotsShowOnlyWhatWasInside` (hostile) expects the owner, mode and parent of an ancestor in a snapshot, where it expected ESTALE. | A limited mount needs them to check who may read an inherited snapshot. | It is looser by those fields, and demands that no other is sent. `docs/security.md` lists the leak. |
 
 No second reader yet.
+
+## Frame ranges
+
+`lab/supervisor`, through which the recorded load asks for a snapshot's frames, follows the new signature of `control.Survey`. It finds the
+snapshot first, as the command does, and asks for names only, since the load's frames are not images. It still hands the judge the same
+facts: which frames exist, and which are empty or open. The judge, the load and their limits are unchanged. This has had no second reader yet.

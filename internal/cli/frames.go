@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/control"
 	"github.com/realmfs/realmfs/internal/frames"
 )
@@ -22,26 +23,47 @@ const (
 	maxWarnings = 10
 )
 
+var errUnknownRange = errors.New("the frame range is unknown: give it with --range, or declare it with 'realmfs snapshot range' before taking a snapshot")
+
+// rangeFlag is --range. Its range is nil unless the flag is given.
+type rangeFlag struct{ given *frames.Range }
+
+func (f *rangeFlag) Type() string   { return "FIRST-LAST" }
+func (f *rangeFlag) String() string { return "" }
+
+func (f *rangeFlag) Set(text string) error {
+	parsed, err := frames.ParseRange(text)
+	f.given = &parsed
+	return err
+}
+
 func newSnapshotFrames(asJSON *bool) *cobra.Command {
-	return &cobra.Command{
+	var wanted rangeFlag
+	cmd := &cobra.Command{
 		Use:   "frames PATH NAME",
 		Short: "Tell whether a snapshot is safe to review",
-		Long: `List each frame sequence in a snapshot, with its gaps, its empty frames, and the
-frames that were still open for writing at that instant. The exit code is 1 if
-there are any, or no frames at all. The snapshot may be that of a directory above PATH.
+		Long: `List each frame sequence in a snapshot, with the frames that are missing, empty, cut
+short, or were still open for writing. The snapshot may be that of a directory above PATH.
+
+The exit code is 0 only if it is safe to review: it has frames, the range of every
+sequence is known, and no frame in that range has a fault. The range is the one that
+'realmfs snapshot range' declared, or --range. Without either, the sequences of each
+directory are held against each other, and the snapshot is never called safe.
 
 A sequence is the files of one directory whose names differ only in their last
-number, apart from hidden files and versions such as comp_v003.nk. Nothing tells
-where it should begin and end, so check the range yourself.
+number, apart from hidden files and versions such as comp_v003.nk.
+
+The start and the end of each EXR, PNG and JPEG frame are read, to see that it is
+whole. No pixels are decoded. Frames of other formats need only be closed and not empty.
 
 A file counts as open from when it is created or first written until it is closed, on
 any machine. Word of the last close takes a moment, so one that has just been finished
-may still be listed. A frame whose renderer crashed counts as closed.`,
+may still be listed.`,
 		Example: `  realmfs snapshot frames shots/010 before-review
-  realmfs snapshot frames shots/010/render before-review --json && start-dailies`,
+  realmfs snapshot frames shots/010/render before-review --range 1001-1096 && start-dailies`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			report, err := surveyFrames(cmd, args[0], args[1])
+			report, err := surveyFrames(cmd, args[0], args[1], wanted.given)
 			if err != nil {
 				return fmt.Errorf("cannot check snapshot %q of %s: %w", args[1], args[0], explainSnapshotError(err))
 			}
@@ -53,15 +75,19 @@ may still be listed. A frame whose renderer crashed counts as closed.`,
 			switch {
 			case err != nil || report.Ready:
 				return err
-			case len(report.Sequences) == 0:
+			case report.Verdict == frames.NoFrames:
 				return fmt.Errorf("snapshot %q has no frames under %s, so there is nothing to review", args[1], args[0])
+			case report.Verdict == frames.UnknownRange:
+				return fmt.Errorf("snapshot %q may lack its first or last frames, since %w", args[1], errUnknownRange)
 			}
 			return fmt.Errorf("snapshot %q has frames that are missing or unfinished", args[1])
 		},
 	}
+	cmd.Flags().Var(&wanted, "range", "the frames that each sequence must have, in place of any declared range")
+	return cmd
 }
 
-func surveyFrames(cmd *cobra.Command, dir, name string) (*frames.Report, error) {
+func surveyFrames(cmd *cobra.Command, dir, name string, wanted *frames.Range) (*frames.Report, error) {
 	snapshot, err := control.FindSnapshot(dir, name)
 	if errors.Is(err, syscall.ENOENT) && isMounted(dir) {
 		return nil, errNoSnapshot
@@ -71,33 +97,34 @@ func surveyFrames(cmd *cobra.Command, dir, name string) (*frames.Report, error) 
 	progress, erase := showProgress(cmd, "Checking", 0)
 	defer erase()
 	shown := time.Now()
-	return control.Survey(dir, snapshot.Name, func(names uint64) error {
+	return control.Survey(dir, snapshot, frames.Options{Range: wanted, GoOn: func(names uint64) error {
 		if progress != nil && time.Since(shown) > 200*time.Millisecond {
 			shown = time.Now()
 			progress(names)
 		}
 		return cmd.Context().Err()
-	})
+	}})
 }
 
-// frameWarnings takes a bounded look at a new snapshot.
-func frameWarnings(dir, name string) (warnings []string) {
-	began := time.Now()
-	report, err := control.Survey(dir, name, func(names uint64) error {
-		if names >= glanceNames && time.Since(began) > glanceTime {
+// frameWarnings takes a bounded look at a new snapshot. It reads no frame, so that
+// taking a snapshot does not come to wait for a store.
+func frameWarnings(dir string, snapshot client.Snapshot) (warnings []string) {
+	const pageCost = 10 // In names. Or empty directories would cost nothing.
+	began, pages := time.Now(), uint64(0)
+	report, err := control.Survey(dir, snapshot, frames.Options{NamesOnly: true, GoOn: func(names uint64) error {
+		pages++
+		if max(names, pages*pageCost) >= glanceNames && time.Since(began) > glanceTime {
 			return frames.ErrEnough
 		}
 		return nil
-	})
+	}})
 	if err != nil {
 		return []string{fmt.Sprint("its frames could not be checked: ", err)}
 	}
-	for _, s := range report.Sequences {
-		if faults := s.Faults(); faults != "" {
-			warnings = append(warnings, printable(s.Path)+": "+faults)
-		}
+	for _, fault := range report.Faults() {
+		warnings = append(warnings, printable(fault))
 	}
-	see := fmt.Sprintf("see 'realmfs snapshot frames %s %s'", quote(dir), quote(name))
+	see := fmt.Sprintf("see 'realmfs snapshot frames %s %s'", quote(dir), quote(snapshot.Name))
 	if rest := len(warnings) - maxWarnings; rest > 0 {
 		warnings = append(warnings[:maxWarnings], fmt.Sprintf("and so on in %s; %s", count(rest, "more sequence"), see))
 	}
@@ -115,10 +142,26 @@ func printFrames(out io.Writer, report *frames.Report) error {
 		say("SEQUENCE\tRANGE\tFRAMES\tSTATE")
 	}
 	for _, s := range report.Sequences {
-		say("%s\t%s\t%d\t%s", printable(s.Path), frames.Ranges{{s.First, s.Last}}, s.Frames, cmp.Or(s.Faults(), "complete"))
+		span, sound, remarks := frames.Range{s.First, s.Last}.String(), "complete", ""
+		if !s.RangeKnown {
+			span, sound = span+"?", "no gaps"
+		}
+		if !s.Checked {
+			remarks += " (contents not checked)"
+		}
+		if s.Outside > 0 {
+			remarks += fmt.Sprintf(" (%d more outside the range)", s.Outside)
+		}
+		say("%s\t%s\t%d\t%s%s", printable(s.Path), span, s.Frames, cmp.Or(s.Faults(), sound), remarks)
+	}
+	for _, dir := range report.NotBegun {
+		say("%s has a frame range, and no frames.", printable(dir))
 	}
 	for _, path := range report.OtherOpen {
 		say("%s was being written too, but is no frame.", printable(path))
+	}
+	if report.Ready {
+		say("Safe to review.")
 	}
 	return flush()
 }

@@ -53,50 +53,7 @@ rmdir in its hidden .snap directory do the same.`,
 	asJSON := cmd.PersistentFlags().Bool("json", false, "print JSON")
 	cmd.AddCommand(newSnapshotCreate(asJSON), newSnapshotList(asJSON), newSnapshotDelete(asJSON))
 	cmd.AddCommand(newSnapshotDiff(asJSON), newSnapshotRollback(asJSON), newSnapshotClone(asJSON), newSnapshotAbort(asJSON))
-	cmd.AddCommand(newSnapshotFrames(asJSON), newSnapshotHold(asJSON), newSnapshotRelease(asJSON), newSchedule(asJSON))
-	return cmd
-}
-
-func newSnapshotCreate(asJSON *bool) *cobra.Command {
-	var flush time.Duration
-	cmd := &cobra.Command{
-		Use:   "create PATH [NAME]",
-		Short: "Take a snapshot of a directory and all beneath it",
-		Long: `Take a snapshot of a directory and all beneath it. NAME is the time, if left out.
-
-It holds every write that close or fsync had confirmed, and waits for no client.
-With --flush it also holds what reachable clients had written and not confirmed.
-
-It then takes a short look for frames that are missing, empty or still being
-written, and warns of them. 'realmfs snapshot frames' looks at all of a large tree.`,
-		Example: `  realmfs snapshot create shots/010 before-review
-  realmfs snapshot create shots/010 --flush 2s`,
-		Args: cobra.RangeArgs(1, 2),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			if flush < 0 {
-				return errors.New("--flush cannot be negative")
-			}
-			dir, name := args[0], client.TimeName(time.Now())
-			if len(args) > 1 {
-				name = args[1]
-			}
-			snapshot, err := control.CreateSnapshot(dir, name, flush)
-			if err != nil {
-				return fmt.Errorf("cannot create snapshot %q of %s: %w", name, dir, explainSnapshotError(err))
-			}
-			report := reportSnapshot(dir, snapshot)
-			report.Warnings = frameWarnings(dir, name)
-			if *asJSON {
-				return printJSON(cmd, report)
-			}
-			cmd.Println("Created", report.Path)
-			for _, warning := range report.Warnings {
-				cmd.PrintErrln("Warning:", warning)
-			}
-			return nil
-		},
-	}
-	cmd.Flags().DurationVar(&flush, "flush", 0, "first let reachable writers flush, for at most this `DURATION`")
+	cmd.AddCommand(newSnapshotRange(asJSON), newSnapshotFrames(asJSON), newSnapshotHold(asJSON), newSnapshotRelease(asJSON), newSchedule(asJSON))
 	return cmd
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"net/http"
 	"os/user"
-	"path"
 	"slices"
 	"strconv"
 	"syscall"
@@ -22,8 +21,7 @@ import (
 const (
 	// statusLife keeps many open pages from asking every store more often than one does.
 	statusLife = 2 * time.Second
-	// maxSurveyed and maxDiffLines are as much as a page can show.
-	maxSurveyed  = 200_000
+	// maxDiffLines is as much as a page can show.
 	maxDiffLines = 500
 )
 
@@ -136,26 +134,6 @@ func userName(uid uint32) string {
 		return known.Username
 	}
 	return id
-}
-
-func survey(ctx context.Context, s subject) (any, error) {
-	dirs, names := map[string]client.Node{".": {Snapshot: s.Sequence, Ino: s.Dir}}, 0
-	return frames.Survey(func(dir, after string) (entries []frames.Entry, more bool, err error) {
-		if names > maxSurveyed {
-			return nil, false, frames.ErrEnough
-		}
-		listed, err := s.List(ctx, dirs[dir], after, 0, true)
-		for _, e := range listed.Entries {
-			if e.Attr == nil {
-				return nil, false, syscall.ESTALE
-			} else if e.Node.IsDir() {
-				dirs[path.Join(dir, e.Name)] = e.Node
-			}
-			entries = append(entries, frames.Entry{Name: e.Name, Dir: e.Node.IsDir(), Empty: e.Attr.Size == 0, Writing: e.Attr.Writing})
-		}
-		names += len(entries)
-		return entries, listed.More, err
-	})
 }
 
 func frees(ctx context.Context, s subject) (any, error) {

@@ -1,8 +1,11 @@
 package console_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"image"
+	"image/png"
 	"log/slog"
 	"net"
 	"net/http"
@@ -17,6 +20,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/console"
+	"github.com/realmfs/realmfs/internal/frames"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/wire/transport"
@@ -83,6 +87,7 @@ func TestConsole(t *testing.T) {
 		b.call("Page.navigate", args{"url": url + "/#token=" + token})
 		b.await("#rows", "Take the first")
 		testReview(t, b, c.FS())
+		testVerdicts(t, b, c)
 		testScale(t, b, c.FS())
 	})
 }
@@ -138,7 +143,7 @@ func testReview(t *testing.T, b *browser, fs *client.FS) {
 	b.click("[type=submit]")
 	b.await("#name", name)
 	b.await("#verdict", "Not ready")
-	b.await("#frames", "missing 1003–1004\nempty 1005–1006\nbeing written 1006")
+	b.await("#frames", "missing 1003–1004\nempty 1005–1006\ncut short or damaged 1001–1002\nbeing written 1006")
 
 	b.click("#hold")
 	b.await("#name", "Held")
@@ -161,6 +166,49 @@ func testReview(t *testing.T, b *browser, fs *client.FS) {
 	b.await("#name", client.UndoPrefix)
 	b.await("#diff", "changed\nbeauty.1001-1002.exr")
 	b.await("#frees", "6 B")
+}
+
+func testVerdicts(t *testing.T, b *browser, c *client.Client) {
+	const dir = "/shows/heron/sq20"
+	ctx, fs := t.Context(), c.FS()
+	check(t, fs.MkdirAll(ctx, dir+"/fx", 0o755))
+	var picture bytes.Buffer
+	check(t, png.Encode(&picture, image.NewGray(image.Rect(0, 0, 8, 8))))
+	render := func(pass string, first, last int, data []byte) {
+		for n := first; n <= last; n++ {
+			check(t, fs.WriteFile(ctx, fmt.Sprintf("%s/%s.%d.png", dir, pass, n), data))
+		}
+	}
+	declare := func(dir, value string) {
+		node, err := fs.Resolve(ctx, dir)
+		check(t, err)
+		check(t, c.SetXattr(ctx, node, frames.RangeAttribute, []byte(value), 0))
+	}
+	take := func(name, verdict string) {
+		b.click("#take")
+		b.write("[name=path]", dir)
+		b.write("[name=name]", name)
+		b.click("[type=submit]")
+		b.await("#name", name)
+		b.await("#verdict", verdict)
+		b.photograph(name)
+	}
+	render("beauty", 1001, 1010, picture.Bytes())
+	render("beauty", 1011, 1011, picture.Bytes()[:40])
+	render("depth", 1001, 1024, picture.Bytes())
+	render("fx/smoke", 1013, 1018, picture.Bytes())
+	take("early", "Not ready: 1 unfinished")
+	b.await("#frames", "missing 1012–1024\ncut short or damaged 1011")
+	if at := b.on(".sequence:nth-child(3) i.done", "e.style.left + ' ' + e.style.width"); at != "50% 25%" {
+		t.Errorf("frames 1013 to 1018 of an axis from 1001 to 1024 are drawn at %v", at)
+	}
+
+	render("beauty", 1011, 1024, picture.Bytes())
+	take("undeclared", "Frame range unknown")
+	declare("/shows/heron", "1001-1024")
+	take("inherited", "Not ready: 1 unfinished")
+	declare(dir+"/fx", "1013-1018")
+	take("declared", "Safe to review")
 }
 
 // awaitSaves keeps saving, since the timeline may change leaders at any time, and a
@@ -197,10 +245,10 @@ func testScale(t *testing.T, b *browser, fs *client.FS) {
 		taking.Go(func() error { return fs.Mkdir(t.Context(), fmt.Sprint(dir, "/.snap/take-", i), 0o755) })
 	}
 	check(t, taking.Wait())
-	b.await("#census", "51 shots, 2,000 snapshots")
+	b.await("#census", "52 shots, 2,004 snapshots")
 	b.write("#filter", "WREN/sq10")
 	b.await("#census", "1 shot, 1,020 snapshots")
-	b.write("#filter", "sq")
+	b.write("#filter", "sq1")
 	const row = "#rows .row:nth-child(2) button"
 	if !b.survivesPress(row, "import('./shots.js').then(shots => shots.refreshShots())") {
 		t.Error("a refresh took a button from under the mouse, which loses the click")

@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	version    = 3
+	version    = 4
 	bufferSize = 16000 // An ioctl's number has 14 bits for it.
 	pageSize   = 24    // So many snapshots fit, with the longest names.
 
@@ -140,6 +140,9 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		var page client.Page
 		page, err = dir.List(name, maxEntries)
 		out.setEntries(page)
+	case opFrameRange:
+		out.Chunk, err = dir.FrameRange(in.From)
+		out.Chunk = out.Chunk[:min(len(out.Chunk), maxRange)]
 	case opAddSchedule, opRemoveSchedule, opNextSchedule:
 		err = serveSchedules(in, &out, dir)
 	case opSetQuota, opQuotas, opQuotasBelow:

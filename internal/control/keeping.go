@@ -1,12 +1,9 @@
 package control
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/frames"
-	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // So much fits in a message.
@@ -24,13 +21,7 @@ const (
 	opNextSchedule   operation = "next-schedule"
 	opExclusive      operation = "exclusive"
 	opEntries        operation = "entries"
-)
-
-// The flags of an entry.
-const (
-	isDir = 1 << iota
-	isEmpty
-	isWriting
+	opFrameRange     operation = "frame-range"
 )
 
 func (m *message) setSchedule(s client.Schedule) {
@@ -45,27 +36,6 @@ func (m *message) schedule() client.Schedule {
 	return s
 }
 
-func (m *message) setEntries(page client.Page) {
-	m.More = page.More
-	for _, entry := range page.Entries {
-		if len(m.Entries) > chunkSize {
-			m.More = true
-			return
-		}
-		var flags byte
-		if entry.Node.IsDir() {
-			flags |= isDir
-		}
-		if entry.Attr != nil && entry.Attr.Size == 0 {
-			flags |= isEmpty
-		}
-		if entry.Attr != nil && entry.Attr.Writing {
-			flags |= isWriting
-		}
-		m.Entries = append(append(m.Entries, flags, byte(len(entry.Name))), entry.Name...)
-	}
-}
-
 // Keeper is the part of a Directory for holds, schedules, quotas, space and frames.
 type Keeper interface {
 	Hold(name string) (client.Snapshot, error)
@@ -75,6 +45,7 @@ type Keeper interface {
 	Schedules() ([]client.Schedule, error)
 	Exclusive(sequences []uint64) ([]uint64, error)
 	List(after string, limit int) (client.Page, error)
+	FrameRange(sequence uint64) ([]byte, error)
 	SetQuota(bytes, files uint64) error
 	Quotas() ([]client.Quota, error)
 	QuotasBelow(after uint64) (quotas []client.Quota, more bool, err error)
@@ -153,32 +124,4 @@ func Exclusive(dir string, snapshots []client.Snapshot, progress func(snapshots 
 		bytes = append(bytes, out.Numbers...)
 	}
 	return bytes, nil
-}
-
-// Survey finds the frame sequences in a snapshot. It asks before each page whether to go on.
-func Survey(dir, name string, goOn func(names uint64) error) (*frames.Report, error) {
-	const pageCost = 10 // Or empty directories would cost nothing.
-	var names uint64
-	return frames.Survey(func(below, after string) ([]frames.Entry, bool, error) {
-		if err := goOn(names); err != nil {
-			return nil, false, err
-		}
-		entries, more, err := listEntries(dir+"/"+realm.SnapDir+"/"+name+"/"+below, after)
-		if err != nil {
-			return nil, false, fmt.Errorf("%q: %w", below, err)
-		}
-		names += max(uint64(len(entries)), pageCost)
-		return entries, more, nil
-	})
-}
-
-// listEntries lists a directory for a survey. Unlike stat, it tells what is being written.
-func listEntries(dir, after string) (entries []frames.Entry, more bool, err error) {
-	out, err := call(dir, message{Operation: opEntries, Name: []byte(after)})
-	for rest := out.Entries; len(rest) > 2 && len(rest) >= 2+int(rest[1]); rest = rest[2+int(rest[1]):] {
-		entries = append(entries, frames.Entry{
-			Name: string(rest[2:][:rest[1]]), Dir: rest[0]&isDir != 0, Empty: rest[0]&isEmpty != 0, Writing: rest[0]&isWriting != 0,
-		})
-	}
-	return entries, out.More, err
 }

@@ -1,5 +1,5 @@
 // Package frames knows how the files of an image sequence are named, and finds
-// what a sequence lacks. It does no I/O of its own.
+// what a sequence lacks. It does no I/O of its own, and keeps no state.
 package frames
 
 import (

@@ -4,159 +4,280 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"path"
 	"regexp"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/realmfs/realmfs/internal/frames/images"
 )
+
+// readers is how many frames are read at once. Each read mostly waits for a store.
+const readers = 32
 
 // Entry is what a survey needs to know of a name.
 type Entry struct {
 	Name                string
 	Dir, Empty, Writing bool
+	Special             bool // It is neither a directory nor a regular file.
 }
 
-// List returns a page of a directory's names, in order, after the given one. The
-// top directory is ".".
-type List func(dir, after string) (entries []Entry, more bool, err error)
+// Tree is what a survey looks at. Paths start at its top directory, which is ".".
+type Tree interface {
+	// List returns a page of a directory's names, in order, after the given one.
+	List(dir, after string) (entries []Entry, more bool, err error)
+	// Declared returns a directory's RangeAttribute, or "" if it has none. For the top
+	// directory, it also looks at the ancestors.
+	Declared(dir string) (string, error)
+	// Read opens a file for the duration of a call to use. It is called concurrently.
+	Read(path string, use func(file io.ReaderAt, size int64) error) error
+}
 
-// ErrEnough, from a List, ends a survey early with what it has found.
+// Options say how to survey a tree.
+type Options struct {
+	// Range, if set, replaces every range that the tree declares.
+	Range *Range
+	// NamesOnly reads no frame, so the survey finds none that is damaged.
+	NamesOnly bool
+	// GoOn, if set, is told how many names have been seen, before each page and each
+	// frame is read. An error from it ends the survey.
+	GoOn func(names uint64) error
+}
+
+// ErrEnough, from Options.GoOn, ends a survey early with what it has found.
 var ErrEnough = errors.New("enough has been looked at")
 
-// Ranges is a set of frame numbers, as ascending pairs of the first and the last.
-type Ranges [][2]uint64
+var (
+	// version matches what comes before the number in comp_v003.nk, which is no frame.
+	version = regexp.MustCompile(`(^|[/._-])[vV]$`)
+	// picture matches the end of a name that is a frame even if it is the only one.
+	picture = regexp.MustCompile(`(?i)\.(exr|sxr|png|jpe?g|dpx|cin|tiff?|tga|hdr)$`)
+)
 
-func (r *Ranges) add(first, last uint64) {
-	if n := len(*r); n > 0 && (*r)[n-1][1]+1 >= first {
-		(*r)[n-1][1] = last
-	} else {
-		*r = append(*r, [2]uint64{first, last})
-	}
-}
-
-// String names the first few ranges, and counts the frames in the rest.
-func (r Ranges) String() string {
-	const shown = 8
-	var parts []string
-	var rest uint64
-	for i, pair := range r {
-		switch {
-		case i >= shown:
-			rest += pair[1] - pair[0] + 1
-		case pair[0] == pair[1]:
-			parts = append(parts, fmt.Sprint(pair[0]))
-		default:
-			parts = append(parts, fmt.Sprint(pair[0], "-", pair[1]))
-		}
-	}
-	if rest > 0 {
-		return fmt.Sprint(strings.Join(parts, ", "), " and ", rest, " more")
-	}
-	return strings.Join(parts, ", ")
-}
-
-// Sequence is the files of one directory whose names differ only in their last number.
-// Nothing tells where it should begin and end, so only gaps within it count as missing.
-type Sequence struct {
-	Path    string `json:"path"` // Such as render/beauty.####.exr.
-	First   uint64 `json:"first"`
-	Last    uint64 `json:"last"`
-	Frames  int    `json:"frames"`
-	Missing Ranges `json:"missing"`
-	Empty   Ranges `json:"empty"`
-	Open    Ranges `json:"open"` // For writing.
-}
-
-// Faults describes what is wrong with a sequence, or is empty.
-func (s Sequence) Faults() string {
-	var faults []string
-	for i, ranges := range []Ranges{s.Missing, s.Empty, s.Open} {
-		if len(ranges) > 0 {
-			faults = append(faults, [...]string{"missing ", "empty ", "still being written "}[i]+ranges.String())
-		}
-	}
-	return strings.Join(faults, "; ")
-}
-
-// Report is what a survey has found.
-type Report struct {
-	// Ready means that all was looked at, that there are frames, and that no sequence has a fault.
-	Ready     bool       `json:"ready"`
-	Partial   bool       `json:"partial"`
-	Names     uint64     `json:"names"`
-	Sequences []Sequence `json:"sequences"`
-	// OtherOpen lists what was being written and is no frame, such as a log.
-	OtherOpen []string `json:"other_open"`
-}
-
-// version matches what comes before the number in comp_v003.nk, which is no frame.
-var version = regexp.MustCompile(`(^|[/._-])[vV]$`)
-
+// member is a file that has a frame number.
 type member struct {
 	frame
 	Entry
+	damaged bool
 }
 
-// Survey finds the sequences in a tree. It leaves out hidden files, which is what
-// programs make their temporary ones.
-func Survey(list List) (*Report, error) {
-	report := &Report{Sequences: []Sequence{}, OtherOpen: []string{}}
-	for queue := []string{"."}; len(queue) > 0; queue = queue[1:] {
-		var members []member
-		for after, more := "", true; more; {
-			entries, goesOn, err := list(queue[0], after)
-			if report.Partial = errors.Is(err, ErrEnough); report.Partial {
-				return report.sorted(), nil // Half of a directory would show gaps that are none.
-			} else if err != nil {
-				return nil, err
-			}
-			for _, entry := range entries {
-				p := path.Join(queue[0], entry.Name)
-				if entry.Dir {
-					queue = append(queue, p)
-				} else if f := split(p); f.digits != "" && entry.Name[0] != '.' && !version.MatchString(f.before) {
-					members = append(members, member{f, entry})
-				} else if entry.Writing {
-					report.OtherOpen = append(report.OtherOpen, p)
-				}
-				after = entry.Name
-			}
-			report.Names, more = report.Names+uint64(len(entries)), goesOn
-		}
-		report.Sequences = append(report.Sequences, sequences(members)...)
+func (m *member) path() string { return m.before + m.digits + m.after }
+
+// directory is one that waits to be surveyed.
+type directory struct {
+	path      string
+	inherited *Range
+}
+
+type survey struct {
+	Options
+	tree   Tree
+	queue  []directory
+	report *Report
+	// declaring lists the directories below the top that have a range of their own.
+	declaring []string
+	// framed holds the directories that have a sequence in or below them.
+	framed map[string]bool
+}
+
+// Survey finds the sequences in a tree, and what they lack. It leaves out hidden
+// files, which is what programs make their temporary ones.
+func Survey(tree Tree, options Options) (*Report, error) {
+	if options.GoOn == nil {
+		options.GoOn = func(uint64) error { return nil }
 	}
-	report.Ready = len(report.Sequences) > 0 && !slices.ContainsFunc(report.Sequences, func(s Sequence) bool { return s.Faults() != "" })
-	return report.sorted(), nil
+	report := &Report{Sequences: []Sequence{}, NotBegun: []string{}, OtherOpen: []string{}}
+	s := survey{Options: options, tree: tree, queue: []directory{{path: "."}}, report: report, framed: map[string]bool{}}
+	for ; len(s.queue) > 0 && !report.Partial; s.queue = s.queue[1:] {
+		// A directory that is cut off adds no sequence, since half of it would show gaps that are none.
+		err := s.visit(s.queue[0])
+		report.Partial = errors.Is(err, ErrEnough)
+		if err != nil && !report.Partial {
+			return nil, err
+		}
+	}
+	for _, dir := range s.declaring {
+		if !s.framed[dir] && !report.Partial {
+			report.NotBegun = append(report.NotBegun, dir)
+		}
+	}
+	slices.SortFunc(report.Sequences, func(a, b Sequence) int { return cmp.Compare(a.Path, b.Path) })
+	report.Verdict = report.judge()
+	report.Ready = report.Verdict == Safe
+	return report, nil
 }
 
-func (r *Report) sorted() *Report {
-	slices.SortFunc(r.Sequences, func(a, b Sequence) int { return cmp.Compare(a.Path, b.Path) })
-	return r
+func (s *survey) visit(dir directory) error {
+	own, ignored, err := s.declared(dir.path)
+	if err != nil || ignored && dir.path != "." {
+		return err
+	}
+	if own != nil && dir.path != "." {
+		s.declaring = append(s.declaring, dir.path)
+	}
+	known := cmp.Or(s.Range, own, dir.inherited)
+	members, err := s.list(dir.path, known)
+	if err != nil {
+		return err
+	}
+	groups := s.group(members, known)
+	wanted := cmp.Or(known, extent(groups))
+	if err := s.read(groups, *wanted); err != nil {
+		return err
+	}
+	for _, files := range groups {
+		sequence := describe(files, *wanted)
+		sequence.RangeKnown, sequence.Checked = known != nil, s.canCheck(files)
+		s.report.Sequences = append(s.report.Sequences, sequence)
+	}
+	for above := dir.path; len(groups) > 0 && !s.framed[above]; above = path.Dir(above) {
+		s.framed[above] = true
+	}
+	return nil
 }
 
-func sequences(members []member) (all []Sequence) {
+func (s *survey) declared(dir string) (own *Range, ignored bool, _ error) {
+	text, err := s.tree.Declared(dir)
+	if err != nil {
+		return nil, false, fmt.Errorf("%q: %w", dir, err)
+	}
+	text = strings.TrimSpace(text)
+	if text == "" || text == Ignore {
+		return nil, text == Ignore, nil
+	}
+	parsed, err := ParseRange(text)
+	if err != nil && s.Range == nil {
+		return nil, false, fmt.Errorf("the attribute %s that applies to %q is wrong: %w", RangeAttribute, dir, err)
+	}
+	return &parsed, false, nil
+}
+
+// list returns a directory's numbered files, and queues its subdirectories.
+func (s *survey) list(dir string, known *Range) (members []member, _ error) {
+	for after, more := "", true; more; {
+		if err := s.GoOn(s.report.Names); err != nil {
+			return nil, err
+		}
+		entries, goesOn, err := s.tree.List(dir, after)
+		if err != nil {
+			return nil, fmt.Errorf("%q: %w", dir, err)
+		}
+		for _, entry := range entries {
+			p := path.Join(dir, entry.Name)
+			f := split(p)
+			switch {
+			case entry.Dir:
+				s.queue = append(s.queue, directory{p, known})
+			case f.digits != "" && entry.Name[0] != '.' && !version.MatchString(f.before):
+				members = append(members, member{frame: f, Entry: entry})
+			case entry.Writing:
+				s.report.OtherOpen = append(s.report.OtherOpen, p)
+			}
+			after = entry.Name
+		}
+		s.report.Names, more = s.report.Names+uint64(len(entries)), goesOn
+	}
+	return members, nil
+}
+
+// group sorts a directory's numbered files into sequences. A single file such as
+// notes2.txt is not one, unless it is a picture or its number is in the known range.
+func (s *survey) group(members []member, known *Range) (groups [][]member) {
 	slices.SortFunc(members, func(a, b member) int {
 		return cmp.Or(cmp.Compare(a.before, b.before), cmp.Compare(a.after, b.after), cmp.Compare(a.number, b.number))
 	})
-	for i, m := range members {
-		if i == 0 || m.before != members[i-1].before || m.after != members[i-1].after {
-			all = append(all, Sequence{
-				Path: m.before + strings.Repeat("#", len(m.digits)) + m.after, First: m.number, Last: m.number,
-				Missing: Ranges{}, Empty: Ranges{}, Open: Ranges{},
-			})
+	for len(members) > 0 {
+		first, n := members[0], 1
+		for n < len(members) && members[n].before == first.before && members[n].after == first.after {
+			n++
 		}
-		s := &all[len(all)-1]
-		if m.number > s.Last+1 {
-			s.Missing.add(s.Last+1, m.number-1)
+		if n > 1 || picture.MatchString(first.after) || known != nil && known.has(first.number) {
+			groups = append(groups, members[:n])
+		} else if first.Writing {
+			s.report.OtherOpen = append(s.report.OtherOpen, first.path())
 		}
-		if m.Empty {
-			s.Empty.add(m.number, m.number)
+		members = members[n:]
+	}
+	return groups
+}
+
+// extent returns the smallest range that holds all the sequences.
+func extent(groups [][]member) *Range {
+	all := Range{math.MaxUint64, 0}
+	for _, files := range groups {
+		all = Range{min(all[0], files[0].number), max(all[1], files[len(files)-1].number)}
+	}
+	return &all
+}
+
+func (s *survey) canCheck(files []member) bool {
+	return !s.NamesOnly && images.CanCheck(files[0].after)
+}
+
+// read marks the frames that are damaged, among those that have no other fault.
+func (s *survey) read(groups [][]member, wanted Range) error {
+	var reading errgroup.Group
+	reading.SetLimit(readers)
+	for _, files := range groups {
+		if !s.canCheck(files) {
+			continue
 		}
-		if m.Writing {
-			s.Open.add(m.number, m.number)
+		for i := range files {
+			m := &files[i]
+			if !wanted.has(m.number) || m.Empty || m.Writing || m.Special {
+				continue
+			}
+			if err := s.GoOn(s.report.Names); err != nil {
+				return cmp.Or(reading.Wait(), err)
+			}
+			reading.Go(func() error { return s.check(m) })
 		}
-		s.Last = m.number
+	}
+	return reading.Wait()
+}
+
+func (s *survey) check(m *member) error {
+	err := s.tree.Read(m.path(), images.Check)
+	m.damaged = errors.Is(err, images.ErrDamaged)
+	if err != nil && !m.damaged {
+		return fmt.Errorf("%q: %w", m.path(), err)
+	}
+	return nil
+}
+
+// describe holds a sequence's files, which are in order, to a range.
+func describe(files []member, wanted Range) Sequence {
+	s := Sequence{
+		Path: files[0].before + strings.Repeat("#", len(files[0].digits)) + files[0].after, First: wanted[0], Last: wanted[1],
+		Missing: Ranges{}, Empty: Ranges{}, Open: Ranges{}, Damaged: Ranges{}, Links: Ranges{},
+	}
+	next := s.First
+	for _, m := range files {
+		if !wanted.has(m.number) {
+			s.Outside++
+			continue
+		}
+		if m.number > next {
+			s.Missing.add(next, m.number-1)
+		}
+		note := func(faulty *Ranges, applies bool) {
+			if applies {
+				faulty.add(m.number, m.number)
+			}
+		}
+		note(&s.Empty, m.Empty)
+		note(&s.Open, m.Writing)
+		note(&s.Damaged, m.damaged)
+		note(&s.Links, m.Special)
+		next = m.number + 1
 		s.Frames++
 	}
-	return all
+	if next <= s.Last {
+		s.Missing.add(next, s.Last)
+	}
+	return s
 }

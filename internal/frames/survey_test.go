@@ -1,54 +1,120 @@
 package frames
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"image"
+	"image/png"
+	"io"
+	"path"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 )
 
-// listOf lists names two at a time. They end in / for a directory, ! if empty, and + if open.
-func listOf(tree map[string]string, pages int) List {
-	return func(dir, after string) (entries []Entry, more bool, err error) {
-		if pages--; pages < 0 {
-			return nil, false, ErrEnough
+// fakeTree has the words of each directory. A word that starts with = is its range. A
+// name ends in / for a directory, ! if empty, + if open, @ for a link, < if it is cut
+// short, and ? if it cannot be read.
+type fakeTree map[string]string
+
+func (f fakeTree) List(dir, after string) (entries []Entry, more bool, err error) {
+	for _, word := range slices.Sorted(strings.FieldsSeq(f[dir])) {
+		has := func(mark string) bool { return strings.Contains(word, mark) }
+		if name := strings.TrimRight(word, "/!+@<?"); name > after && !has("=") {
+			entries = append(entries, Entry{name, has("/"), has("!"), has("+"), has("@")})
 		}
-		for word := range strings.FieldsSeq(tree[dir]) {
-			has := func(mark string) bool { return strings.Contains(word, mark) }
-			if name := strings.TrimRight(word, "/!+"); name > after {
-				entries = append(entries, Entry{name, has("/"), has("!"), has("+")})
-			}
-		}
-		return entries[:min(2, len(entries))], len(entries) > 2, nil
 	}
+	return entries[:min(2, len(entries))], len(entries) > 2, nil
 }
 
-func TestSurvey(t *testing.T) {
-	tree := map[string]string{
-		".":    ".a.1.tmp! a.10.exr a.7.exr! a.8.exr!+ a.9.jpg comp_v1.nk comp_v3.nk log+ sq10/",
-		"sq10": "0999.dpx 1000.dpx 999999999999999999.dpx",
+func (f fakeTree) Declared(dir string) (string, error) {
+	_, rest, _ := strings.Cut(f[dir], "=")
+	declared, _, _ := strings.Cut(rest, " ")
+	return declared, nil
+}
+
+func (f fakeTree) Read(p string, use func(io.ReaderAt, int64) error) error {
+	var data bytes.Buffer
+	_ = png.Encode(&data, image.NewGray(image.Rect(0, 0, 1, 1)))
+	has := func(mark string) bool { return strings.Contains(f[path.Dir(p)], path.Base(p)+mark) }
+	if has("?") {
+		return syscall.EIO
+	} else if has("<") {
+		data.Truncate(data.Len() - 1)
 	}
-	for pages, want := range map[int]string{
-		99: "false [log] | a.#.exr 7-10 3 missing 9; empty 7-8; still being written 8 | a.#.jpg 9-9 1  | " +
-			"sq10/####.dpx 999-999999999999999999 3 missing 1001-999999999999999998",
-		2: "true []", // It has seen a.10 and a.7, but must not say that a.8 is missing.
+	return use(bytes.NewReader(data.Bytes()), int64(data.Len()))
+}
+
+func summary(tree fakeTree, options Options) string {
+	report, err := Survey(tree, options)
+	if err != nil {
+		return err.Error()
+	} else if report.Ready != (report.Verdict == Safe) {
+		return "ready disagrees with the verdict"
+	}
+	return strings.Join(slices.Concat([]string{string(report.Verdict)}, report.Faults(), report.OtherOpen), " | ")
+}
+
+func TestVerdicts(t *testing.T) {
+	for _, test := range []struct {
+		tree        fakeTree
+		given, want string
+	}{
+		{fakeTree{".": "notes.txt"}, "1-2", "no_frames"},
+		{fakeTree{".": "a.1.png a.2.png"}, "", "unknown_range"},
+		{fakeTree{".": "a.1.png a.2.png"}, "1-2", "safe"},
+		{fakeTree{".": "=1-2 a.1.png a.2.png log+ notes7.txt+ .a.3.png! comp_v1.nk comp_v3.nk"}, "", "safe | log | notes7.txt"},
+		{fakeTree{".": "=1-4 a.2.png a.3.png"}, "", "unfinished | a.#.png: missing 1, 4"},
+		{fakeTree{".": "=1-4 a.2.png a.3.png a.4.png<"}, "2-3", "safe"},
+		{fakeTree{".": "=1-2 a.1.png a.2.png b.1.vdb c.7.png"}, "", "unfinished | b.#.vdb: missing 2 | c.#.png: missing 1-2"},
+		{
+			fakeTree{".": "beauty.1.exr beauty.2.exr< depth.1.exr depth.2.exr depth.3.exr"},
+			"", "unfinished | beauty.#.exr: missing 3; cut short or damaged 2",
+		},
+		{
+			fakeTree{".": "a.10.exr@ a.7.exr! a.8.exr!+"},
+			"", "unfinished | a.#.exr: missing 9; empty 7-8; not a regular file 10; still being written 8",
+		},
+		{fakeTree{".": "0999.dpx 999999999999999999.dpx"}, "", "unfinished | ####.dpx: missing 1000-999999999999999998"},
+		{fakeTree{".": "=1-2 a/", "a": "b/", "a/b": "1.png"}, "", "unfinished | a/b/#.png: missing 2"},
+		{fakeTree{".": "=1-2 a/ b/ tmp/", "a": "=5 c/", "a/c": "5.png", "b": "=ignore 9.png<"}, "", "safe"},
+		{fakeTree{".": "a/ b/", "a": "=1 1.png", "b": "1.png"}, "", "unknown_range"},
+		{fakeTree{".": "a/ b/", "a": "=1 1.png", "b": "=1"}, "", "unfinished | b: has a frame range, and no frames"},
+		{fakeTree{".": "=1 1.png?"}, "", `"1.png": input/output error`},
+		{fakeTree{".": "=2-1 1.png"}, "", `the attribute user.realmfs.frames that applies to "." is wrong: "2-1" is not a frame range such as 1001-1096`},
 	} {
-		report, err := Survey(listOf(tree, pages))
-		if err != nil {
-			t.Fatal(err)
+		var options Options
+		if given, err := ParseRange(test.given); err == nil {
+			options.Range = &given
 		}
-		got := fmt.Sprint(report.Partial, report.OtherOpen)
-		for _, s := range report.Sequences {
-			got += fmt.Sprintf(" | %s %d-%d %d %s", s.Path, s.First, s.Last, s.Frames, s.Faults())
-		}
-		if got != want || report.Ready {
-			t.Errorf("with %d pages, ready is %v:\n got %s\nwant %s", pages, report.Ready, got, want)
+		if got := summary(test.tree, options); got != test.want {
+			t.Errorf("%v with range %q:\n got %s\nwant %s", test.tree, test.given, got, test.want)
 		}
 	}
 }
 
-func TestATreeWithoutFramesIsNotReady(t *testing.T) {
-	report, err := Survey(func(string, string) ([]Entry, bool, error) { return []Entry{{Name: "notes.txt"}}, false, nil })
-	if err != nil || report.Ready {
-		t.Fatalf("got %+v, %v", report, err)
+func TestASurveyThatEndsEarlyIsNotSafeAndInventsNoGaps(t *testing.T) {
+	tree := fakeTree{".": "=1-3 1.png 2.png 3.png a/", "a": "=7-9 7.png 8.png 9.png"}
+	const steps = 10 // Each directory has two pages and three frames.
+	for allowed := range steps + 1 {
+		left, want := allowed, PartlySeen
+		if allowed == steps {
+			want = Safe
+		}
+		got := summary(tree, Options{GoOn: func(uint64) error {
+			if left == 0 {
+				return ErrEnough
+			}
+			left--
+			return nil
+		}})
+		if got != fmt.Sprint(want) {
+			t.Errorf("after %d steps: got %s, want %s", allowed, got, want)
+		}
+	}
+	if _, err := Survey(tree, Options{GoOn: func(uint64) error { return syscall.EINTR }}); !errors.Is(err, syscall.EINTR) {
+		t.Errorf("got %v, want EINTR", err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/frames"
 )
 
 func (r controlled) here() client.Node { return r.node.id }
@@ -113,6 +114,18 @@ func (r controlled) QuotasBelow(after uint64) ([]client.Quota, bool, error) {
 }
 
 // List asks for what stat would.
+func (r controlled) FrameRange(sequence uint64) (declared []byte, err error) {
+	var snapshot client.Snapshot
+	_, err = r.dir(fuse.X_OK)
+	if err == nil && sequence != 0 {
+		snapshot, err = r.snapshot(sequence)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.client.InheritedXattr(r.ctx, r.node.id, snapshot, frames.RangeAttribute)
+}
+
 func (r controlled) List(after string, limit int) (client.Page, error) {
 	page, err := r.client.List(r.ctx, r.here(), after, limit, true)
 	if err == nil && !mayAccess(r.caller, page.Dir, fuse.X_OK) {

@@ -3,7 +3,7 @@ import { $, bytes, count, element, load, note, when } from "./kit.js";
 
 const maxStrips = 200;
 const maxRanges = 400;
-const faults = { missing: "missing", empty: "empty", open: "being written" };
+const faults = { missing: "missing", empty: "empty", damaged: "cut short or damaged", links: "not a regular file", open: "being written" };
 
 /** Shows what may change while a snapshot is being looked at. */
 export function describe(snapshot) {
@@ -31,16 +31,31 @@ export function showSnapshot(shot, snapshot) {
 
 const isFaulty = (sequence) => Object.keys(faults).some((kind) => sequence[kind].length > 0);
 
+/** The server decides the verdict, as it does for the command. This only words it. */
+function verdict(report, unfinished) {
+  const [tone, words] = {
+    safe: ["good", "Safe to review"],
+    unfinished: ["bad", `Not ready: ${count(unfinished, "unfinished sequence")}`],
+    unknown_range: ["unsure", "Frame range unknown"],
+    partly_checked: ["unsure", "Only partly checked"],
+    no_frames: ["unsure", "Nothing to review"],
+  }[report.verdict];
+  return element(`span.pill.${tone}`, null, words);
+}
+
 function strips(report) {
   const faulty = report.sequences.filter(isFaulty);
-  if (faulty.length > 0) {
-    $("#verdict").append(element("span.pill.bad", null, `Not ready: ${count(faulty.length, "unfinished sequence")}`));
-  } else if (report.ready && report.sequences.length > 0) {
-    $("#verdict").append(element("span.pill.good", null, "Safe to review"));
-  }
+  $("#verdict").append(verdict(report, faulty.length + report.not_begun.length));
   const ordered = [...faulty, ...report.sequences.filter((s) => !isFaulty(s))];
-  const parts = ordered.slice(0, maxStrips).map(strip);
+  const shown = ordered.slice(0, maxStrips);
+  const axis = { first: Math.min(...shown.map((s) => s.first)), last: Math.max(...shown.map((s) => s.last)) };
+  const parts = shown.map((s) => strip(s, axis));
+  if (shown.length > 0) parts.push(ruler(axis));
   if (ordered.length > maxStrips) parts.push(note(`And ${count(ordered.length - maxStrips, "more sequence")}.`));
+  parts.push(...report.not_begun.slice(0, maxStrips).map((dir) => element("p.says-missing", null, `${dir} has a frame range, and no frames.`)));
+  if (ordered.some((s) => !s.range_known)) {
+    parts.push(note("Where no range is declared, frames may be missing at either end. “realmfs snapshot range PATH FIRST-LAST” declares one for later snapshots."));
+  }
   if (report.partial) parts.push(note("This tree is large, and only a part was checked. “realmfs snapshot frames” checks all of it."));
   if (report.other_open.length > 0) parts.push(note(`Also being written: ${report.other_open.slice(0, 5).join(", ")}`));
   return parts.length > 0 ? parts : [note("It has no frames.")];
@@ -48,24 +63,42 @@ function strips(report) {
 
 const span = ([first, last]) => (first === last ? `${first}` : `${first}–${last}`);
 
-function strip(sequence) {
-  const length = sequence.last - sequence.first + 1;
-  const share = (frames) => `${(100 * frames) / length}%`;
-  const bar = element(length <= 300 ? "div.strip.ruled" : "div.strip");
-  bar.style.setProperty("--frame", share(1));
+/** Returns the style that puts a run of frames in its place on an axis. */
+function place([first, last], axis) {
+  const share = (frames) => `${(100 * frames) / (axis.last - axis.first + 1)}%`;
+  return { left: share(first - axis.first), width: share(last - first + 1) };
+}
+
+/** Returns the frame numbers that go under the strips. */
+function ruler(axis) {
+  const steps = [0, 0.25, 0.5, 0.75, 1];
+  const numbers = new Set(steps.map((step) => Math.round(axis.first + step * (axis.last - axis.first))));
+  return element("div.ruler.dim", null, ...[...numbers].map((n) => element("span", { style: place([n, n], axis) }, n)));
+}
+
+/** Draws a sequence. All strips share the axis, so a frame is at the same place in each. */
+function strip(sequence, axis) {
+  const bar = element(axis.last - axis.first < 300 ? "div.strip.ruled" : "div.strip");
+  bar.style.setProperty("--frame", place([0, 0], axis).width);
+  bar.append(element("i.done", { style: place([sequence.first, sequence.last], axis) }));
   const words = [];
   for (const [kind, word] of Object.entries(faults)) {
     const ranges = sequence[kind];
     const stride = Math.ceil(ranges.length / maxRanges);
     for (const range of ranges.filter((_, i) => i % stride === 0)) {
-      const style = { left: share(range[0] - sequence.first), width: share(range[1] - range[0] + 1) };
-      bar.append(element(`i.${kind}`, { style, title: `${word}: ${span(range)}` }));
+      bar.append(element(`i.${kind}`, { style: place(range, axis), title: `${word}: ${span(range)}` }));
     }
     if (ranges.length > 0) {
       words.push(element(`span.says-${kind}`, null, `${word} ${ranges.slice(0, 4).map(span).join(", ")}${ranges.length > 4 ? "…" : ""}`));
     }
   }
-  const range = element("span.dim.grow", null, `${span([sequence.first, sequence.last])} · ${count(sequence.frames, "frame")}`);
+  const facts = [
+    span([sequence.first, sequence.last]) + (sequence.range_known ? "" : "?"),
+    count(sequence.frames, "frame"),
+    sequence.outside > 0 && `${sequence.outside} outside the range`,
+    !sequence.contents_checked && "contents not checked",
+  ];
+  const range = element("span.dim.grow", null, facts.filter(Boolean).join(" · "));
   return element("div.sequence", null, element("div.bar", null, element("code", null, sequence.path), range, ...words), bar);
 }
 

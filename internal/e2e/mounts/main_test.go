@@ -147,9 +147,11 @@ func shell(t *testing.T, d dirs, metas, script string) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	scratch := labtest.Dir(t)
+	examples, err := filepath.Abs("../../../docs/examples")
+	check(t, err)
 	cmd := exec.CommandContext(ctx, "bash", "-c", "eval \"$PRELUDE\"; "+script)
 	cmd.Env = []string{
-		"A=" + d.a, "B=" + d.b, "T=" + scratch, "METAS=" + metas,
+		"A=" + d.a, "B=" + d.b, "T=" + scratch, "METAS=" + metas, "EXAMPLES=" + examples,
 		"HOME=" + scratch, "PRELUDE=" + prelude, "LC_ALL=C",
 		"PATH=" + filepath.Dir(labtest.Binary(t)) + ":" + os.Getenv("PATH"),
 	}

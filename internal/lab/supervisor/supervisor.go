@@ -61,7 +61,11 @@ func (Requests) Release(dir, snapshot string) error {
 }
 
 func (Requests) Frames(dir, snapshot string) (map[string]history.Entry, error) {
-	report, err := control.Survey(dir, snapshot, func(uint64) error { return nil })
+	taken, err := control.FindSnapshot(dir, snapshot)
+	if err != nil {
+		return nil, err
+	}
+	report, err := control.Survey(dir, taken, frames.Options{NamesOnly: true}) // The load's frames are not images.
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +73,7 @@ func (Requests) Frames(dir, snapshot string) (map[string]history.Entry, error) {
 	for _, s := range report.Sequences {
 		for number := s.First; number <= s.Last; number++ {
 			among := func(ranges frames.Ranges) bool {
-				return slices.ContainsFunc(ranges, func(pair [2]uint64) bool { return pair[0] <= number && number <= pair[1] })
+				return slices.ContainsFunc(ranges, func(pair frames.Range) bool { return pair[0] <= number && number <= pair[1] })
 			}
 			var state []string
 			if among(s.Empty) {

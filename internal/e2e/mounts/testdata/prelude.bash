@@ -1,5 +1,6 @@
 # Every script starts with this. $A and $B are one new directory through two
-# mounts, and $T is a local one. $METAS says where the cluster is.
+# mounts, and $T is a local one. $METAS says where the cluster is, and
+# $EXAMPLES where the scripts in docs/examples are.
 set -eEuo pipefail
 trap 'echo "line $LINENO failed: $BASH_COMMAND" >&2' ERR
 umask 022

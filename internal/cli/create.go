@@ -1,0 +1,236 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/frames"
+	"github.com/realmfs/realmfs/internal/realm"
+)
+
+const (
+	// minPause is the least time between two looks at a tree that is not yet complete.
+	minPause = 100 * time.Millisecond
+	// remindEvery is how often a waiting command may say what it waits for.
+	remindEvery = 10 * time.Second
+)
+
+// creation is one run of snapshot create.
+type creation struct {
+	dir          string
+	name         *string // If nil, the snapshot is named for the time at which it is taken.
+	flush        time.Duration
+	whenComplete bool
+	timeout      time.Duration
+	wanted       rangeFlag
+}
+
+func newSnapshotCreate(asJSON *bool) *cobra.Command {
+	var c creation
+	cmd := &cobra.Command{
+		Use:   "create PATH [NAME]",
+		Short: "Take a snapshot of a directory and all beneath it",
+		Long: `Take a snapshot of a directory and all beneath it. NAME is the time, if left out.
+
+It holds every write that close or fsync had confirmed, and waits for no client.
+With --flush it also holds what reachable clients had written and not confirmed.
+
+It then takes a short look at the names, and warns of frames that are missing, empty or
+still being written. Only 'realmfs snapshot frames' tells whether it is safe to review.
+
+With --when-complete it first waits until the directory is safe to review, which takes
+a frame range. It then checks the snapshot itself. If a frame was touched in between,
+it deletes that snapshot and waits again. The exit code is 0 only for a safe snapshot.`,
+		Example: `  realmfs snapshot create shots/010 before-review
+  realmfs snapshot create shots/010 --flush 2s
+  realmfs snapshot create shots/010 dailies --when-complete --timeout 2h`,
+		Args: cobra.RangeArgs(1, 2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			c.dir = args[0]
+			what := "a snapshot"
+			if len(args) > 1 {
+				c.name, what = &args[1], fmt.Sprintf("snapshot %q", args[1])
+			}
+			report, err := c.run(cmd)
+			if err != nil {
+				return fmt.Errorf("cannot create %s of %s: %w", what, c.dir, explainSnapshotError(err))
+			}
+			if *asJSON {
+				return printJSON(cmd, report)
+			}
+			cmd.Println("Created", report.Path)
+			for _, warning := range report.Warnings {
+				cmd.PrintErrln("Warning:", warning)
+			}
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.DurationVar(&c.flush, "flush", 0, "first let reachable writers flush, for at most this `DURATION`")
+	flags.BoolVar(&c.whenComplete, "when-complete", false, "wait until every frame is there and whole")
+	flags.DurationVar(&c.timeout, "timeout", 0, "with --when-complete: fail after this `DURATION` (default: never)")
+	flags.Var(&c.wanted, "range", "with --when-complete: the frames to wait for, in place of any declared range")
+	return cmd
+}
+
+func (c *creation) run(cmd *cobra.Command) (snapshotReport, error) {
+	switch {
+	case c.flush < 0:
+		return snapshotReport{}, errors.New("--flush cannot be negative")
+	case c.timeout < 0:
+		return snapshotReport{}, errors.New("--timeout cannot be negative")
+	case c.whenComplete:
+		snapshot, err := c.takeWhenComplete(cmd)
+		return reportSnapshot(c.dir, snapshot), err
+	case c.timeout > 0 || c.wanted.given != nil:
+		return snapshotReport{}, errors.New("--timeout and --range go with --when-complete")
+	}
+	snapshot, err := c.take()
+	if err != nil {
+		return snapshotReport{}, err
+	}
+	report := reportSnapshot(c.dir, snapshot)
+	report.Warnings = frameWarnings(c.dir, snapshot)
+	return report, nil
+}
+
+func (c *creation) take() (client.Snapshot, error) {
+	return control.CreateSnapshot(c.dir, *cmp.Or(c.name, new(client.TimeName(time.Now()))), c.flush)
+}
+
+func (c *creation) takeWhenComplete(cmd *cobra.Command) (client.Snapshot, error) {
+	ctx := cmd.Context()
+	if c.timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, c.timeout, fmt.Errorf("the timeout of %v has passed", c.timeout))
+		defer cancel()
+	}
+	lacking := "an answer from the cluster"
+	var reminded time.Time
+	for ctx.Err() == nil {
+		began := time.Now()
+		report, err := c.lookUntil(ctx)
+		if err == nil && report.Ready {
+			var snapshot client.Snapshot
+			snapshot, report, err = c.takeIfSafe()
+			if err != nil || report.Ready {
+				return snapshot, err
+			}
+		}
+		switch {
+		case ctx.Err() != nil || errors.Is(err, errChanging):
+		case err != nil:
+			return client.Snapshot{}, err
+		default:
+			lacking = describeLack(report)
+			if time.Since(reminded) > remindEvery {
+				cmd.PrintErrln("Waiting for", lacking)
+				reminded = time.Now()
+			}
+		}
+		// The pause grows with the tree, so that waiting does not keep the servers busy.
+		select {
+		case <-time.After(max(minPause, 3*time.Since(began))):
+		case <-ctx.Done():
+		}
+	}
+	return client.Snapshot{}, fmt.Errorf("%s, and it was still waiting for %s", context.Cause(ctx).Error(), lacking)
+}
+
+// errChanging means that something was removed from the live tree during a look at it.
+var errChanging = errors.New("the tree is changing")
+
+// lookUntil is look, but it returns when the context ends, even if the mount does not answer.
+func (c *creation) lookUntil(ctx context.Context) (*frames.Report, error) {
+	var report *frames.Report
+	done := make(chan error, 1)
+	go func() { // A system call cannot be cancelled, and the process is about to end.
+		var err error
+		report, err = c.look()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return report, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// look surveys the live tree. It fails if waiting is of no use.
+func (c *creation) look() (*frames.Report, error) {
+	if err := c.checkName(); err != nil {
+		return nil, err
+	}
+	declared, err := control.FrameRange(c.dir, 0)
+	if err != nil {
+		return nil, err
+	}
+	// No frame is read until all are there, since that costs far more than a listing.
+	report, err := control.Survey(c.dir, client.Snapshot{}, frames.Options{Range: c.wanted.given, NamesOnly: true})
+	if err == nil && report.Ready {
+		report, err = control.Survey(c.dir, client.Snapshot{}, frames.Options{Range: c.wanted.given})
+	}
+	switch {
+	case errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE):
+		return nil, errChanging
+	case err != nil:
+		return nil, err
+	case report.LacksRange(), report.Verdict == frames.NoFrames && declared == "" && c.wanted.given == nil:
+		return nil, errUnknownRange
+	}
+	return report, nil
+}
+
+// checkName finds out now, and not after a night of waiting, that the name cannot be used.
+func (c *creation) checkName() error {
+	if c.name == nil {
+		return nil
+	}
+	if errno := realm.CheckSnapshotName([]byte(*c.name)); errno != 0 {
+		return errno
+	}
+	if _, err := os.Lstat(c.dir + "/" + realm.SnapDir + "/" + *c.name); err == nil {
+		return os.ErrExist
+	}
+	return nil
+}
+
+// takeIfSafe takes a snapshot, and keeps it only if it is safe to review. Neither the
+// timeout nor a first signal stops it, since that would leave an unchecked snapshot.
+func (c *creation) takeIfSafe() (client.Snapshot, *frames.Report, error) {
+	snapshot, err := c.take()
+	if err != nil {
+		return snapshot, nil, err
+	}
+	report, err := control.Survey(c.dir, snapshot, frames.Options{Range: c.wanted.given})
+	if err == nil && report.Ready {
+		return snapshot, report, nil
+	}
+	if err := syscall.Rmdir(c.dir + "/" + realm.SnapDir + "/" + snapshot.Name); err != nil {
+		return snapshot, nil, fmt.Errorf("%q was taken and failed its check, so do not review it; deleting it failed too: %s",
+			snapshot.Name, explainSnapshotError(err).Error())
+	}
+	return snapshot, report, err
+}
+
+func describeLack(report *frames.Report) string {
+	faults := report.Faults()
+	if len(faults) == 0 {
+		return "the first frame"
+	}
+	if rest := len(faults) - maxWarnings; rest > 0 {
+		faults = append(faults[:maxWarnings], count(rest, "more sequence"))
+	}
+	return printable(strings.Join(faults, " and "))
+}

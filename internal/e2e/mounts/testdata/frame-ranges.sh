@@ -1,0 +1,67 @@
+# Needs: oiiotool
+oiiotool --pattern noise 320x180 4 -d half -o "$T/frame.exr"
+render() { for n in $(seq "$2" "$3"); do cp "$T/frame.exr" "render/$1.$n.exr"; done; }
+take() { realmfs snapshot create "$@" >/dev/null 2>&1; }
+mkdir -p "$A/shot/render"
+cd "$A/shot"
+
+# Eleven of 24 frames, one of them cut short, beside a pass that is complete.
+render beauty 1001 1011
+render depth 1001 1024
+truncate -s -1 render/beauty.1011.exr
+take . early
+fails 'beauty.####.exr  1001-1024?  11      missing 1012-1024; cut short or damaged 1011' realmfs snapshot frames "$B/shot" early
+fails 'damaged 1011' realmfs snapshot frames "$B/shot" early --range 1001-1011
+realmfs snapshot frames "$B/shot" early --range 1001-1010 | grep -x 'Safe to review.'
+fails 'not a frame range' realmfs snapshot frames . early --range 9-1
+fails 'range is unknown' realmfs snapshot create . dailies --when-complete
+
+render beauty 1011 1024
+take . undeclared
+fails 'range is unknown' realmfs snapshot frames . undeclared
+fails 'missing 1025' realmfs snapshot frames . undeclared --range 1001-1025
+
+# A snapshot keeps the range, also for a subdirectory that has since been moved.
+is '. must have frames 1001-1024.' realmfs snapshot range . 1001-1024
+is "$B/shot/render must have frames 1001-1024." realmfs snapshot range "$B/shot/render"
+take . declared
+take render inner
+realmfs snapshot frames "$B/shot/render" inner
+realmfs snapshot range . 1001-1030
+realmfs snapshot frames "$B/shot" declared
+realmfs snapshot frames "$B/shot/render" declared
+fails 'range is unknown' realmfs snapshot frames . undeclared
+fails 'missing 1025-1030' realmfs snapshot frames "$B/shot/render" inner
+mv render "$A/moved"
+realmfs snapshot frames "$A/moved" declared
+mv "$A/moved" render
+fails 'not a frame range' realmfs snapshot range . 1001..1024
+fails 'not a directory in a realmfs mount' realmfs snapshot range "$T" 1-2
+
+fails 'of that name already' realmfs snapshot create . early --when-complete
+fails 'go with --when-complete' realmfs snapshot create . x --timeout 1s
+mkdir textures
+mkfifo textures/wood.1001.exr
+take . textured
+fails 'not a regular file 1001' realmfs snapshot frames . textured --range 1001
+realmfs snapshot range textures ignore
+realmfs snapshot create "$B/shot" dailies --when-complete --range 1001-1024
+is '. has no frame range.' realmfs snapshot range . inherit
+
+# A frame is spoilt and mended over and over, so that the live tree often looks complete
+# just before a snapshot that is not.
+mkdir "$A/race"
+cd "$A/race"
+realmfs snapshot range . 1
+cp "$T/frame.exr" .good
+head -c 999 .good >.bad
+touch "$T/racing"
+while [[ -e $T/racing ]]; do
+  ln -f .bad 1.exr
+  ln -f .good 1.exr
+done &
+trap 'rm "$T/racing"; wait' EXIT
+for n in $(seq 10); do
+  realmfs snapshot create "$B/race" "$n" --when-complete
+  cmp "$T/frame.exr" "$B/race/.snap/$n/1.exr"
+done
