@@ -335,3 +335,20 @@ func TestAnOpenOrphanSurvivesAChangeOfLeader(t *testing.T) {
 		w.shows(f, []byte("still here"))
 	})
 }
+
+// The kernel writes a mapping back through any handle that has the file mapped, and tells only
+// the first close of a failure.
+func TestEveryHandleThatMayHaveStoredHearsOfARefusedWriteBack(t *testing.T) {
+	run(t, func(w *world) {
+		storer, carrier, appender := w.open(w.a, "f", create), w.open(w.a, "f", create), w.open(w.a, "f", os.O_WRONLY)
+		w.fails(second(carrier.Write(w.ctx, client.Write{Data: []byte("x"), Offset: realm.MaxFileSize, WriteBack: true})), syscall.EFBIG)
+		later := w.open(w.a, "f", create)
+		for range 2 { // The first may be a child's close of its copy.
+			w.fails(storer.Flush(w.ctx), syscall.EFBIG)
+		}
+		w.fails(storer.Sync(w.ctx), syscall.EFBIG)
+		w.fails(carrier.Flush(w.ctx), syscall.EFBIG)
+		w.ok(appender.Close(w.ctx))
+		w.ok(later.Close(w.ctx))
+	})
+}

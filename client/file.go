@@ -35,6 +35,8 @@ type File struct {
 	client      *Client
 	inode       *inode
 	writable    bool
+	mappable    bool   // It is open for reading and writing, as a shared mapping that is stored to needs.
+	openedAt    uint64 // A tick.
 	synchronous bool
 	created     bool
 	opened      uint64 // The position that the client had heard of.
@@ -61,6 +63,7 @@ func (f *File) Created() bool { return f.created }
 
 func (c *Client) newFile(n *inode, options OpenOptions) *File {
 	f := &File{
+		mappable: options.has(os.O_RDWR), openedAt: c.stamp().tick,
 		client: c, inode: n, writable: options.has(os.O_WRONLY | os.O_RDWR),
 		synchronous: options.has(os.O_SYNC | syscall.O_DSYNC), opened: c.position.Load(),
 		sessionsLost: c.counters.SessionsLost,
@@ -135,7 +138,7 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	err := find(intent{pin: true, objects: objectmap.PageObjects, use: func(n *inode) {
 		held := options
 		if options.has(os.O_TRUNC) {
-			held.Flags |= os.O_RDWR
+			held.Flags |= os.O_WRONLY
 		}
 		f, attr = c.newFile(n, held), c.attr(n)
 		if n.record.LeaseVoid {
@@ -228,7 +231,7 @@ func (f *File) Sync(ctx context.Context) error {
 	if err == nil {
 		err = f.confirm(ctx, f.flushed == 0 && f.writes > 0 && !f.synchronous)
 	}
-	return f.report(err)
+	return f.report(cmp.Or(err, f.lostStores()))
 }
 
 // confirm commits the log. If the handle seems to be done, and is the file's only
@@ -260,7 +263,7 @@ func (f *File) confirm(ctx context.Context, done bool) error {
 func (f *File) Flush(ctx context.Context) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
-	return f.tellKernel(f.flush(ctx))
+	return f.tellKernel(cmp.Or(f.flush(ctx), f.lostStores()))
 }
 
 func (f *File) flush(ctx context.Context) error {

@@ -44,6 +44,9 @@ type inode struct {
 	// this client has done or learnt, so it is not cached.
 	doubted uint64
 
+	lostStores   error  // Why a write-back was last refused,
+	lostStoresAt uint64 // and the tick of that.
+
 	handles    int
 	writers    int      // The handles that may write.
 	fenced     int      // Those that could until a session was lost.

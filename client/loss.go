@@ -65,6 +65,24 @@ func (f *File) tellKernel(err error) error {
 	return err
 }
 
+// refuseWriteBack passes on the error of a write-back. The kernel takes the pages to be clean all
+// the same, so the stores in them are lost. It tells only the first close of that, and we cannot know
+// whose stores they were. So every handle that may have made them can confirm nothing any more.
+func (f *File) refuseWriteBack(err error) error {
+	if err != nil {
+		f.inode.lostStores, f.inode.lostStoresAt = err, f.client.stamp().tick
+	}
+	return f.tellKernel(err)
+}
+
+// lostStores returns why stores through a mapping of this handle may have been lost, or nil.
+func (f *File) lostStores() error {
+	if f.mappable && f.openedAt < f.inode.lostStoresAt {
+		return f.inode.lostStores
+	}
+	return nil
+}
+
 // reported notes that a handle's loss is no longer silent.
 func (c *Client) reported(f *File) {
 	if c.silent[f] {

@@ -107,7 +107,7 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	defer c.review(n)
 	tell := f.report
 	if w.WriteBack {
-		tell = f.tellKernel
+		tell = f.refuseWriteBack
 	} else { // A writeback may come between two pieces of a write().
 		c.resumeTie(f, &w)
 		defer func() { c.settleTie(f, &w, err) }()

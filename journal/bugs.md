@@ -740,3 +740,10 @@ Tests: `TestUpRefusesWhatAnotherUserControls`, `TestProfilesAreNotForOtherLocalU
 **Symptom.** The console called a snapshot safe that had 11 beauty frames, one of them cut short, beside 24 depth frames.
 **Cause.** A sequence was held only to its own first and last number, and no frame was read.
 **Fix.** See [safe to review](safe-to-review.md). Tests: `TestVerdicts`, `frame-ranges.sh`, `TestConsole`.
+
+## A close confirmed stores that a full cluster had refused
+
+Several descriptors mapped one file, and the kernel's write-back got ENOSPC. The kernel tells only the first close of
+that, so the descriptor that had stored closed with success, and its store was gone (P1). The `full` round found it as
+soon as the fault load had mappings. Now every handle that may have made those stores fails its close and its fsync
+(`TestEveryHandleThatMayHaveStoredHearsOfARefusedWriteBack`).
