@@ -254,6 +254,9 @@ type Counters struct {
 	CachedMetadataBytes int64  `json:"cached_metadata_bytes"`
 	KernelInodes        int    `json:"kernel_inodes"` // Only a mount knows this.
 	Stuck               bool   `json:"stuck"`         // Changes are refused until a loss is reported.
+
+	// Calls has every call to a server, by method.
+	Calls map[string]uint64 `json:"calls"`
 }
 
 // Counters returns the present counts.
@@ -266,5 +269,6 @@ func (c *Client) Counters() Counters {
 	counters.FetchedBytes, counters.CachedBytes = pool.FetchedBytes.Load(), c.cache.Bytes()
 	counters.CachedMetadataBytes = c.meta.Bytes()
 	counters.DirtyBytes, counters.Stuck = c.backlog.dirty, c.stuck()
+	counters.Calls = c.router.Node.Sent.ByName()
 	return counters
 }

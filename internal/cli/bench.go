@@ -141,7 +141,16 @@ func benchLoadFlags(c *bench.Config) *pflag.FlagSet {
 	f.Uint64Var(&c.Seed, "seed", c.Seed, "fixes when operations fall due")
 	f.DurationVar(&c.Series, "series", c.Series, "add a time series with this step to the JSON")
 	f.BoolVar(&c.KeepFiles, "keep-files", c.KeepFiles, "leave the files and snapshots behind")
+	registerJob(f, &c.Job)
 	return f
+}
+
+func registerJob(f *pflag.FlagSet, job *bench.Job) {
+	f.IntVar(&job.Libraries, "libraries", job.Libraries, "libraries that a task looks for and reads")
+	f.IntVar(&job.SearchPath, "search-path", job.SearchPath, "directories in which a task looks for them")
+	f.IntVar(&job.Textures, "textures", job.Textures, "textures that a task reads")
+	f.IntVar(&job.Plates, "plates", job.Plates, "frames that a task lists")
+	f.Var((*byteCount)(&job.FileSize), "task-size", "size of each file that a task reads or saves")
 }
 
 // applyScenario puts the scenario's defaults beneath the flags that were given.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/realmfs/realmfs/internal/lab/bench"
 	"github.com/realmfs/realmfs/internal/lab/farm"
 	"github.com/realmfs/realmfs/internal/local"
 )
@@ -42,6 +43,8 @@ func (f *planFlags) register(cmd *cobra.Command) {
 	flags.IntVar(&f.plan.Lanes, "lanes", 4, "how many saves a client may have under way")
 	flags.StringSliceVar(&f.plan.Mix, "mix", []string{"new", "new", "new", "rename", "rename", "rewrite", "patch"},
 		"the `WAYS` to save, each as likely as the next, of "+farm.Ways)
+	f.plan.Job = bench.UsualJob()
+	registerJob(flags, &f.plan.Job)
 }
 
 func (f *planFlags) build(start int64) (*farm.Plan, error) {

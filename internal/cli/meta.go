@@ -49,7 +49,7 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 			}
 			network.Self = flags.advertise
 			defer network.Close()
-			return flags.run(cmd, monitor.Meta(network, flags.advertise), func(log *slog.Logger) error {
+			return flags.run(cmd, monitor.Meta(network, &network.Served, flags.advertise), func(log *slog.Logger) error {
 				config.Network, config.FS, config.Dir, config.Log = network, vfs.Default, flags.data, log
 				config.Listen, config.Advertise, config.Metas = flags.listen, flags.advertise, flags.metas
 				config.HandOverLimit = meta.DefaultHandOverLimit

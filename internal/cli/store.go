@@ -37,7 +37,7 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 				return err
 			}
 			defer network.Close()
-			return flags.run(cmd, monitor.Store(network, flags.advertise), func(log *slog.Logger) error {
+			return flags.run(cmd, monitor.Store(network, &network.Served, flags.advertise), func(log *slog.Logger) error {
 				defer tuning.SteerProcessors(cmd.Context(), tuning.StoreProcessors)()
 				err := store.Run(cmd.Context(), store.Config{
 					Network: network, FS: vfs.Default, Dir: flags.data, Log: log,

@@ -72,6 +72,7 @@ func TestMetricsAndHealth(t *testing.T) {
 	}
 	down := `realmfs_cluster_store_down{address="` + cluster.Address(store0) + `"}`
 	wanted := []string{"realmfs_cluster_snapshots 1", "realmfs_cluster_clients 1", "realmfs_cluster_recent_saves 2", down + " 0"}
+	wanted = append(wanted, `realmfs_mount_calls_total{method="commit"}`, `realmfs_served_calls_total{method="commit"}`, `realmfs_served_calls_total{method="write"}`)
 	for _, path := range []string{"../../deploy/prometheus/alerts.yml", "../../deploy/grafana/dashboard.json"} {
 		text, err := os.ReadFile(path)
 		check(t, err)

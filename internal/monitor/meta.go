@@ -15,12 +15,13 @@ import (
 
 // Meta watches a meta node through the calls that it serves at an address. What holds
 // for a whole group is reported by the group's leader alone.
-func Meta(network wire.Network, address string) Source {
-	return meta{wire.NewNode(network), address}
+func Meta(network wire.Network, served *wire.Tally, address string) Source {
+	return meta{wire.NewNode(network), served, address}
 }
 
 type meta struct {
 	node    *wire.Node
+	served  *wire.Tally
 	address string
 }
 
@@ -44,6 +45,7 @@ func (m meta) ready(ctx context.Context) error {
 }
 
 func (m meta) measure(ctx context.Context, s sheet) {
+	s.served(m.served)
 	status, err := replica.Status.Call(ctx, m.node, m.address, &pb.Empty{})
 	if err != nil {
 		return

@@ -20,6 +20,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 const (
@@ -130,6 +132,16 @@ func (s sheet) seconds(name, help string, value time.Duration) {
 
 func (s sheet) counter(name, help string, value uint64) {
 	s.note(prometheus.CounterValue, name+"_total", help, float64(value))
+}
+
+func (s sheet) byMethod(name, help string, counts map[string]uint64) {
+	for method, count := range counts {
+		s.with("method", method).counter(name, help, count)
+	}
+}
+
+func (s sheet) served(calls *wire.Tally) {
+	s.byMethod("served_calls", `Calls that this server has received. Methods that no client calls are "other".`, calls.ByName())
 }
 
 func (s sheet) flag(name, help string, is bool) {

@@ -29,6 +29,7 @@ func (m mount) measure(_ context.Context, s sheet) {
 		return
 	}
 	counters := c.Counters()
+	s.byMethod("mount_calls", "Calls to servers. Each attempt is one.", counters.Calls)
 	s.counter("mount_commits", "Commits sent to shards.", counters.Commits)
 	s.counter("mount_written_bytes", "File data sent to stores, one copy counted.", counters.StagedBytes)
 	s.counter("mount_fetched_bytes", "File data read from stores.", counters.FetchedBytes)

@@ -8,12 +8,13 @@ import (
 )
 
 // Store watches a store through the calls that it serves at an address.
-func Store(network wire.Network, address string) Source {
-	return store{wire.NewNode(network), address}
+func Store(network wire.Network, served *wire.Tally, address string) Source {
+	return store{wire.NewNode(network), served, address}
 }
 
 type store struct {
 	node    *wire.Node
+	served  *wire.Tally
 	address string
 }
 
@@ -24,6 +25,7 @@ func (st store) ready(ctx context.Context) error {
 }
 
 func (st store) measure(ctx context.Context, s sheet) {
+	s.served(st.served)
 	status, err := wire.StoreStatus.Call(ctx, st.node, st.address, &pb.Empty{})
 	if err != nil {
 		return

@@ -68,6 +68,9 @@ type Revoker interface{ Revoke(serials []uint64) }
 // Node is one process's end of the network: what it calls through, and what it
 // serves. It refuses calls from other clusters once it knows its own.
 type Node struct {
+	// Sent counts the node's calls. Each attempt is one.
+	Sent Tally
+
 	network  Network
 	cluster  atomic.Uint64
 	handlers map[uint16]Handler // Filled before Listen.
@@ -128,6 +131,7 @@ func (m Method[Q, R]) CallBulk(ctx context.Context, n *Node, address string, req
 	if err != nil {
 		return nil, nil, err
 	}
+	n.Sent.Add(m.ID)
 	answer, err := n.network.Call(ctx, address,
 		Request{Method: m.ID, Lane: m.Lane, Cluster: n.Cluster(), Message: message, Bulk: bulk})
 	if err != nil {

@@ -117,6 +117,7 @@ func tiny(t *testing.T, scenario string) Config {
 	c.Duration, c.Warmup, c.Size, c.MaxSize, c.Chunk = 200*time.Millisecond, 0, 3*blockSize+5, 0, blockSize
 	c.Rate, c.Workers, c.Shots, c.Count, c.Limit = 300, 4, min(c.Shots, 2), min(c.Count, 5), 4*mib
 	c.Frames, c.Held, c.Assets, c.Retain = min(c.Frames, 4), min(c.Held, 4), min(c.Assets, 4), 2
+	c.Job.Libraries, c.Job.SearchPath, c.Job.Textures, c.Job.Plates = 5, 3, 12, 4
 	c.Rounds = min(c.Rounds, 2)
 	c.Snapshots, c.Publishes = min(c.Snapshots*20, 60), c.Publishes*20
 	return c

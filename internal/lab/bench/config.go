@@ -53,6 +53,8 @@ type Config struct {
 	// cost less than mounts, so one machine can have a fiercer storm.
 	Library float64 `json:"library_share"`
 
+	Job Job `json:"job"` // For a launch.
+
 	Series    time.Duration `json:"series_ns"` // The step of the time series. 0: none.
 	KeepFiles bool          `json:"keep_files"`
 }
@@ -65,7 +67,7 @@ func mainJob() Config {
 		Rate: 70, Workers: 64, Size: 1 << 20, Chunk: 256 << 10,
 		Mix:   Mix{wayNew: 40, wayRename: 25, wayRewrite: 20, wayPatch: 15},
 		Reads: 200, Snapshots: 3, Publishes: 1, Retain: 12, Review: 2,
-		Shots: 8, Frames: 16, Held: 48, Assets: 64, Rounds: 1,
+		Shots: 8, Frames: 16, Held: 48, Assets: 64, Rounds: 1, Job: UsualJob(),
 	}
 }
 
@@ -89,7 +91,7 @@ func (c Config) validate() error {
 	case c.Mix[wayRename]+c.Mix[wayRewrite]+c.Mix[wayOverwrite] > 0 && c.Frames == 0:
 		return errors.New("saving over a frame needs some --frames")
 	}
-	return nil
+	return c.Job.Validate()
 }
 
 func (c Config) drawSize(random *rand.Rand) int {

@@ -74,13 +74,14 @@ func connect(ctx context.Context, metas []string, credential string, count int) 
 
 // Library returns a client as an FS. What it makes lacks the permissions in umask.
 func Library(ctx context.Context, c *client.Client, umask uint32) FS {
-	return library{ctx, c.FS(), umask}
+	return library{ctx, c, c.FS(), umask}
 }
 
 type library struct {
-	ctx   context.Context
-	fs    *client.FS
-	umask uint32
+	ctx    context.Context
+	client *client.Client
+	fs     *client.FS
+	umask  uint32
 }
 
 func (l library) Mkdir(name string) error      { return l.fs.Mkdir(l.ctx, name, 0o755&^l.umask) }

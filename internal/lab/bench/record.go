@@ -22,6 +22,7 @@ const (
 	opLibrary        = "library-save"
 	opUnlink         = "unlink"
 	opCreate         = "create"
+	opTask           = "task"
 	opStream         = "stream"
 	opSnapshot       = "snapshot"
 	opSnapshotList   = "snapshot-list"

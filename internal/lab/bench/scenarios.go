@@ -40,6 +40,7 @@ func scenarios() []scenario {
 		{"snapshot-latency", "snapshot requests, idle and under load", snap, 0, frequentSnapshots, snapshotLatency},
 		{"hot-asset", "open and read one hot asset, beside the main job", opRead, 0, func(c *Config) { c.Assets, c.Reads = 1, 1000 }, steady},
 		{"cold-read", "another client reads --count frames from a snapshot, in order", opSnapshotRead, oneSaver, quiet(500), coldRead},
+		{"launch", "a render task on each client but the first, twice, each round after a rest of --duration", opTask, 0, launchDefaults, launch},
 		{"churn", "saves with no snapshots, then with 30 made and deleted a second", save, 0, func(c *Config) { c.Snapshots = 30 }, churn},
 		{"clone-storm", "overwrites of small files, then a snapshot and the first overwrites of --count", save, 0, stormDefaults, cloneStorm},
 		{"many-snapshots", "1, a tenth of --count and --count live snapshots; a tenth on one directory", save, 0, counted(20000), manySnapshots},

@@ -34,14 +34,17 @@ const (
 
 // The operations that are timed.
 const (
-	opSave     = "save"
-	opRead     = "read"
-	opSnapshot = "snapshot"
-	opBurst    = "burst"
-	opLaunch   = "launch"
-	opWhole    = "whole-snapshot"
-	opContext  = "context" // From a snapshot's being due until a client had its context.
-	opDirty    = "dirty"   // A client held dirty data at a pulse.
+	opSave      = "save"
+	opRead      = "read"
+	opSnapshot  = "snapshot"
+	opBurst     = "burst"
+	opLaunch    = "launch"
+	opTask      = "task"
+	opRepublish = "republish"
+	opReread    = "reread" // Of an asset that has been republished.
+	opWhole     = "whole-snapshot"
+	opContext   = "context" // From a snapshot's being due until a client had its context.
+	opDirty     = "dirty"   // A client held dirty data at a pulse.
 	// These take no time, and are only counted.
 	opNoContext = "no-context"
 	opFailed    = "failed"
@@ -78,7 +81,8 @@ type player struct {
 	tasks               sync.WaitGroup
 	lanes               []*writer // Each is used by one goroutine at a time.
 	holder              *writer
-	excused             uint64 // Sessions lost to pauses.
+	publisher           *writer // Of the assets. Only the first client has one.
+	excused             uint64  // Sessions lost to pauses.
 
 	mu    sync.Mutex
 	seeds *rand.Rand
@@ -142,6 +146,8 @@ func (p *player) play() error {
 	p.tasks.Go(func() { p.saveAll(saves) })
 	p.tasks.Go(func() { p.readAll(reads) })
 	p.tasks.Go(func() { p.pulseAll(pulses) })
+	p.tasks.Go(p.runTasks)
+	p.republishAll()
 	p.superviseAll()
 	p.tasks.Wait()
 	return p.finish()
@@ -183,6 +189,9 @@ func (p *player) prepare() error {
 		if err := p.makeAssets(); err != nil {
 			return err
 		}
+		if err := p.publishJob(); err != nil {
+			return err
+		}
 	}
 	dirs := history.Dirs()
 	if p.memberOf(p.index) == 0 {
@@ -201,7 +210,7 @@ func (p *player) prepare() error {
 	p.lanes = make([]*writer, p.Lanes)
 	p.lanes[0] = p.newWriter()
 	p.lanes[0].saveNew()
-	if slices.ContainsFunc(p.Phases, func(phase Phase) bool { return phase.Pulse > 0 }) {
+	if slices.ContainsFunc(p.Phases, func(phase Phase) bool { return phase.Pulse > 0 && !phase.Republish }) {
 		p.hold()
 	}
 	return nil
@@ -230,7 +239,7 @@ func (p *player) makeAssets() error {
 		return err
 	}
 	w := newWriter(p.assets, p.Seed, p.Size)
-	w.id = p.assetWriter()
+	w.id, w.dir, p.publisher = p.assetWriter(), ".", w
 	for number := range p.firstLaunched(len(p.Phases)) {
 		w.stream(p.assetName(number))
 	}
@@ -323,6 +332,9 @@ func (p *player) readAll(random *rand.Rand) {
 
 func (p *player) pulseAll(random *rand.Rand) {
 	for i, phase := range p.Phases {
+		if phase.Republish {
+			continue
+		}
 		_, resumed, paused := p.pause(i, p.index)
 		for _, pulse := range p.pulses(i) {
 			// A client keeps a write to itself for at least a second.
@@ -432,6 +444,7 @@ func (p *player) finish() error {
 			p.review(b)
 		}
 	}
+	p.checkFrames()
 	member, tree := p.memberOf(p.index), p.treeOf(p.index)
 	if count := len(p.wholes()); member < count {
 		name := wholeName((tree + member*max(count/clientsPerTree, 1)) % count)

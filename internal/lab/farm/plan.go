@@ -8,7 +8,8 @@
 // to many small trees, which it judges one by one:
 //
 //	ROOT/seqK/...   the directories of history.Dirs, shared by ten clients
-//	ROOT/assets     written once, and read by all
+//	ROOT/assets     written by the first client, and read by all
+//	ROOT/job        a bench.Job, whose tasks check their own answers
 //
 // A snapshot of ROOT counts as one of every tree.
 package farm
@@ -26,6 +27,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/lab/bench"
 	"github.com/realmfs/realmfs/internal/lab/history"
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -53,6 +55,7 @@ type Plan struct {
 	Size       int64 // Of a frame, and of an asset.
 	Lanes      int   // How many saves one client may have under way.
 	Mix        []string
+	Job        bench.Job
 	Phases     []Phase
 }
 
@@ -64,14 +67,18 @@ type Phase struct {
 	Saves, Reads, Snapshots float64
 	Saturate                bool // Every lane saves as fast as it can.
 
-	Burst  int // So many snapshots are requested as it begins, and kept.
-	Launch int // Every client reads the same so many new assets as it begins.
+	Burst  int  // So many snapshots are requested as it begins, and kept.
+	Launch int  // Every client reads the same so many new assets as it begins.
+	Task   bool // Every client runs a task of the job as it begins.
 
 	// At each multiple of Pulse, every client has just written to a file that it holds
 	// open, and not confirmed that. With Whole, a snapshot of the root is taken then.
 	Pulse time.Duration
 	Whole bool
-	Pause int // So many clients are stopped, from just before the first pulse to the end.
+	// With Republish, clients write nothing at a pulse. They have all just read one asset,
+	// the first client replaces it, and they read it again.
+	Republish bool
+	Pause     int // So many clients are stopped, from just before the first pulse to the end.
 }
 
 // PhaseHelp explains what ParsePhase takes.
@@ -82,8 +89,10 @@ const PhaseHelp = `A phase is NAME,for=DURATION and any of these. Rates are a se
   snapshots=RATE  snapshot a shot, read that on another client, and delete it
   burst=N         request N snapshots at one instant, and keep them
   launch=N        all clients read the same N new assets at one instant
+  task=true       all clients run a render task at one instant (see --libraries and after)
   pulse=DURATION  this often, all clients hold writes that they have not confirmed
   whole=true      and the whole farm's directory is then snapshotted
+  republish=true  or instead, all have just read an asset, which is then replaced
   pause=N         and N clients are stopped, from the first pulse to the phase's end`
 
 // ParsePhase reads a phase such as "peak,for=1m,saves=700".
@@ -92,13 +101,14 @@ func ParsePhase(text string) (p Phase, err error) {
 	p.Name = parts[0]
 	rates := map[string]*float64{"saves": &p.Saves, "reads": &p.Reads, "snapshots": &p.Snapshots}
 	counts := map[string]*int{"burst": &p.Burst, "launch": &p.Launch, "pause": &p.Pause}
+	switches := map[string]*bool{"whole": &p.Whole, "task": &p.Task, "republish": &p.Republish}
 	times := map[string]*time.Duration{"for": &p.For, "pulse": &p.Pulse}
 	for _, part := range parts[1:] {
 		switch key, value, _ := strings.Cut(part, "="); {
 		case part == "saves=max":
 			p.Saturate = true
-		case key == "whole":
-			p.Whole, err = strconv.ParseBool(value)
+		case switches[key] != nil:
+			*switches[key], err = strconv.ParseBool(value)
 		case rates[key] != nil:
 			*rates[key], err = strconv.ParseFloat(value, 64)
 		case counts[key] != nil:
@@ -130,11 +140,16 @@ func (p *Plan) Validate() error {
 		case phase.For <= 0 || min(phase.Saves, phase.Reads, phase.Snapshots) < 0 || math.IsNaN(sum) || sum > 1e7 ||
 			min(phase.Burst, phase.Launch, phase.Pause) < 0:
 			return fmt.Errorf("the phase %s needs a length, and rates and counts that make sense", phase.Name)
-		case phase.Pulse == 0 && (phase.Whole || phase.Pause > 0), phase.Pulse != 0 && (phase.Pulse < 2*time.Second || phase.Pulse >= phase.For):
-			return fmt.Errorf("in the phase %s, whole and pause need a pulse, of at least 2s and shorter than the phase", phase.Name)
+		case phase.Pulse == 0 && (phase.Whole || phase.Republish || phase.Pause > 0), phase.Pulse != 0 && (phase.Pulse < 2*time.Second || phase.Pulse >= phase.For):
+			return fmt.Errorf("in the phase %s, whole, republish and pause need a pulse, of at least 2s and shorter than the phase", phase.Name)
+		case phase.Republish && (phase.Whole || phase.Pause > 0 && phase.For-phase.Pulse > longestExcused):
+			return fmt.Errorf("the phase %s republishes, so it cannot have whole, or a pause of over %v", phase.Name, longestExcused)
 		case phase.Pause > p.Clients/2:
 			return fmt.Errorf("the phase %s pauses more than half of the clients", phase.Name)
 		}
+	}
+	if p.hasTasks() {
+		return p.Job.Validate()
 	}
 	return nil
 }

@@ -53,7 +53,10 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		cancel()
 		return nil, err
 	}
-	s := &server{ctx: ctx, handler: handler, trust: n.trust}
+	s := &server{ctx: ctx, trust: n.trust, handler: func(ctx context.Context, request wire.Request) wire.Reply {
+		n.Served.Add(request.Method)
+		return handler(ctx, request)
+	}}
 	s.running.Go(func() {
 		for backoff := (wire.Backoff{}); ; {
 			if socket, err := listener.Accept(); err == nil {

@@ -56,6 +56,8 @@ type Network struct {
 	// Its own calls to that address then run on the caller's goroutine and context.
 	Self string
 	own  atomic.Pointer[server]
+	// Served counts the calls and memos that have reached a listener's handler.
+	Served wire.Tally
 
 	mu    sync.Mutex
 	links map[peer]*link
