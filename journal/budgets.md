@@ -62,7 +62,10 @@ Our wrong guess was that the average rate matters. For the slowest 1% of saves, 
 A server cannot tell a flood of writes from an honest stream. With six stores, a stream beside other clients' saves got 120 MB/s at 4 ns of
 work for each byte (`16fde73`) and 85 MB/s at 6 ns, against 480 MB/s for an administrator. The limit is for each store, so it
 rises with their number. The run at 6 ns was no better for the honest clients: beside the floods of commits and of everything,
-their p99 was 2.06 and 2.07 times that before, while the host was holding the machine's processors back. `7ade41f` went to 2 ns.
+their p99 was 2.06 and 2.07 times that before, while the host was holding the machine's processors back.
+At 2 ns (`7ade41f`) the stream got 276 MB/s. But beside the flood of writes the p99 was 1.74, 2.17 and 1.60 times that before, which
+misses the target of 2 in one run of three. So we went back to 4 ns. On loopback all six stores share one disk, and a cluster with a disk
+for each store could probably afford more.
 
 ## What is left
 

@@ -81,7 +81,7 @@ const (
 	frameWork       = 50 * time.Microsecond
 	connectionWork  = time.Millisecond
 	messageByteWork = 20 * time.Nanosecond
-	bulkByteWork    = 2 * time.Nanosecond
+	bulkByteWork    = 4 * time.Nanosecond
 	// failureWork is added for a call that fails, which may have waited for seconds first.
 	failureWork = time.Millisecond
 )
