@@ -747,3 +747,8 @@ Several descriptors mapped one file, and the kernel's write-back got ENOSPC. The
 that, so the descriptor that had stored closed with success, and its store was gone (P1). The `full` round found it as
 soon as the fault load had mappings. Now every handle that may have made those stores fails its close and its fsync
 (`TestEveryHandleThatMayHaveStoredHearsOfARefusedWriteBack`).
+
+## One stray report began a recovery
+
+The timeline took any report with a position from its future as proof that it had gone back, stopped the cluster and
+fenced every client. The test that sends malformed messages found it. The leader now calls the store back first.

@@ -90,6 +90,8 @@ type store struct {
 	router *wire.Router
 	engine *engine.Engine
 	ledger *ledger
+	// furthest is the latest position that the timeline has told of, or at first the era on the disk.
+	furthest atomic.Uint64
 
 	joined      chan struct{} // Closed once the three fields below are set.
 	id          uint32
@@ -137,6 +139,10 @@ func runIncarnation(ctx context.Context, config Config, dir *directory) (err err
 	wire.Notify.Handle(s.node, s.notify)
 	wire.StoreStatus.Handle(s.node, s.serveStatus)
 	wire.Inventory.Handle(s.node, s.inventory)
+	s.furthest.Store(dir.era())
+	wire.Witness.Handle(s.node, func(context.Context, *pb.Empty) (*pb.Milestone, error) {
+		return &pb.Milestone{Position: max(s.furthest.Load(), uint64(s.ledger.currentMap().Position))}, nil
+	})
 	stop, err := s.node.Listen(config.Listen)
 	if err != nil {
 		return err
@@ -237,6 +243,7 @@ func (s *store) reportLoop(ctx context.Context) error {
 			}
 			s.heedRecovery(reply.Recovery)
 			fencedAfter = reply.Position
+			s.furthest.Store(max(s.furthest.Load(), fencedAfter))
 			s.router.Learn(reply.Roster) // First, so that a review asks every shard that the map's position has.
 			s.ledger.hear(reply)
 			if self := s.ledger.currentMap().Store(s.id); self.GetRemoved() {

@@ -168,7 +168,10 @@ func (l *leader) haltIfForced() error {
 
 // checkWitness takes a position that a store has heard of. If the timeline has not reached
 // that, it has gone back without being forced, as when a whole crew gets old disks.
-func (l *leader) checkWitness(ctx context.Context, position uint64) error {
+//
+// A recovery stops the cluster and fences every client, which one stray message must not bring
+// about. So the leader calls the store back, and believes only that answer.
+func (l *leader) checkWitness(ctx context.Context, address string, position uint64) error {
 	reached := func() (yes bool) {
 		l.group.View(func(pebble.Reader) { yes = position <= l.machine.totals.Position })
 		return yes
@@ -181,6 +184,12 @@ func (l *leader) checkWitness(ctx context.Context, position uint64) error {
 	}
 	if position > realm.MaxPosition {
 		return wire.Malformed("there can be no position %d", position)
+	}
+	call, cancel := context.WithTimeout(ctx, wire.LongPoll)
+	defer cancel()
+	heard, err := wire.Witness.Call(call, l.router.Node, address, &pb.Empty{})
+	if err != nil || heard.Position < position {
+		return wire.Unavailable("no store at %q confirms that it has heard of position %d", address, position)
 	}
 	l.witnessed.Store(position)
 	return errRecovering

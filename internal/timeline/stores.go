@@ -66,7 +66,7 @@ func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinRep
 	if _, _, err := net.SplitHostPort(request.Address); err != nil || request.Nonce == 0 || len(request.Address)+len(request.Domain) > maxLabel {
 		return nil, wire.Malformed("a store needs a nonce, and a HOST:PORT and domain of at most %d bytes", maxLabel)
 	}
-	if err := l.checkWitness(ctx, request.Era); err != nil {
+	if err := l.checkWitness(ctx, request.Address, request.Era); err != nil {
 		return nil, err
 	}
 	reply, err := propose[pb.JoinReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Join{Join: request}})
@@ -82,7 +82,9 @@ func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinRep
 }
 
 func (l *leader) report(ctx context.Context, request *pb.ReportRequest) (reply *pb.ReportReply, _ error) {
-	if err := l.checkWitness(ctx, max(request.MapPosition, request.FencedAfter)); err != nil {
+	var address string
+	l.group.View(func(pebble.Reader) { address = l.machine.cluster.Store(request.Status.GetId()).GetAddress() })
+	if err := l.checkWitness(ctx, address, max(request.MapPosition, request.FencedAfter)); err != nil {
 		return nil, err
 	}
 	l.group.View(func(pebble.Reader) {

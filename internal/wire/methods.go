@@ -146,5 +146,7 @@ var (
 	Read        = Method[pb.ReadRequest, pb.ReadReply]{ID: 81, Who: Everyone, Lane: Bulk, Pooled: true}
 	Notify      = Method[pb.Notices, pb.Empty]{ID: 82, Who: Servers}
 	StoreStatus = Method[pb.Empty, pb.StoreStatus]{ID: 83, Who: Everyone}
-	Inventory   = Method[pb.InventoryRequest, pb.InventoryReply]{ID: 84, Who: Inspectors}
+	// Witness asks a store for the furthest position of the timeline that it has heard of.
+	Witness   = Method[pb.Empty, pb.Milestone]{ID: 85, Who: Servers}
+	Inventory = Method[pb.InventoryRequest, pb.InventoryReply]{ID: 84, Who: Inspectors}
 )
