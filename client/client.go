@@ -26,9 +26,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/realmfs/realmfs/client/internal/cache"
 	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/client/internal/stores"
+	"github.com/realmfs/realmfs/internal/cache"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -64,7 +64,7 @@ type Client struct {
 	sockets *transport.Network // Set if the client made its own network.
 	router  *wire.Router
 	stores  *stores.Pool
-	cache   *cache.Cache
+	cache   *cache.Cache[rangeKey, []byte]
 	poke    chan struct{} // Asks for a heartbeat now.
 	staging chan struct{} // One token for each object that is being staged.
 
@@ -108,7 +108,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.DirtyBytes = cmp.Or(config.DirtyBytes, defaultDirtyBytes)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	c := &Client{
-		config: config, cache: cache.New(config.CacheBytes),
+		config: config, cache: cache.New[rangeKey, []byte](config.CacheBytes),
 		poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
 		backlog: backlog{window: initialWindow},
 		ties:    map[*File]*tie{}, silent: map[*File]bool{},

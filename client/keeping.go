@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/realmfs/realmfs/client/internal/cache"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/schedule"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -152,7 +151,7 @@ type sharedVersion struct {
 }
 
 func (c *Client) exclusiveOn(ctx context.Context, shard realm.Shard, sequences []uint64) (map[uint64]uint64, error) {
-	found, shared := map[uint64]uint64{}, map[cache.Key]sharedVersion{}
+	found, shared := map[uint64]uint64{}, map[rangeKey]sharedVersion{}
 	request := &pb.ExclusiveRequest{Header: c.header(shard, nil), Snapshots: sequences}
 	for more := true; more; more = len(request.Resume) > 0 {
 		reply, err := ask(ctx, c, wire.Exclusive, shard, request)

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"syscall"
 
-	"github.com/realmfs/realmfs/client/internal/cache"
 	"github.com/realmfs/realmfs/client/internal/oplog"
 	"github.com/realmfs/realmfs/client/internal/stores"
+	"github.com/realmfs/realmfs/internal/cache"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -149,7 +149,7 @@ func (plan *readPlan) lookAhead(n *inode, objects uint64) {
 // carryOut runs without Client.mu.
 func (c *Client) carryOut(ctx context.Context, plan *readPlan, p []byte) error {
 	// The pieces are kept here as well, in case the cache is too small for them.
-	pieces := make([]*cache.Piece, len(plan.ahead))
+	pieces := make([]*cachedRange, len(plan.ahead))
 	asked := 0
 	for i, part := range plan.parts {
 		for ; plan.stream && asked < min(len(plan.ahead), i+1+maxAhead); asked++ {
@@ -183,14 +183,23 @@ func (c *Client) carryOut(ctx context.Context, plan *readPlan, p []byte) error {
 	return nil
 }
 
-func pieceKey(object *pb.Object, offset, length int) cache.Key {
+// rangeKey names a range of a version.
+type rangeKey struct {
+	Session, Number uint64
+	Digest          realm.Digest
+	Offset, Length  int
+}
+
+type cachedRange = cache.Piece[rangeKey, []byte]
+
+func pieceKey(object *pb.Object, offset, length int) rangeKey {
 	v := object.Version
-	return cache.Key{Session: v.GetSession(), Number: v.GetNumber(), Digest: wire.DigestOf(v), Offset: offset, Length: length}
+	return rangeKey{Session: v.GetSession(), Number: v.GetNumber(), Digest: wire.DigestOf(v), Offset: offset, Length: length}
 }
 
 // fetchBlock returns a piece that holds one byte of an object, and few others
 // unless they are cached already.
-func (c *Client) fetchBlock(object *pb.Object, at int) *cache.Piece {
+func (c *Client) fetchBlock(object *pb.Object, at int) *cachedRange {
 	if object.Length <= streamAfter || c.cache.Find(pieceKey(object, 0, realm.ObjectSize)) != nil {
 		return c.fetch(object, 0, realm.ObjectSize)
 	}
@@ -199,7 +208,7 @@ func (c *Client) fetchBlock(object *pb.Object, at int) *cache.Piece {
 
 // fetch returns a range of a version, which may still be on its way. Others may
 // come to wait for it too, so the fetch outlives its caller. It takes Client.mu.
-func (c *Client) fetch(object *pb.Object, offset, length int) *cache.Piece {
+func (c *Client) fetch(object *pb.Object, offset, length int) *cachedRange {
 	piece, isNew := c.cache.Claim(pieceKey(object, offset, length))
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -210,9 +219,9 @@ func (c *Client) fetch(object *pb.Object, offset, length int) *cache.Piece {
 	c.counters.CacheMisses++
 	if !c.spawn(func() {
 		data, err := c.stores.Read(c.ctx, object.Version, offset, length, min(length, int(object.Length)-offset))
-		c.cache.Fill(piece, data, err)
+		c.cache.Fill(piece, data, cap(data), err)
 	}) {
-		c.cache.Fill(piece, nil, errClosed)
+		c.cache.Fill(piece, nil, 0, errClosed)
 	}
 	return piece
 }

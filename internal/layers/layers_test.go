@@ -29,6 +29,7 @@ var mayImport = map[string][]string{
 	// also run in a simulation. They know nothing of the client.
 	"internal/replica":         {"internal/durable", "internal/kv"},
 	"internal/durable":         nil,
+	"internal/cache":           nil,
 	"internal/kv":              nil,
 	"internal/placement/saved": {"internal/kv"},
 	"internal/schedule":        nil,
@@ -37,11 +38,11 @@ var mayImport = map[string][]string{
 	"internal/timeline":        {"internal/mend", "internal/restore", "internal/compare", "internal/schedule", "internal/replica", "internal/kv", "internal/placement/saved"},
 	"internal/shard":           {"internal/replica", "internal/kv", "internal/placement/saved"},
 	"internal/meta":            {"internal/replica", "internal/timeline", "internal/shard"},
-	"internal/store":           {"internal/durable"},
+	"internal/store":           {"internal/cache", "internal/durable"},
 
 	"internal/frames":  {"internal/compare"},
 	"internal/compare": nil,
-	"client":           {"internal/compare", "internal/schedule", "internal/wire/transport"},
+	"client":           {"internal/cache", "internal/compare", "internal/schedule", "internal/wire/transport"},
 	"internal/control": {"client", "internal/frames"},
 	"internal/mount":   {"client", "internal/control"},
 	"internal/console": {"client", "internal/admin", "internal/frames"},

@@ -46,6 +46,8 @@ func (st store) measure(ctx context.Context, s sheet) {
 	s.flag("store_out_of_room", "Whether the copies that the store lacks do not fit.", status.OutOfRoom)
 	s.flag("store_disk_hung", "Whether a write has waited for the disk for too long.", status.HungSeconds > 0)
 	s.counter("store_listed_names", "Names of versions that the store has had from the shards.", status.Listed)
+	s.counter("store_reads", "Reads served from the store's own copies, to clients and to other stores.", status.Reads)
+	s.counter("store_proxy_reads", "Reads of hot data served from memory, as a client's proxy.", status.ProxyReads)
 	s.counter("store_written_bytes", "Bytes written to the disk.", status.WrittenBytes)
 	s.counter("store_repaired_copies", "Versions fetched from other stores.", status.Repaired)
 	s.counter("store_damaged_copies", "Checksum failures.", status.Damaged)

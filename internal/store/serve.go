@@ -177,17 +177,26 @@ func (s *store) read(ctx context.Context, request *pb.ReadRequest, _ []byte) (*p
 	if max(request.Offset, request.Length) > realm.ObjectSize {
 		return nil, nil, wire.Malformed("no object has %d bytes at %d", request.Length, request.Offset)
 	}
+	wanted := engine.Range{Offset: request.Offset, Length: request.Length}
+	if request.Route == pb.ReadRequest_PROXY {
+		return s.readAsProxy(ctx, id, wanted, request.MapPosition)
+	}
+	hot := s.heat.count(id, request.Offset)
+	if hot && request.Route == pb.ReadRequest_DIRECT_UNLESS_HOT {
+		return &pb.ReadReply{Hot: true}, nil, nil
+	}
 	if err := s.reads.take(ctx); err != nil {
 		return nil, nil, err
 	}
 	defer s.reads.give()
-	piece, err := s.engine.Read(id, engine.Range{Offset: request.Offset, Length: request.Length})
+	piece, err := s.engine.Read(id, wanted)
 	if err != nil {
 		s.noteDamage(id, err)
 		return nil, nil, s.failure(id, err)
 	}
+	s.served.Add(1)
 	reply := &pb.ReadReply{
-		Checksums: piece.Sums, Length: piece.Length,
+		Checksums: piece.Sums, Length: piece.Length, Hot: hot,
 		Context: &pb.Context{Realm: piece.Context.Realm, Sequence: piece.Context.Sequence},
 	}
 	if piece.Family != (engine.ID{}) {

@@ -104,11 +104,13 @@ type store struct {
 	reads   slots
 	fetches slots
 	kin     kin
+	heat    heat
+	proxy   *proxy
 
 	watchdog watchdog
 
-	repaired, damaged, clones, listed atomic.Uint64
-	toldFull                          atomic.Bool
+	repaired, damaged, clones, listed, served atomic.Uint64
+	toldFull                                  atomic.Bool
 
 	mu       sync.Mutex
 	arrivals map[engine.ID]*arrival
@@ -118,6 +120,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory) (err err
 	s := &store{
 		log: config.Log, node: wire.NewNode(config.Network), joined: make(chan struct{}),
 		reads: make(slots, maxReads), fetches: make(slots, maxFetches), arrivals: map[engine.ID]*arrival{},
+		proxy: newProxy(),
 	}
 	if s.router, err = discover(ctx, s.node, config, dir.stamp.Cluster); err != nil {
 		return err
@@ -155,7 +158,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory) (err err
 		if err := s.join(ctx, config, dir); err != nil {
 			return err
 		}
-		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.scrubLoop, s.watchLoop} {
+		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.scrubLoop, s.watchLoop, s.proxyLoop} {
 			loops.Go(func() error { loop(ctx); return nil })
 		}
 		for in := range lanes {
@@ -275,7 +278,7 @@ func (s *store) status() *pb.StoreStatus {
 		DiskBytes: uint64(stats.DiskBytes), FreeBytes: uint64(stats.FreeBytes), CapacityBytes: uint64(stats.CapacityBytes),
 		Full: stats.Full, WrittenBytes: uint64(stats.WrittenBytes), GarbageBytes: uint64(stats.GarbageBytes), RoomBytes: uint64(stats.RoomBytes),
 		HungSeconds: uint32(s.watchdog.hung() / time.Second), Listed: s.listed.Load(),
-		LatelyFull: time.Since(stats.LastFull) < fullLingers,
+		LatelyFull: time.Since(stats.LastFull) < fullLingers, Reads: s.served.Load(), ProxyReads: s.proxy.reads.Load(),
 	}
 	s.ledger.describe(status, s.engine.GroupSizes())
 	return status

@@ -66,6 +66,14 @@ type Meter interface {
 	Charge(context.Context, Cost) error
 }
 
+type meterKey struct{}
+
+// Charge lets the handler of a call in the Bulk lane bill its caller for work that the request did not show.
+func Charge(ctx context.Context, cost Cost) error {
+	meter, _ := ctx.Value(meterKey{}).(Meter)
+	return Request{Meter: meter}.charge(ctx, cost)
+}
+
 // charge does nothing on a Network that keeps no budgets.
 func (r Request) charge(ctx context.Context, cost Cost) error {
 	if r.Meter == nil {

@@ -167,6 +167,9 @@ func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byt
 		if len(call.Bulk) > 0 {
 			in = call.Bulk[0]
 		}
+		if m.Lane == Bulk && call.Meter != nil {
+			ctx = context.WithValue(ctx, meterKey{}, call.Meter)
+		}
 		reply, out, err := handle(ctx, request, in)
 		if err != nil {
 			return Failed(err)

@@ -58,6 +58,10 @@ type Pool struct {
 	turn      int                  // Bytes of new objects so far.
 	writeTime time.Duration        // Moving averages.
 	readTime  time.Duration
+
+	hotFor      int    // How many more reads go through the proxy, unless one is hot.
+	proxyChoice uint64 // The proxy's place in this client's random sequence of stores.
+	proxyFailed time.Time
 }
 
 // view is a cluster map with what the pool derives from it.

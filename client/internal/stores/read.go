@@ -27,6 +27,8 @@ const (
 // ErrGone means that every store that might have the version says it has not.
 var ErrGone = errors.New("no store has a sound copy of the version")
 
+var errDamaged = errors.New("the bytes do not match their length or their checksums")
+
 // Absence tells data that is lost from data that is out of reach for a while.
 // The zero value is ready.
 type Absence struct{ since time.Time }
@@ -43,10 +45,9 @@ func (a *Absence) Lasts(err error) bool {
 	return time.Since(a.since) >= goneAfter
 }
 
-// Read returns up to length bytes of a version, and no fewer than least. It asks
-// each possible holder once, moving on when one fails or is slow.
-func (p *Pool) Read(ctx context.Context, version *pb.Version, offset, length, least int) ([]byte, error) {
-	v := p.current.Load()
+// readFromGroup asks each possible holder once, moving on when one fails or is slow.
+func (p *Pool) readFromGroup(ctx context.Context, request *pb.ReadRequest, least int) ([]byte, error) {
+	v, version := p.current.Load(), request.Version
 	sources := p.sources(v, version)
 	if len(sources) == 0 {
 		p.refresh()
@@ -54,7 +55,6 @@ func (p *Pool) Read(ctx context.Context, version *pb.Version, offset, length, le
 	}
 	ctx, cancel := context.WithTimeout(ctx, readLimit)
 	defer cancel()
-	request := &pb.ReadRequest{Version: version, Offset: uint32(offset), Length: uint32(length)}
 	answers := make(chan answer, len(sources))
 	// In a launch all three are busy, and asking them all would triple their work.
 	delay := max(minHedge+4*p.typical(&p.readTime), p.launching())
@@ -72,8 +72,8 @@ func (p *Pool) Read(ctx context.Context, version *pb.Version, offset, length, le
 		select {
 		case a := <-answers:
 			answered++
-			if a.err == nil {
-				return a.data, nil
+			if a.err == nil || errors.Is(a.err, errRedirected) {
+				return a.data, a.err
 			} else if !wire.Is(a.err, pb.Failure_LACKS) {
 				failure = a.err
 			} else if lacking++; lacking == placement.Quorum {
@@ -90,22 +90,37 @@ func (p *Pool) Read(ctx context.Context, version *pb.Version, offset, length, le
 	return nil, failure
 }
 
+// readFrom also records how the store has done.
 func (p *Pool) readFrom(ctx context.Context, v *view, store uint32, request *pb.ReadRequest, least int) answer {
-	started := time.Now()
-	reply, data, err := wire.Read.CallBulk(ctx, p.node, v.Store(store).GetAddress(), request, nil)
-	if err == nil {
-		want := min(int(request.Length), int(reply.Length)-int(request.Offset))
-		if len(data) != want || want < least || !slices.Equal(wire.Checksums(data), reply.Checksums) {
-			p.judge(store, false)
-			return answer{err: wire.Errorf(pb.Failure_LACKS, "store %d sent damaged bytes", store)}
-		}
-		p.observe(&p.readTime, time.Since(started))
-		p.FetchedBytes.Add(uint64(len(data)))
+	data, err := p.ask(ctx, v.Store(store), request, least)
+	if errors.Is(err, errDamaged) {
+		p.judge(store, false)
+		return answer{err: wire.Errorf(pb.Failure_LACKS, "store %d sent damaged bytes", store)}
 	}
 	if ctx.Err() == nil && !wire.Is(err, pb.Failure_LACKS) {
-		p.judge(store, err == nil)
+		p.judge(store, err == nil || errors.Is(err, errRedirected))
 	}
 	return answer{data: data, err: err}
+}
+
+// ask makes one call, and checks the bytes.
+func (p *Pool) ask(ctx context.Context, store *pb.Store, request *pb.ReadRequest, least int) ([]byte, error) {
+	started := time.Now()
+	reply, data, err := wire.Read.CallBulk(ctx, p.node, store.GetAddress(), request, nil)
+	if err != nil {
+		return nil, err
+	}
+	p.noteHeat(reply.Hot)
+	if reply.Hot && request.Route == pb.ReadRequest_DIRECT_UNLESS_HOT {
+		return nil, errRedirected
+	}
+	want := min(int(request.Length), int(reply.Length)-int(request.Offset))
+	if len(data) != want || want < least || !slices.Equal(wire.Checksums(data), reply.Checksums) {
+		return nil, errDamaged
+	}
+	p.observe(&p.readTime, time.Since(started))
+	p.FetchedBytes.Add(uint64(len(data)))
+	return data, nil
 }
 
 // sources lists whom to ask for a version, in order. Clients start at different

@@ -23,6 +23,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReadRequest_Route int32
+
+const (
+	ReadRequest_DIRECT            ReadRequest_Route = 0 // The store reads its own disk.
+	ReadRequest_DIRECT_UNLESS_HOT ReadRequest_Route = 1 // If the range is hot, the store sends no bytes and says so.
+	ReadRequest_PROXY             ReadRequest_Route = 2 // The store serves a copy from its memory, and need not be in the group.
+)
+
+// Enum value maps for ReadRequest_Route.
+var (
+	ReadRequest_Route_name = map[int32]string{
+		0: "DIRECT",
+		1: "DIRECT_UNLESS_HOT",
+		2: "PROXY",
+	}
+	ReadRequest_Route_value = map[string]int32{
+		"DIRECT":            0,
+		"DIRECT_UNLESS_HOT": 1,
+		"PROXY":             2,
+	}
+)
+
+func (x ReadRequest_Route) Enum() *ReadRequest_Route {
+	p := new(ReadRequest_Route)
+	*p = x
+	return p
+}
+
+func (x ReadRequest_Route) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReadRequest_Route) Descriptor() protoreflect.EnumDescriptor {
+	return file_store_proto_enumTypes[0].Descriptor()
+}
+
+func (ReadRequest_Route) Type() protoreflect.EnumType {
+	return &file_store_proto_enumTypes[0]
+}
+
+func (x ReadRequest_Route) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReadRequest_Route.Descriptor instead.
+func (ReadRequest_Route) EnumDescriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // Write stages a version: the first `keep` bytes of the base, overlaid with the
 // extents, with zeros in any gap, `length` bytes in all. The bulk is the
 // extents' bytes, one after another. The reply means that the whole version is
@@ -219,6 +268,8 @@ type ReadRequest struct {
 	Version       *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
 	Offset        uint32                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length        uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	Route         ReadRequest_Route      `protobuf:"varint,200,opt,name=route,proto3,enum=realmfs.ReadRequest_Route" json:"route,omitempty"`
+	MapPosition   uint64                 `protobuf:"varint,201,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"` // A proxy that does not know the group waits for a map as new as this.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +325,20 @@ func (x *ReadRequest) GetLength() uint32 {
 	return 0
 }
 
+func (x *ReadRequest) GetRoute() ReadRequest_Route {
+	if x != nil {
+		return x.Route
+	}
+	return ReadRequest_DIRECT
+}
+
+func (x *ReadRequest) GetMapPosition() uint64 {
+	if x != nil {
+		return x.MapPosition
+	}
+	return 0
+}
+
 type ReadReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Checksums []uint32               `protobuf:"fixed32,1,rep,packed,name=checksums,proto3" json:"checksums,omitempty"` // wire.Checksums of the bulk.
@@ -282,6 +347,7 @@ type ReadReply struct {
 	// A hint for repair: versions of one family share bytes at this store. It is
 	// the version that brought most of them, and unset if nothing is shared.
 	Family        *Version `protobuf:"bytes,4,opt,name=family,proto3" json:"family,omitempty"`
+	Hot           bool     `protobuf:"varint,200,opt,name=hot,proto3" json:"hot,omitempty"` // Other clients are reading the same range.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +408,13 @@ func (x *ReadReply) GetFamily() *Version {
 		return x.Family
 	}
 	return nil
+}
+
+func (x *ReadReply) GetHot() bool {
+	if x != nil {
+		return x.Hot
+	}
+	return false
 }
 
 // Notices are a shard's word on versions. They may be repeated or late. Once it
@@ -545,6 +618,8 @@ type StoreStatus struct {
 	HungSeconds   uint32 `protobuf:"varint,155,opt,name=hung_seconds,json=hungSeconds,proto3" json:"hung_seconds,omitempty"` // For how long its disk has not answered, once that is too long.
 	LatelyFull    bool   `protobuf:"varint,157,opt,name=lately_full,json=latelyFull,proto3" json:"lately_full,omitempty"`    // It is full, or was so lately that clients may still think so.
 	Listed        uint64 `protobuf:"varint,156,opt,name=listed,proto3" json:"listed,omitempty"`                              // Names that it has had from the shards since it started.
+	Reads         uint64 `protobuf:"varint,200,opt,name=reads,proto3" json:"reads,omitempty"`                                // Served from its disk since it started.
+	ProxyReads    uint64 `protobuf:"varint,201,opt,name=proxy_reads,json=proxyReads,proto3" json:"proxy_reads,omitempty"`    // Served as a proxy since it started.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -736,6 +811,20 @@ func (x *StoreStatus) GetLatelyFull() bool {
 func (x *StoreStatus) GetListed() uint64 {
 	if x != nil {
 		return x.Listed
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetReads() uint64 {
+	if x != nil {
+		return x.Reads
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetProxyReads() uint64 {
+	if x != nil {
+		return x.ProxyReads
 	}
 	return 0
 }
@@ -1026,16 +1115,24 @@ const file_store_proto_rawDesc = "" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
 	"digest_low\x18\x05 \x01(\x06R\tdigestLow\x12\x18\n" +
-	"\areceipt\x18\x06 \x01(\fR\areceipt\"i\n" +
+	"\areceipt\x18\x06 \x01(\fR\areceipt\"\xf7\x01\n" +
 	"\vReadRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x03 \x01(\rR\x06length\"\x97\x01\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\x121\n" +
+	"\x05route\x18\xc8\x01 \x01(\x0e2\x1a.realmfs.ReadRequest.RouteR\x05route\x12\"\n" +
+	"\fmap_position\x18\xc9\x01 \x01(\x04R\vmapPosition\"5\n" +
+	"\x05Route\x12\n" +
+	"\n" +
+	"\x06DIRECT\x10\x00\x12\x15\n" +
+	"\x11DIRECT_UNLESS_HOT\x10\x01\x12\t\n" +
+	"\x05PROXY\x10\x02\"\xaa\x01\n" +
 	"\tReadReply\x12\x1c\n" +
 	"\tchecksums\x18\x01 \x03(\aR\tchecksums\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12*\n" +
 	"\acontext\x18\x03 \x01(\v2\x10.realmfs.ContextR\acontext\x12(\n" +
-	"\x06family\x18\x04 \x01(\v2\x10.realmfs.VersionR\x06family\"\xa1\x02\n" +
+	"\x06family\x18\x04 \x01(\v2\x10.realmfs.VersionR\x06family\x12\x11\n" +
+	"\x03hot\x18\xc8\x01 \x01(\bR\x03hot\"\xa1\x02\n" +
 	"\aNotices\x12$\n" +
 	"\x04keep\x18\x01 \x03(\v2\x10.realmfs.VersionR\x04keep\x12&\n" +
 	"\x05clone\x18\x02 \x03(\v2\x10.realmfs.VersionR\x05clone\x12*\n" +
@@ -1050,7 +1147,7 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
-	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xd2\x05\n" +
+	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\x8b\x06\n" +
 	"\vStoreStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1b\n" +
@@ -1079,7 +1176,10 @@ const file_store_proto_rawDesc = "" +
 	"\fhung_seconds\x18\x9b\x01 \x01(\rR\vhungSeconds\x12 \n" +
 	"\vlately_full\x18\x9d\x01 \x01(\bR\n" +
 	"latelyFull\x12\x17\n" +
-	"\x06listed\x18\x9c\x01 \x01(\x04R\x06listed\"\x9f\x01\n" +
+	"\x06listed\x18\x9c\x01 \x01(\x04R\x06listed\x12\x15\n" +
+	"\x05reads\x18\xc8\x01 \x01(\x04R\x05reads\x12 \n" +
+	"\vproxy_reads\x18\xc9\x01 \x01(\x04R\n" +
+	"proxyReads\"\x9f\x01\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
@@ -1110,47 +1210,50 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
+var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_store_proto_goTypes = []any{
-	(*WriteRequest)(nil),        // 0: realmfs.WriteRequest
-	(*WriteReply)(nil),          // 1: realmfs.WriteReply
-	(*ReadRequest)(nil),         // 2: realmfs.ReadRequest
-	(*ReadReply)(nil),           // 3: realmfs.ReadReply
-	(*Notices)(nil),             // 4: realmfs.Notices
-	(*Overwrite)(nil),           // 5: realmfs.Overwrite
-	(*StoreStatus)(nil),         // 6: realmfs.StoreStatus
-	(*GroupStatus)(nil),         // 7: realmfs.GroupStatus
-	(*InventoryRequest)(nil),    // 8: realmfs.InventoryRequest
-	(*InventoryReply)(nil),      // 9: realmfs.InventoryReply
-	(*WriteRequest_Extent)(nil), // 10: realmfs.WriteRequest.Extent
-	(*Version)(nil),             // 11: realmfs.Version
-	(*Context)(nil),             // 12: realmfs.Context
+	(ReadRequest_Route)(0),      // 0: realmfs.ReadRequest.Route
+	(*WriteRequest)(nil),        // 1: realmfs.WriteRequest
+	(*WriteReply)(nil),          // 2: realmfs.WriteReply
+	(*ReadRequest)(nil),         // 3: realmfs.ReadRequest
+	(*ReadReply)(nil),           // 4: realmfs.ReadReply
+	(*Notices)(nil),             // 5: realmfs.Notices
+	(*Overwrite)(nil),           // 6: realmfs.Overwrite
+	(*StoreStatus)(nil),         // 7: realmfs.StoreStatus
+	(*GroupStatus)(nil),         // 8: realmfs.GroupStatus
+	(*InventoryRequest)(nil),    // 9: realmfs.InventoryRequest
+	(*InventoryReply)(nil),      // 10: realmfs.InventoryReply
+	(*WriteRequest_Extent)(nil), // 11: realmfs.WriteRequest.Extent
+	(*Version)(nil),             // 12: realmfs.Version
+	(*Context)(nil),             // 13: realmfs.Context
 }
 var file_store_proto_depIdxs = []int32{
-	11, // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
-	11, // 1: realmfs.WriteRequest.base:type_name -> realmfs.Version
-	10, // 2: realmfs.WriteRequest.extents:type_name -> realmfs.WriteRequest.Extent
-	12, // 3: realmfs.WriteRequest.context:type_name -> realmfs.Context
-	11, // 4: realmfs.ReadRequest.version:type_name -> realmfs.Version
-	12, // 5: realmfs.ReadReply.context:type_name -> realmfs.Context
-	11, // 6: realmfs.ReadReply.family:type_name -> realmfs.Version
-	11, // 7: realmfs.Notices.keep:type_name -> realmfs.Version
-	11, // 8: realmfs.Notices.clone:type_name -> realmfs.Version
-	11, // 9: realmfs.Notices.release:type_name -> realmfs.Version
-	11, // 10: realmfs.Notices.unsettled:type_name -> realmfs.Version
-	5,  // 11: realmfs.Notices.overwrites:type_name -> realmfs.Overwrite
-	11, // 12: realmfs.Overwrite.version:type_name -> realmfs.Version
-	11, // 13: realmfs.Overwrite.base:type_name -> realmfs.Version
-	7,  // 14: realmfs.StoreStatus.groups:type_name -> realmfs.GroupStatus
-	11, // 15: realmfs.InventoryRequest.after:type_name -> realmfs.Version
-	11, // 16: realmfs.InventoryReply.versions:type_name -> realmfs.Version
-	11, // 17: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
-	11, // 18: realmfs.InventoryReply.resume:type_name -> realmfs.Version
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
+	12, // 1: realmfs.WriteRequest.base:type_name -> realmfs.Version
+	11, // 2: realmfs.WriteRequest.extents:type_name -> realmfs.WriteRequest.Extent
+	13, // 3: realmfs.WriteRequest.context:type_name -> realmfs.Context
+	12, // 4: realmfs.ReadRequest.version:type_name -> realmfs.Version
+	0,  // 5: realmfs.ReadRequest.route:type_name -> realmfs.ReadRequest.Route
+	13, // 6: realmfs.ReadReply.context:type_name -> realmfs.Context
+	12, // 7: realmfs.ReadReply.family:type_name -> realmfs.Version
+	12, // 8: realmfs.Notices.keep:type_name -> realmfs.Version
+	12, // 9: realmfs.Notices.clone:type_name -> realmfs.Version
+	12, // 10: realmfs.Notices.release:type_name -> realmfs.Version
+	12, // 11: realmfs.Notices.unsettled:type_name -> realmfs.Version
+	6,  // 12: realmfs.Notices.overwrites:type_name -> realmfs.Overwrite
+	12, // 13: realmfs.Overwrite.version:type_name -> realmfs.Version
+	12, // 14: realmfs.Overwrite.base:type_name -> realmfs.Version
+	8,  // 15: realmfs.StoreStatus.groups:type_name -> realmfs.GroupStatus
+	12, // 16: realmfs.InventoryRequest.after:type_name -> realmfs.Version
+	12, // 17: realmfs.InventoryReply.versions:type_name -> realmfs.Version
+	12, // 18: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
+	12, // 19: realmfs.InventoryReply.resume:type_name -> realmfs.Version
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1164,13 +1267,14 @@ func file_store_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_store_proto_goTypes,
 		DependencyIndexes: file_store_proto_depIdxs,
+		EnumInfos:         file_store_proto_enumTypes,
 		MessageInfos:      file_store_proto_msgTypes,
 	}.Build()
 	File_store_proto = out.File

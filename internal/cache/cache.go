@@ -6,51 +6,45 @@ package cache
 import (
 	"container/list"
 	"sync"
-
-	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // entryCost stands for the bookkeeping, so that tiny files are bounded too.
 const entryCost = 512
 
-// Key names a range of a version.
-type Key struct {
-	Session, Number uint64
-	Digest          realm.Digest
-	Offset, Length  int
-}
-
 // Piece is data that is cached, or on its way.
-type Piece struct {
-	Key  Key
+type Piece[K comparable, V any] struct {
+	Key  K
 	Done chan struct{} // Closed once Data or Err is set.
-	Data []byte
+	Data V
 	Err  error
 
+	cost  int64
 	place *list.Element // Nil while it is on its way.
 }
 
 // Cache is safe for concurrent use.
-type Cache struct {
+type Cache[K comparable, V any] struct {
 	limit int64
 
 	mu     sync.Mutex
-	pieces map[Key]*Piece
+	pieces map[K]*Piece[K, V]
 	recent list.List // Newest first.
 	bytes  int64
 }
 
 // New returns a cache that holds at most limit bytes.
-func New(limit int64) *Cache { return &Cache{limit: limit, pieces: map[Key]*Piece{}} }
+func New[K comparable, V any](limit int64) *Cache[K, V] {
+	return &Cache[K, V]{limit: limit, pieces: map[K]*Piece[K, V]{}}
+}
 
 // Find returns a piece if it is here or on its way, or else nil.
-func (c *Cache) Find(key Key) *Piece {
+func (c *Cache[K, V]) Find(key K) *Piece[K, V] {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.find(key)
 }
 
-func (c *Cache) find(key Key) *Piece {
+func (c *Cache[K, V]) find(key K) *Piece[K, V] {
 	piece := c.pieces[key]
 	if piece != nil && piece.place != nil {
 		c.recent.MoveToFront(piece.place)
@@ -59,19 +53,20 @@ func (c *Cache) find(key Key) *Piece {
 }
 
 // Claim returns a piece. If it is new, the caller must fetch it and call Fill.
-func (c *Cache) Claim(key Key) (piece *Piece, isNew bool) {
+func (c *Cache[K, V]) Claim(key K) (piece *Piece[K, V], isNew bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if piece = c.find(key); piece != nil {
 		return piece, false
 	}
-	piece = &Piece{Key: key, Done: make(chan struct{})}
+	piece = &Piece[K, V]{Key: key, Done: make(chan struct{})}
 	c.pieces[key] = piece
 	return piece, true
 }
 
-// Fill hands the result of a fetch to those who wait. A failure is not kept.
-func (c *Cache) Fill(piece *Piece, data []byte, err error) {
+// Fill hands the result of a fetch to those who wait. The size is how many bytes of
+// memory the data takes. A failure is not kept.
+func (c *Cache[K, V]) Fill(piece *Piece[K, V], data V, size int, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	piece.Data, piece.Err = data, err
@@ -80,19 +75,28 @@ func (c *Cache) Fill(piece *Piece, data []byte, err error) {
 		delete(c.pieces, piece.Key)
 		return
 	}
-	piece.place = c.recent.PushFront(piece)
-	c.bytes += piece.cost()
-	for c.bytes > c.limit {
-		oldest := c.recent.Remove(c.recent.Back()).(*Piece)
+	piece.cost, piece.place = int64(size)+entryCost, c.recent.PushFront(piece)
+	c.bytes += piece.cost
+	c.shrinkTo(c.limit)
+}
+
+// Clear drops all pieces but those that are on their way.
+func (c *Cache[K, V]) Clear() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.shrinkTo(0)
+}
+
+func (c *Cache[K, V]) shrinkTo(limit int64) {
+	for c.bytes > limit {
+		oldest := c.recent.Remove(c.recent.Back()).(*Piece[K, V])
 		delete(c.pieces, oldest.Key)
-		c.bytes -= oldest.cost()
+		c.bytes -= oldest.cost
 	}
 }
 
-func (p *Piece) cost() int64 { return int64(cap(p.Data)) + entryCost }
-
 // Bytes returns how much is cached.
-func (c *Cache) Bytes() int64 {
+func (c *Cache[K, V]) Bytes() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.bytes

@@ -1,0 +1,113 @@
+package stores
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// Data is hot when many clients read it at once. A client reads hot data through one store,
+// its proxy, which keeps copies in memory. Each client picks its proxy at random from all the
+// stores, so the load is even, and the price is one connection. If the proxy fails in any
+// way, the client asks the groups for a few seconds, and then picks another proxy.
+
+const (
+	// coldReads is how many reads in a row must turn out not to be hot before a client leaves its proxy.
+	coldReads = 16
+	// proxyPatience allows for a new connection, and for the proxy's own fetch.
+	proxyPatience = 500 * time.Millisecond
+	// minRedirect is the size from which sending a range costs a member more than a new connection does.
+	minRedirect = 256 << 10
+)
+
+// errRedirected means that a member has sent no bytes, because the range is hot.
+var errRedirected = errors.New("the data is hot, and should be read through a proxy")
+
+// Read returns up to length bytes of a version, and no fewer than least.
+func (p *Pool) Read(ctx context.Context, version *pb.Version, offset, length, least int) ([]byte, error) {
+	request := func(route pb.ReadRequest_Route) *pb.ReadRequest {
+		return &pb.ReadRequest{Version: version, Offset: uint32(offset), Length: uint32(length), Route: route}
+	}
+	v := p.current.Load()
+	// Among few stores, any three are much of the cluster already.
+	if !v.manyStores() || p.proxyFailedLately() {
+		return p.readFromGroup(ctx, request(pb.ReadRequest_DIRECT), least)
+	}
+	if !p.expectsHot() {
+		route := pb.ReadRequest_DIRECT
+		if least >= minRedirect {
+			route = pb.ReadRequest_DIRECT_UNLESS_HOT
+		}
+		data, err := p.readFromGroup(ctx, request(route), least)
+		if !errors.Is(err, errRedirected) {
+			return data, err
+		}
+	}
+	data, ok := p.readFromProxy(ctx, v, request(pb.ReadRequest_PROXY), least)
+	if ok {
+		return data, nil
+	}
+	return p.readFromGroup(ctx, request(pb.ReadRequest_DIRECT), least)
+}
+
+// expectsHot also goes by the shards, which see a launch before a client's first read.
+func (p *Pool) expectsHot() bool {
+	launching := p.launching() > 0
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.hotFor > 0 || launching
+}
+
+// proxyFailedLately keeps a run of bad proxies from delaying every read.
+func (p *Pool) proxyFailedLately() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.proxyFailed) < suspectFor
+}
+
+// noteHeat takes a store's word on what was just read.
+func (p *Pool) noteHeat(hot bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if hot {
+		p.hotFor = coldReads
+	} else {
+		p.hotFor = max(p.hotFor-1, 0)
+	}
+}
+
+// readFromProxy returns no error, because what a proxy fails to get says nothing about the version.
+func (p *Pool) readFromProxy(ctx context.Context, v *view, request *pb.ReadRequest, least int) (data []byte, ok bool) {
+	proxy, choice := p.proxy(v)
+	if proxy == nil {
+		return nil, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(proxyPatience+4*p.typical(&p.readTime), p.launching()))
+	defer cancel()
+	request.MapPosition = uint64(v.Position)
+	data, err := p.ask(ctx, proxy, request, least)
+	if err != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.proxyChoice, p.proxyFailed = max(p.proxyChoice, choice+1), time.Now()
+	}
+	return data, err == nil
+}
+
+// proxy returns the first store that is up in this client's own random sequence, from
+// its present place in that sequence. It returns nil if it finds none soon.
+func (p *Pool) proxy(v *view) (store *pb.Store, choice uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	count := uint64(len(v.Stores))
+	for range count {
+		store := v.Stores[p.scatter(1<<32+p.proxyChoice)%count]
+		if !store.Down && !store.Out && !store.Removed {
+			return store, p.proxyChoice
+		}
+		p.proxyChoice++
+	}
+	return nil, 0
+}

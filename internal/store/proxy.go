@@ -1,0 +1,159 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/cache"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/store/engine"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// When a job starts, thousands of clients read the same versions from the same few stores.
+// A store that notices this tells its readers that the data is hot. Each of them then reads
+// through one store of its own choice, its proxy, which fetches a version once and serves
+// it from memory. A proxy's copy never enters the engine, and counts for nothing but speed.
+// journal/hot-data.md has the reasons.
+
+const (
+	// A range of a version is hot once it has been read hotReads times in one hotWindow.
+	hotReads  = 16
+	hotWindow = 2 * time.Second
+	// maxCounted bounds the ranges that are counted in one window.
+	maxCounted = 1 << 14
+
+	// proxyBytes is the memory for a proxy's copies. They are dropped after proxyIdle without a read.
+	proxyBytes = 128 << 20
+	proxyIdle  = time.Minute
+	// maxProxyFetches is apart from maxFetches, so that no write waits behind readers for its base.
+	maxProxyFetches = 64
+	// fetchWork is what a client pays for making its proxy fetch a version, of any size.
+	fetchWork = time.Millisecond
+)
+
+// heat counts the reads of the present window. The zero value is ready.
+type heat struct {
+	mu    sync.Mutex
+	began time.Time
+	reads map[rangeStart]int
+}
+
+// rangeStart includes the offset, so that one client's scattered reads do not add up.
+type rangeStart struct {
+	id     engine.ID
+	offset uint32
+}
+
+// count notes a read, and reports whether what it reads is hot.
+func (h *heat) count(id engine.ID, offset uint32) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if time.Since(h.began) >= hotWindow || len(h.reads) >= maxCounted {
+		h.began, h.reads = time.Now(), map[rangeStart]int{}
+	}
+	key := rangeStart{id, offset}
+	h.reads[key]++
+	return h.reads[key] >= hotReads
+}
+
+// proxy is the copies that a store keeps for the clients that read through it.
+type proxy struct {
+	copies  *cache.Cache[engine.ID, *proxyCopy]
+	fetches slots
+	reads   atomic.Uint64
+}
+
+func newProxy() *proxy {
+	return &proxy{copies: cache.New[engine.ID, *proxyCopy](proxyBytes), fetches: make(slots, maxProxyFetches)}
+}
+
+// proxyCopy is a whole version.
+type proxyCopy struct {
+	data []byte
+	sums []uint32
+	// started has a bit for each checksum block in which a read has started.
+	started atomic.Uint32
+}
+
+// readAsProxy never answers that it lacks the version, since that is for the group to say.
+func (s *store) readAsProxy(ctx context.Context, id engine.ID, r engine.Range, mapPosition uint64) (*pb.ReadReply, []byte, error) {
+	if s.ledger.currentMap().Group(id.Group) == nil {
+		if err := s.refresh(ctx, mapPosition); err != nil {
+			return nil, nil, err
+		}
+	}
+	if s.proxy.copies.Find(id) == nil {
+		if err := wire.Charge(ctx, wire.Cost{Memory: realm.ObjectSize, Work: fetchWork}); err != nil {
+			return nil, nil, err
+		}
+	}
+	piece, isNew := s.proxy.copies.Claim(id)
+	if isNew {
+		data, sums, err := s.fetchForProxy(ctx, id)
+		s.proxy.copies.Fill(piece, &proxyCopy{data: data, sums: sums}, cap(data), err)
+	}
+	select {
+	case <-piece.Done:
+	case <-ctx.Done():
+		return nil, nil, ctx.Err()
+	}
+	if piece.Err != nil {
+		return nil, nil, wire.Unavailable("this proxy has no copy of version %+v: %v", id, piece.Err)
+	}
+	s.proxy.reads.Add(1)
+	reply, data := piece.Data.read(r)
+	return reply, data, nil
+}
+
+// fetchForProxy gets a whole version with its checksums, from this store's own disk if it is there.
+func (s *store) fetchForProxy(ctx context.Context, id engine.ID) (data []byte, sums []uint32, err error) {
+	if err := s.proxy.fetches.take(ctx); err != nil {
+		return nil, nil, err
+	}
+	defer s.proxy.fetches.give()
+	own, err := s.engine.Read(id, engine.Range{Length: realm.ObjectSize})
+	if err == nil {
+		return own.Data, own.Sums, nil
+	}
+	s.noteDamage(id, err)
+	theirs, err := s.download(ctx, id, s.peers(id.Group))
+	if err != nil {
+		return nil, nil, err
+	}
+	return theirs.whole.Data, theirs.whole.Sums, nil
+}
+
+// read calls a range hot if another read has started in the same block. Clients cache
+// what they read, so that was another client.
+func (c *proxyCopy) read(r engine.Range) (*pb.ReadReply, []byte) {
+	const block = wire.ChecksumBlock
+	length := uint32(len(c.data))
+	from, to := min(r.Offset, length), min(r.Offset+r.Length, length)
+	data := wire.TakeBuffer(int(to - from)) // The transport puts it back in the pool.
+	copy(data, c.data[from:to])
+	bit := uint32(1) << (from / block)
+	reply := &pb.ReadReply{Length: length, Hot: c.started.Or(bit)&bit != 0}
+	if from%block == 0 && (to%block == 0 || to == length) {
+		// The original checksums let the client notice damage in this store's memory.
+		reply.Checksums = slices.Clone(c.sums[from/block : (to+block-1)/block])
+	} else {
+		reply.Checksums = wire.Checksums(data)
+	}
+	return reply, data
+}
+
+// proxyLoop gives the memory back when a launch is over.
+func (s *store) proxyLoop(ctx context.Context) {
+	for seen := uint64(0); wire.Sleep(ctx, proxyIdle) == nil; {
+		reads := s.proxy.reads.Load()
+		if reads == seen {
+			s.proxy.copies.Clear()
+		}
+		seen = reads
+	}
+}
