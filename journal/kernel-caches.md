@@ -1,5 +1,7 @@
 # Letting the kernel cache names, and still opening the right file
 
+This design proved unsound, and [has been replaced](no-names-in-the-kernel.md). Its last commit is d6cd3c2.
+
 ## The problem
 
 Render tools stat the same paths thousands of times, and that should not reach a server. Yet the moment

@@ -121,3 +121,17 @@ No second reader yet.
 `lab/supervisor`, through which the recorded load asks for a snapshot's frames, follows the new signature of `control.Survey`. It finds the
 snapshot first, as the command does, and asks for names only, since the load's frames are not images. It still hands the judge the same
 facts: which frames exist, and which are empty or open. The judge, the load and their limits are unchanged. This has had no second reader yet.
+
+## Changes that came with removing the path check, and with read leases
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| The random comparison with a local disk has no exceptions, and takes 60 steps instead of 20. | `stat`, `link` and exchanges had been excused. | It also compares sizes, modes and link counts, uses `O_PATH` and `chmod`, and lets names change their type. The racing version allows ENOTDIR and EISDIR, which those changes of type cause. |
+| `ahead_test.go`, `strict-paths.sh`, and the counts of lookups in two tests are gone. | They tested the shortcuts and the option that were deleted. | `working-directory.sh` makes the same demands of every mount. The checks of answers in those two tests are kept. |
+| "Stat storms stay at the client" became "stat sees the latest close". | It allowed `stat` to lag by 1 s. | It allows no lag. The client's lease tests count the calls. |
+| The simulation's workers pass no trails, and `crews_test.go` asks a new shard for a removed directory's snapshots instead of sending a trail through it. | The protocol has no trails. | Both show whether the shard has applied the removal. |
+| The hostile suite no longer guesses hidden names through trails, and calls `Renew` and `ConfirmSnapshot` too. | The same. | The field that could leak is gone. |
+| The shard's unit tests play the leader's part, and list the read leases that a command is turned back for. | Commands must list them. | No assertion changed. |
+| `TestSnapDirectories` asks the shard about a deleted snapshot before it expects ESTALE. | A snapshot's metadata is now cached for good. | It is looser: a reader that has everything cached reads on. The documents always allowed that. |
+
+No second reader yet.
