@@ -134,6 +134,7 @@ func (c *creation) takeWhenComplete(cmd *cobra.Command) (client.Snapshot, error)
 		default:
 			lacking = describeLack(report)
 			if time.Since(reminded) > remindEvery {
+				cancelNotice(cmd)
 				cmd.PrintErrln("Waiting for", lacking)
 				reminded = time.Now()
 			}
@@ -206,8 +207,8 @@ func (c *creation) checkName() error {
 	return nil
 }
 
-// takeIfSafe takes a snapshot, and keeps it only if it is safe to review. Neither the
-// timeout nor a first signal stops it, since that would leave an unchecked snapshot.
+// takeIfSafe takes a snapshot, and keeps it only if it is safe to review. The timeout
+// does not stop it, since that would leave an unchecked snapshot.
 func (c *creation) takeIfSafe() (client.Snapshot, *frames.Report, error) {
 	snapshot, err := c.take()
 	if err != nil {

@@ -39,6 +39,9 @@ list is left out.`,
   realmfs snapshot diff shots/010/render monday tuesday --json`,
 		Args: cobra.RangeArgs(2, 3),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if to := expandSnapshotPath(args[2:]); len(to) == 2 && to[0] == args[0] {
+				args[2] = to[1]
+			}
 			subject, snapshots, err := findSubject(args[0], args[1:]...)
 			var changes []client.Change
 			if err == nil {

@@ -82,6 +82,7 @@ func userName(uid uint32) string {
 }
 
 func confirm(cmd *cobra.Command, question string) bool {
+	cancelNotice(cmd)
 	cmd.PrintErr(question, " [y/N] ")
 	answer := make(chan string, 1)
 	go func() { // A read of the terminal cannot be cancelled, and the process is about to end.
@@ -110,6 +111,7 @@ func showProgress(cmd *cobra.Command, doing string, total int) (progress func(ui
 	}
 	ticks := 0
 	return func(names uint64) {
+		cancelNotice(cmd)
 		ticks++
 		bar := strings.Repeat(" ", ticks%(width-2)) + "==="
 		if total > 0 {

@@ -18,9 +18,9 @@ import (
 // previewLines is how much of the changes a rollback shows before it asks.
 const previewLines = 40
 
-const writersWarning = `Programs that are writing in the tree get half a second to flush, and then ESTALE.
-What they could not flush is overwritten, and is not in the snapshot that undoes this.
-Files outside the tree are not affected.`
+const writersWarning = `Programs that are writing in the tree get half a second to flush, and then get the error
+"Stale file handle". What they could not flush is overwritten, and is not in the
+snapshot that undoes this. Files outside the tree are not affected.`
 
 // restoreReport is a rollback or a clone in --json.
 type restoreReport struct {
@@ -33,7 +33,7 @@ type restoreReport struct {
 func newSnapshotRollback(asJSON *bool) *cobra.Command {
 	var yes bool
 	cmd := &cobra.Command{
-		Use:   "rollback PATH NAME",
+		Use:   "rollback PATH... NAME",
 		Short: "Make a directory or a file what it was in a snapshot",
 		Long: `Make a directory or a file what it was in a snapshot, after showing what will change
 and asking. The snapshot may be that of a directory above, and PATH may have been
@@ -43,57 +43,103 @@ It first takes a snapshot of the present state, so it can be undone, and it keep
 all others. No data is copied, and nobody sees half of it. Once it has begun, the
 cluster finishes it, even if you interrupt.
 
+Several paths are rolled back one after another, and each gets its own undo.
+
 ` + writersWarning,
 		Example: `  realmfs snapshot rollback shots/010 before-review
-  realmfs snapshot rollback shots/010/render/beauty.1042.exr before-review --yes`,
-		Args: cobra.ExactArgs(2),
+  realmfs snapshot rollback shots/010/render/beauty.104?.exr before-review --yes`,
+		Args: cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			report, err := rollBack(cmd, args[0], args[1], yes)
+			paths, name := args[:len(args)-1], args[len(args)-1]
+			reports, err := rollBack(cmd, paths, name, yes)
 			if err != nil {
-				return fmt.Errorf("cannot roll %s back to snapshot %q: %w", args[0], args[1], explainRestoreError(err))
+				err = fmt.Errorf("cannot roll %s back to snapshot %q: %w", strings.Join(paths[len(reports):], ", "), name, explainRestoreError(err))
 			}
-			if *asJSON {
-				return printJSON(cmd, report)
+			switch {
+			case !*asJSON:
+				printRollbacks(cmd, reports, name)
+			case len(paths) > 1:
+				err = errors.Join(err, printJSON(cmd, reports))
+			case err == nil:
+				err = printJSON(cmd, reports[0])
 			}
-			undo := report.Undo.Name
-			if report.Undo.Inherited { // Its own name finds it too, and is shorter.
-				undo = undo[1:strings.LastIndexByte(undo, '_')]
-			}
-			cmd.Printf("Rolled %s back to %s. To undo that:\n  realmfs snapshot rollback %s %s\n", args[0], args[1], quote(args[0]), undo)
-			return nil
+			return err
 		},
 	}
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "don't ask")
 	return cmd
 }
 
-func rollBack(cmd *cobra.Command, path, name string, yes bool) (*restoreReport, error) {
-	subject, to, err := findSource(path, name)
-	if err != nil {
-		return nil, err
+func printRollbacks(cmd *cobra.Command, reports []restoreReport, name string) {
+	for _, report := range reports {
+		undo := report.Undo.Name
+		if report.Undo.Inherited { // Its own name finds it too, and is shorter.
+			undo = undo[1:strings.LastIndexByte(undo, '_')]
+		}
+		cmd.Printf("Rolled %s back to %s. To undo that:\n  realmfs snapshot rollback %s %s\n", report.Path, name, quote(report.Path), undo)
 	}
-	var changes []client.Change
+}
+
+// rollback is one that has been checked, and not begun.
+type rollback struct {
+	subject control.Subject
+	to      client.Snapshot
+	changes int // Known only if they were shown.
+}
+
+// rollBack begins only once it has found all the paths in the snapshot. Beside an
+// error, it returns the rollbacks that were done before it.
+func rollBack(cmd *cobra.Command, paths []string, name string, yes bool) ([]restoreReport, error) {
+	reports, planned := []restoreReport{}, make([]rollback, len(paths))
+	for i, path := range paths {
+		r := &planned[i]
+		var err error
+		r.subject, r.to, err = findSource(path, name)
+		if err == nil && !yes {
+			err = r.preview(cmd, path, name)
+		}
+		if err != nil && len(paths) > 1 {
+			return reports, fmt.Errorf("%s: %w", path, err)
+		} else if err != nil {
+			return reports, err
+		}
+	}
 	if !yes {
-		if changes, err = diff(cmd, subject, to.Sequence, 0); err != nil {
-			return nil, err
-		}
-		cmd.PrintErrf("Rolling back to %s, taken %s, will do this:\n", name, to.Created.Local().Format(time.DateTime))
-		for i := range changes {
-			if change := &changes[i]; change.Kind == client.Renamed {
-				change.Path, change.From = change.From, change.Path
-			}
-		}
-		verbs := map[client.ChangeKind]string{client.Added: "remove", client.Changed: "revert", client.Removed: "restore", client.Renamed: "rename"}
-		printChanges(cmd.ErrOrStderr(), changes, previewLines, func(kind client.ChangeKind) string { return verbs[kind] })
 		cmd.PrintErrln(writersWarning)
-		if !confirm(cmd, "Roll "+path+" back? The present state is kept as a snapshot.") {
-			return nil, errors.New("not confirmed; answer y, or pass --yes")
+		if !confirm(cmd, "Roll "+strings.Join(paths, ", ")+" back? The present state is kept as a snapshot.") {
+			return reports, errors.New("not confirmed; answer y, or pass --yes")
 		}
 	}
-	progress, erase := showProgress(cmd, "Rolling back", len(changes))
-	defer erase()
-	undo, err := subject.Rollback(to.Sequence, progress)
-	return &restoreReport{Path: path, Snapshot: reportSnapshot(subject.Dir, to), Undo: new(reportSnapshot(subject.Dir, undo))}, err
+	for i, r := range planned {
+		if err := cmd.Context().Err(); err != nil {
+			return reports, err
+		}
+		progress, erase := showProgress(cmd, "Rolling back", r.changes)
+		undo, err := r.subject.Rollback(r.to.Sequence, progress)
+		erase()
+		if err != nil {
+			return reports, err
+		}
+		reports = append(reports, restoreReport{Path: paths[i], Snapshot: reportSnapshot(r.subject.Dir, r.to), Undo: new(reportSnapshot(r.subject.Dir, undo))})
+	}
+	return reports, nil
+}
+
+func (r *rollback) preview(cmd *cobra.Command, path, name string) error {
+	changes, err := diff(cmd, r.subject, r.to.Sequence, 0)
+	if err != nil {
+		return err
+	}
+	cmd.PrintErrf("Rolling %s back to %s, taken %s, will do this:\n", path, name, r.to.Created.Local().Format(time.DateTime))
+	for i := range changes {
+		if change := &changes[i]; change.Kind == client.Renamed {
+			change.Path, change.From = change.From, change.Path
+		}
+	}
+	verbs := map[client.ChangeKind]string{client.Added: "remove", client.Changed: "revert", client.Removed: "restore", client.Renamed: "rename"}
+	printChanges(cmd.ErrOrStderr(), changes, previewLines, func(kind client.ChangeKind) string { return verbs[kind] })
+	r.changes = len(changes)
+	return nil
 }
 
 // findSource is findSubject, for something that the snapshot must have.

@@ -58,9 +58,7 @@ func newRoot() *cobra.Command {
 		root.AddGroup(&cobra.Group{ID: heading, Title: heading})
 		for _, command := range commands {
 			command.GroupID = heading
-			if !command.Runnable() { // Or a misspelt subcommand would show the help, and succeed.
-				command.Args, command.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
-			}
+			polish(command)
 			root.AddCommand(command)
 		}
 	}

@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -88,6 +90,9 @@ that it took, unless they are held. They are called NAME-DATE-TIME, in UTC.`,
 			if err != nil {
 				return fmt.Errorf("cannot schedule snapshots of %s: %w", args[0], err)
 			}
+			if matchesNothing(args[0]) {
+				cmd.PrintErrf("Warning: no directory matches %s now, so nothing is snapshotted until one does.\n", quote(args[0]))
+			}
 			if *asJSON {
 				return printJSON(cmd, reportSchedule(added))
 			}
@@ -96,7 +101,7 @@ that it took, unless they are held. They are called NAME-DATE-TIME, in UTC.`,
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.DurationVar(&s.Every, "every", 0, "take a snapshot once in each `DURATION`, such as 10m or 24h")
+	flags.DurationVar(&s.Every, "every", 0, "take a snapshot once in each `DURATION`, such as 10m or 1d")
 	flags.Uint32Var(&s.Last, "keep-last", 12, "keep the last `N`,")
 	flags.Uint32Var(&s.Hourly, "keep-hourly", 24, "then one for each of `N` hours,")
 	flags.Uint32Var(&s.Daily, "keep-daily", 7, "then one for each of `N` days")
@@ -104,6 +109,19 @@ that it took, unless they are held. They are called NAME-DATE-TIME, in UTC.`,
 	flags.StringVar(&s.Name, "name", "", "what to call the schedule and its snapshots (default auto, auto2 and so on)")
 	_ = cmd.MarkFlagRequired("every")
 	return cmd
+}
+
+func matchesNothing(p string) bool {
+	dir, pattern := splitPattern(p)
+	if pattern == "" {
+		return false
+	}
+	tree := os.DirFS(dir)
+	matches, _ := fs.Glob(tree, pattern) // The schedule has checked the pattern.
+	return !slices.ContainsFunc(matches, func(match string) bool {
+		info, err := fs.Lstat(tree, match)
+		return err == nil && info.IsDir()
+	})
 }
 
 func addSchedule(p string, s client.Schedule) (client.Schedule, error) {

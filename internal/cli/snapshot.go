@@ -48,12 +48,15 @@ func newSnapshot() *cobra.Command {
 		Long: `Work with the snapshots of a directory in a mount.
 
 Whoever may write to a directory may take and delete its snapshots. mkdir, ls and
-rmdir in its hidden .snap directory do the same.`,
+rmdir in its hidden .snap directory do the same.
+
+Wherever a command takes PATH NAME, it also takes PATH/.snap/NAME.`,
 	}
 	asJSON := cmd.PersistentFlags().Bool("json", false, "print JSON")
-	cmd.AddCommand(newSnapshotCreate(asJSON), newSnapshotList(asJSON), newSnapshotDelete(asJSON))
-	cmd.AddCommand(newSnapshotDiff(asJSON), newSnapshotRollback(asJSON), newSnapshotClone(asJSON), newSnapshotAbort(asJSON))
-	cmd.AddCommand(newSnapshotRange(asJSON), newSnapshotFrames(asJSON), newSnapshotHold(asJSON), newSnapshotRelease(asJSON), newSchedule(asJSON))
+	cmd.AddCommand(acceptSnapshotPath(newSnapshotCreate(asJSON), newSnapshotDelete(asJSON), newSnapshotFrames(asJSON),
+		newSnapshotDiff(asJSON), newSnapshotRollback(asJSON), newSnapshotClone(asJSON), newSnapshotHold(asJSON), newSnapshotRelease(asJSON))...)
+	cmd.AddCommand(newSnapshotList(asJSON), newSnapshotListAll(asJSON), newSnapshotRange(asJSON), newSchedule(asJSON), newSnapshotAbort(asJSON))
+	attend(cmd)
 	return cmd
 }
 
