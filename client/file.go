@@ -48,7 +48,7 @@ type File struct {
 	lost            error     // Set for good once it has lost a write or a lock.
 	writes, flushed uint64    // How many changes it has logged, and how many are confirmed.
 	unconfirmed     int64     // Bytes written since the last confirmation.
-	sinceGivingWay  int64     // Bytes written since it last gave way, as a stream.
+	streamSince     time.Time // When those came to be more than streamBytes.
 	toldKernel      time.Time // When a Flush or a write-back last failed.
 	reads           readPattern
 	mirror          *Mirror

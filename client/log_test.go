@@ -342,25 +342,6 @@ func TestDirtyDataIsCommittedByItselfButAStreamIsNotCutEarly(t *testing.T) {
 	})
 }
 
-func TestAStreamGivesWayToWhoeverWaitsButDoesNotStarve(t *testing.T) {
-	run(t, func(w *world) {
-		stream, piece, next := w.open(w.a, "cache", create), make([]byte, mib), 0
-		write := func() { w.write(stream, next*mib, piece); next++ }
-		for next < 64 {
-			write()
-		}
-		time.Sleep(100 * time.Millisecond)
-		w.within(0, write)
-		gate := make(chan struct{})
-		intercept(w, wire.Commit, func(*pb.CommitRequest, simnet.Call) simnet.Fate { return simnet.Fate{HoldReply: gate} })
-		creating := background(func() error { return second(w.a.FS().Open(w.ctx, "frame", create, 0o644)) })
-		time.Sleep(100 * time.Millisecond)
-		w.equal("the stream's delay", takes(write), 10*time.Millisecond)
-		close(gate)
-		w.ok(creating())
-	})
-}
-
 func TestAContinuedWriteIsNeverSplit(t *testing.T) {
 	run(t, func(w *world) {
 		f, data := w.open(w.a, "f", create), noise(2, mib+10)

@@ -2,21 +2,26 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
-// Whoever waits for the log waits for all that was written before, so a stream
-// beside a save would be paid for by the save. Streams therefore give way.
+// Whoever waits for the log waits for all that was written before (P2), so a save pays for
+// the bytes that a stream on the same client has yet to stage. A stream that is alone keeps
+// a window of such bytes. Beside other work it yields: it stages one write() at a time, and
+// if the stores are slow it leaves them to the others for two thirds of the time.
 const (
-	// streamBytes is how much a handle writes without confirming any, to be a stream.
+	// streamBytes is how much a handle must have written, without confirming any, to be
+	// a stream. Frames are shorter, and must not be slowed down for each other.
 	streamBytes = 64 << 20
-	// lull is how long nobody must have waited. It spans the gaps within a save.
-	lull = 2 * time.Millisecond
-	// maxGiveWay is the longest wait for each object, so that no stream starves.
-	maxGiveWay = 10 * time.Millisecond
+	// yieldFor is how long a stream goes on yielding after the last wait for the log.
+	yieldFor = time.Second
+	// A stream whose write has held somebody up rests for restFactor times as long as the
+	// staging took beyond drainTime. maxRest keeps an outage from being paid for again.
+	restFactor = 2
+	maxRest    = 2 * time.Second
 )
 
 // Two saves whose writes interleave can only be committed together, and across shards that
@@ -43,23 +48,39 @@ func (w *waiters) enter() {
 
 func (w *waiters) leave() { w.count, w.left = w.count-1, time.Now() }
 
-func (w *waiters) about() bool { return w.count > 0 || time.Since(w.left) < lull }
+// since reports whether anybody has been waiting at some moment after the given one.
+func (w *waiters) since(t time.Time) bool { return w.count > 0 || w.left.After(t) }
 
-// giveWay is called, with Client.mu held, before a handle writes so many bytes.
-func (f *File) giveWay(ctx context.Context, bytes int) {
-	c := f.client
+// yield holds back a stream's write() while others use the log. It gives up Client.mu meanwhile.
+func (f *File) yield(ctx context.Context, bytes int) error {
+	c, began := f.client, time.Now()
+	if f.unconfirmed <= streamBytes {
+		f.streamSince = began
+	}
 	f.unconfirmed += int64(bytes)
-	f.sinceGivingWay += int64(bytes)
-	// Those who wait may be waiting for the end of this very write(), so only its first piece gives way.
-	if f.unconfirmed <= streamBytes || f.sinceGivingWay < realm.ObjectSize || c.ties[f] != nil {
-		return
+	// The others may be waiting for the end of this very write(), so only its first piece yields.
+	if f.unconfirmed <= streamBytes || c.ties[f] != nil ||
+		!c.waiters.since(f.streamSince) || !c.waiters.since(began.Add(-yieldFor)) {
+		return nil
 	}
-	f.sinceGivingWay %= realm.ObjectSize
-	for start := time.Now(); c.waiters.about() && time.Since(start) < maxGiveWay && ctx.Err() == nil; {
-		c.mu.Unlock()
-		_ = wire.Sleep(ctx, lull/2)
-		c.mu.Lock()
+	for f.inode.staging() {
+		if err := c.await(ctx, c.changed.next()); err != nil {
+			return err
+		}
 	}
+	rest := min(restFactor*(time.Since(began)-drainTime), maxRest)
+	if rest <= 0 || !c.waiters.since(began) {
+		return nil
+	}
+	c.mu.Unlock()
+	defer c.mu.Lock()
+	_ = wire.Sleep(ctx, rest)
+	return interrupted(ctx)
+}
+
+// staging reports whether any of the file's bytes are on their way to the stores.
+func (n *inode) staging() bool {
+	return slices.ContainsFunc(n.changes, func(ch *change) bool { return ch.running > 0 })
 }
 
 // awaitTurn is called, with Client.mu held, before a handle writes.

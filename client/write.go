@@ -113,7 +113,9 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		defer func() { c.settleTie(f, &w, err) }()
 	}
 	defer func() { err = tell(err) }()
-	f.giveWay(ctx, len(w.Data))
+	if err := f.yield(ctx, len(w.Data)); err != nil {
+		return 0, err
+	}
 	f.awaitTurn(ctx, w.Caller)
 	s, err := f.prepareToGrow(ctx, w.More, w.sizeAfter)
 	if offset = uint64(w.Offset); w.Append {
@@ -205,8 +207,7 @@ func (c *Client) hasRoom(s *session, f *File, mayTie bool) bool {
 		return false
 	}
 	// The window holds back the files that fill it, not a frame beside them.
-	return c.backlog.unstaged < c.backlog.window ||
-		!slices.ContainsFunc(f.inode.changes, func(ch *change) bool { return ch.running > 0 })
+	return c.backlog.unstaged < c.backlog.window || !f.inode.staging()
 }
 
 // Truncate sets the file's size. Like a write, it is committed later.
