@@ -90,8 +90,6 @@ type Client struct {
 	ties     map[*File]*tie
 	silent   map[*File]bool // Handles that lost a write and have yet to say so.
 
-	wholeFiles int // See wholeStreak.
-
 	inodes    map[Node]*inode
 	names     map[name]named
 	meta      *metacache.Cache // Replaced when a session or an era ends.

@@ -20,7 +20,7 @@ import (
 // has a final answer.
 func (c *Client) dispatch(s *session) {
 	for !s.ended {
-		batch := oplog.Pick(s.queue, s.creates.expected)
+		batch := oplog.Pick(s.queue)
 		if len(batch) == 0 {
 			return
 		}

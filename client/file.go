@@ -183,7 +183,6 @@ func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*Fi
 		if n.learnContext(outcome.Context); request.Lease && n.lease.state == unleased {
 			n.lease.state = held
 		}
-		c.createAnswered(c.session, e)
 		f = c.newFile(n, options)
 		f.waited = time.Since(began)
 		if f.created, n.unfinished = true, request.Lease; e.orphaned {
@@ -246,8 +245,7 @@ func (f *File) confirm(ctx context.Context, done bool) error {
 	}
 	c.review(n)
 	began := time.Now()
-	n.order()
-	err := c.awaitReturned(ctx)
+	err := c.barrier(ctx)
 	f.waited += time.Since(began)
 	err = cmp.Or(f.failure(), err)
 	if err == nil {
@@ -304,7 +302,6 @@ func (f *File) drop() {
 	c, n := f.client, f.inode
 	f.closed = true
 	f.endSave()
-	f.noteWrites()
 	n.handles--
 	if f.fenced() {
 		n.fenced--

@@ -176,7 +176,6 @@ func (n *inode) learnContext(context *pb.Context) (newer bool) {
 }
 
 func (c *Client) attr(n *inode) Attr {
-	n.order()
 	r := n.record
 	attr := Attr{
 		Node: n.node, Mode: r.Mode, UID: r.Uid, GID: r.Gid, Links: r.Links, Rdev: r.Rdev,

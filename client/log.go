@@ -61,7 +61,6 @@ type change struct {
 	drop    *pb.DropPrivileges // Nil if all its writers may keep the file's privileges.
 	mapped  bool               // It has bytes that the kernel wrote back, which the close of any handle confirms.
 	sealed  bool
-	awaited bool // It is one write, which has yet to return. See through.go.
 
 	jobs        map[uint64]*job // By object index.
 	running     int
@@ -98,7 +97,7 @@ type entry struct {
 func (e *entry) Traits() oplog.Traits {
 	traits := oplog.Traits{
 		Shard: e.shard, Ordered: e.ordered(), Ready: true,
-		Crosses: e.crosses, Offered: e.offered, Rides: (len(e.changes) > 0 || e.pins) && !e.ordered(), Bytes: e.bytes,
+		Crosses: e.crosses, Offered: e.offered, Bytes: e.bytes,
 	}
 	for _, ch := range e.changes {
 		traits.Ready = traits.Ready && ch.running == 0 && !ch.deferred
@@ -107,7 +106,7 @@ func (e *entry) Traits() oplog.Traits {
 }
 
 func (e *entry) ordered() bool {
-	return e.orphaned || slices.ContainsFunc(e.changes, func(ch *change) bool { return !ch.awaited })
+	return e.orphaned || len(e.changes) > 0
 }
 
 func (e *entry) complete(err error) {
@@ -140,7 +139,6 @@ func (c *Client) change(s *session, f *File) *change {
 		ch.authors = append(ch.authors, f)
 	}
 	f.writes++
-	f.noteWrites()
 	f.noteEdit()
 	n.lease.used, n.unfinished = true, true
 	return ch
@@ -235,16 +233,6 @@ func (c *Client) follow(ctx context.Context, s *session, e *entry) error {
 
 // barrier waits, with Client.mu held, until all writes so far are committed.
 func (c *Client) barrier(ctx context.Context) error {
-	for _, e := range c.session.queue {
-		for _, ch := range e.changes {
-			ch.awaited = false
-		}
-	}
-	return c.awaitReturned(ctx)
-}
-
-// awaitReturned is barrier for the writes that have returned.
-func (c *Client) awaitReturned(ctx context.Context) error {
 	if err := c.refuseIfStuck(ctx); err != nil {
 		return err
 	}
@@ -270,9 +258,6 @@ func (c *Client) submit(ctx context.Context, e *entry) error {
 		s, err := c.admit(ctx)
 		if err != nil {
 			return err
-		}
-		if e.pins {
-			s.creates.arrived(e)
 		}
 		if err := c.follow(ctx, s, e); !errors.Is(err, errAgain) {
 			return err

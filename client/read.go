@@ -102,7 +102,6 @@ func (f *File) plan(ctx context.Context, offset uint64, length int, retry bool) 
 				return nil, err
 			}
 		}
-		n.order()
 		plan := &readPlan{length: int(min(uint64(length), max(n.size(), offset)-offset)), stream: run >= streamAfter}
 		var known bool
 		if index, known = plan.divide(n, offset); known {

@@ -40,7 +40,6 @@ type session struct {
 	queue   []*entry // The rest of it, oldest first.
 	commits uint64   // The number of the latest.
 	tender  *time.Timer
-	creates creates
 	// abandoned gives, by shard, a bound on the numbers of versions that will
 	// never be committed, until the shard has been told.
 	abandoned map[realm.Shard]uint64
@@ -86,7 +85,7 @@ func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 	}
 	s := &session{
 		id: realm.Session(reply.Session), pass: reply.Pass, readOnly: reply.ReadOnly, abandoned: map[realm.Shard]uint64{},
-		room: map[uint64]int64{}, creates: creates{}, claiming: make(chan struct{}, wire.MaxClaims), aliveAt: started,
+		room: map[uint64]int64{}, claiming: make(chan struct{}, wire.MaxClaims), aliveAt: started,
 		attending: map[realm.Shard]bool{}, tickets: map[uint64]bool{}, finished: map[realm.Shard][]*pb.Mark{},
 	}
 	s.versions.Session, s.versions.Pass = s.id, s.pass

@@ -37,14 +37,9 @@ const (
 type waiters struct {
 	count int
 	left  time.Time // When the last one did.
-	met   time.Time // When one last found another waiting.
 }
 
-func (w *waiters) enter() {
-	if w.count++; w.count > 1 {
-		w.met = time.Now()
-	}
-}
+func (w *waiters) enter() { w.count++ }
 
 func (w *waiters) leave() { w.count, w.left = w.count-1, time.Now() }
 
@@ -86,7 +81,7 @@ func (n *inode) staging() bool {
 // awaitTurn is called, with Client.mu held, before a handle writes.
 func (f *File) awaitTurn(ctx context.Context, caller uint64) {
 	c := f.client
-	for start := time.Now(); c.wholeFiles < wholeStreak && c.ties[f] == nil && ctx.Err() == nil; {
+	for start := time.Now(); c.ties[f] == nil && ctx.Err() == nil; {
 		open := &c.session.open
 		if len(open.changes) != 1 || open.changes[0].span.Shard == f.inode.node.shard() || open.caller == caller {
 			return

@@ -138,9 +138,6 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		if w.More {
 			c.extendTie(f, &w, offset)
 		}
-		if f.seemsWhole() {
-			return offset, f.writeThrough(ctx, s)
-		}
 		c.cutIfLong(s)
 	}
 	return offset, err

@@ -90,7 +90,6 @@ func TestPick(t *testing.T) {
 	data := func(shard realm.Shard) Traits { return Traits{Shard: shard, Ready: true, Ordered: true} }
 	offered := func(t Traits) Traits { t.Offered = true; return t }
 	crossing := Traits{Shard: 3, Ready: true, Crosses: true}
-	rider := func(shard realm.Shard) Traits { return Traits{Shard: shard, Ready: true, Rides: true} }
 	unstaged, mark := Traits{Shard: 1, Ordered: true}, Traits{Ready: true}
 	large := Traits{Shard: 1, Ready: true, Ordered: true, Bytes: wire.MaxCommitBytes + 1}
 	for name, test := range map[string]struct {
@@ -107,8 +106,6 @@ func TestPick(t *testing.T) {
 		"a crossing step goes alone":       {[]Traits{crossing, op(3)}, "a"},
 		"once the others are answered":     {[]Traits{offered(op(1)), crossing, op(2)}, ""},
 		"and nothing starts beside it":     {[]Traits{op(1), offered(crossing)}, ""},
-		"a rider waits for the expected":   {[]Traits{rider(1), rider(2)}, "b"},
-		"and goes along with it":           {[]Traits{rider(1), op(1), op(2), rider(1)}, "abd"},
 		"a large step goes alone":          {[]Traits{large, data(1)}, "a"},
 	} {
 		var log []item
@@ -116,14 +113,14 @@ func TestPick(t *testing.T) {
 			log = append(log, item{'a' + byte(i), traits})
 		}
 		var got []byte
-		for _, picked := range Pick(log, func(shard realm.Shard) bool { return shard == 1 }) {
+		for _, picked := range Pick(log) {
 			got = append(got, picked.name)
 		}
 		if string(got) != test.want {
 			t.Errorf("%s: got %q, want %q", name, got, test.want)
 		}
 	}
-	if got := len(Pick(slices.Repeat([]item{{is: op(1)}}, 2*wire.MaxSteps), nil)); got != wire.MaxSteps {
+	if got := len(Pick(slices.Repeat([]item{{is: op(1)}}, 2*wire.MaxSteps))); got != wire.MaxSteps {
 		t.Errorf("a commit has %d steps", got)
 	}
 }

@@ -52,8 +52,6 @@ type Traits struct {
 	Crosses bool
 	// Offered says that it is in a commit in flight.
 	Offered bool
-	// Rides says that it is not Ordered, and can wait for a commit that is about to start.
-	Rides bool
 	// Bytes bounds the size of its step.
 	Bytes int
 }
@@ -62,9 +60,8 @@ type Traits struct {
 type Entry interface{ Traits() Traits }
 
 // Pick returns the entries of a commit that may start now, all for one shard that
-// has none in flight. If the first of them crosses, nothing is in flight. Where
-// another entry is expected, those that ride start no commit.
-func Pick[E Entry](log []E, expected func(realm.Shard) bool) []E {
+// has none in flight. If the first of them crosses, nothing is in flight.
+func Pick[E Entry](log []E) []E {
 	var busy []realm.Shard
 	for _, entry := range log {
 		if traits := entry.Traits(); traits.Offered && traits.Crosses {
@@ -73,16 +70,6 @@ func Pick[E Entry](log []E, expected func(realm.Shard) bool) []E {
 			busy = append(busy, traits.Shard)
 		}
 	}
-	batch := gather(log, busy, func(t Traits) bool { return !t.Rides || !expected(t.Shard) })
-	if len(batch) == 0 || batch[0].Traits().Crosses {
-		return batch
-	}
-	shard := batch[0].Traits().Shard
-	return gather(log, busy, func(t Traits) bool { return t.Shard == shard })
-}
-
-// gather returns a batch that begins with the first entry that may start one.
-func gather[E Entry](log []E, busy []realm.Shard, starts func(Traits) bool) []E {
 	var batch []E
 	var shard realm.Shard
 	bytes := 0
@@ -90,7 +77,7 @@ func gather[E Entry](log []E, busy []realm.Shard, starts func(Traits) bool) []E 
 		traits := entry.Traits()
 		fits := traits.Shard == shard && bytes+traits.Bytes <= wire.MaxCommitBytes && !traits.Crosses
 		if len(batch) == 0 {
-			fits = starts(traits) && !slices.Contains(busy, traits.Shard) && (!traits.Crosses || len(busy) == 0)
+			fits = !slices.Contains(busy, traits.Shard) && (!traits.Crosses || len(busy) == 0)
 		}
 		if traits.Shard != 0 && traits.Ready && fits {
 			batch, shard, bytes = append(batch, entry), traits.Shard, bytes+traits.Bytes
