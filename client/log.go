@@ -42,7 +42,6 @@ type stretch struct {
 	cost          int64
 	weight        int // Of the inodes of its changes.
 	began, latest time.Time
-	caller        uint64 // Of the latest write.
 }
 
 // long reports whether the stretch has all that should go into one step.

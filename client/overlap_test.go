@@ -50,32 +50,6 @@ func TestASaveWaitsForNoThirdCopy(t *testing.T) {
 	})
 }
 
-func TestTwoSavesThatMeetTakeTurnsToWrite(t *testing.T) {
-	run(t, func(w *world) {
-		x, y := w.twoShards()
-		const pace = 300 * time.Microsecond
-		save := func(f *client.File, caller uint64, writes int) error {
-			for i := range writes {
-				if _, err := f.Write(w.ctx, client.Write{Data: []byte{1}, Offset: int64(i), Caller: caller}); err != nil {
-					return err
-				}
-				time.Sleep(pace)
-			}
-			return f.Close(w.ctx)
-		}
-		for writes, crossings := range map[int]int{5: 0, 100: 1} { // Nobody waits for the end of a long one.
-			first, second := w.open(w.a, fmt.Sprint(x, "/", writes), create), w.open(w.a, fmt.Sprint(y, "/", writes), create)
-			cost := w.cost(func() {
-				wait := background(func() error { return save(first, 1, writes) })
-				time.Sleep(pace / 2)
-				w.ok(save(second, 2, 5))
-				w.ok(wait())
-			})
-			w.equal("steps across shards", cost.CrossShardSteps, crossings)
-		}
-	})
-}
-
 // Each file notes how many writes had returned before its create. Those are the
 // first in the list, and a snapshot that has the file must have them all.
 func TestP2ManyThreadsSaveSmallFiles(t *testing.T) {

@@ -24,15 +24,6 @@ const (
 	maxRest    = 2 * time.Second
 )
 
-// Two saves whose writes interleave can only be committed together, and across shards that
-// takes four times as long. So a file's first write lets a burst to another shard finish.
-const (
-	// burstGap is the longest silence within a burst.
-	burstGap = 750 * time.Microsecond
-	// maxBurst is about what a step across shards would cost.
-	maxBurst = 3 * time.Millisecond
-)
-
 // waiters tracks the callers who wait for the log.
 type waiters struct {
 	count int
@@ -76,22 +67,4 @@ func (f *File) yield(ctx context.Context, bytes int) error {
 // staging reports whether any of the file's bytes are on their way to the stores.
 func (n *inode) staging() bool {
 	return slices.ContainsFunc(n.changes, func(ch *change) bool { return ch.running > 0 })
-}
-
-// awaitTurn is called, with Client.mu held, before a handle writes.
-func (f *File) awaitTurn(ctx context.Context, caller uint64) {
-	c := f.client
-	for start := time.Now(); c.ties[f] == nil && ctx.Err() == nil; {
-		open := &c.session.open
-		if len(open.changes) != 1 || open.changes[0].span.Shard == f.inode.node.shard() || open.caller == caller {
-			return
-		}
-		left := min(burstGap-time.Since(open.latest), maxBurst-time.Since(open.began), maxBurst-time.Since(start))
-		if left <= 0 {
-			return
-		}
-		turn, cancel := context.WithTimeout(ctx, left)
-		_ = c.await(turn, c.changed.next())
-		cancel()
-	}
 }

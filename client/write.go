@@ -116,7 +116,6 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	if err := f.yield(ctx, len(w.Data)); err != nil {
 		return 0, err
 	}
-	f.awaitTurn(ctx, w.Caller)
 	s, err := f.prepareToGrow(ctx, w.More, w.sizeAfter)
 	if offset = uint64(w.Offset); w.Append {
 		offset = n.size()
@@ -131,7 +130,6 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		err = syscall.ENOSPC
 	default:
 		c.record(s, f, offset, w.Data, pieces)
-		s.open.caller = w.Caller
 		ch := n.changes[len(n.changes)-1]
 		ch.noteWriter(ctx)
 		ch.mapped = ch.mapped || w.WriteBack
