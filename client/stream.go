@@ -11,7 +11,7 @@ import (
 // Whoever waits for the log waits for all that was written before (P2), so a save pays for
 // the bytes that a stream on the same client has yet to stage. A stream that is alone keeps
 // a window of such bytes. Beside other work it yields: it stages one write() at a time, and
-// if the stores are slow it leaves them to the others for two thirds of the time.
+// it leaves the stores to the others for two thirds of the time, however slow they are.
 const (
 	// streamBytes is how much a handle must have written, without confirming any, to be
 	// a stream. Frames are shorter, and must not be slowed down for each other.
@@ -19,7 +19,7 @@ const (
 	// yieldFor is how long a stream goes on yielding after the last wait for the log.
 	yieldFor = time.Second
 	// A stream whose write has held somebody up rests for restFactor times as long as the
-	// staging took beyond drainTime. maxRest keeps an outage from being paid for again.
+	// staging took. maxRest keeps an outage from being paid for again.
 	restFactor = 2
 	maxRest    = 2 * time.Second
 )
@@ -45,7 +45,7 @@ func (f *File) yield(ctx context.Context, bytes int) error {
 	}
 	f.unconfirmed += int64(bytes)
 	// The others may be waiting for the end of this very write(), so only its first piece yields.
-	if f.unconfirmed <= streamBytes || c.ties[f] != nil ||
+	if f.unconfirmed <= streamBytes || c.ties[f] != nil || !f.inode.staging() ||
 		!c.waiters.since(f.streamSince) || !c.waiters.since(began.Add(-yieldFor)) {
 		return nil
 	}
@@ -54,13 +54,12 @@ func (f *File) yield(ctx context.Context, bytes int) error {
 			return err
 		}
 	}
-	rest := min(restFactor*(time.Since(began)-drainTime), maxRest)
-	if rest <= 0 || !c.waiters.since(began) {
+	if !c.waiters.since(began) {
 		return nil
 	}
 	c.mu.Unlock()
 	defer c.mu.Lock()
-	_ = wire.Sleep(ctx, rest)
+	_ = wire.Sleep(ctx, min(restFactor*time.Since(began), maxRest))
 	return interrupted(ctx)
 }
 
