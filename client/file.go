@@ -118,7 +118,25 @@ func (c *Client) OpenNode(ctx context.Context, node Node, options OpenOptions) (
 	if node.SnapDir {
 		return nil, syscall.EISDIR
 	}
-	return c.open(ctx, options, func(want intent) error { return c.stat(ctx, node, want) })
+	return c.open(ctx, options, func(want intent) error {
+		if options.has(os.O_TRUNC) && c.useIfUnleased(node, want.use) {
+			return nil
+		}
+		return c.stat(ctx, node, want)
+	})
+}
+
+// useIfUnleased spares a truncating open its read, if the live file was seen recently. The request
+// for its write lease, which comes next, brings the latest state. It takes Client.mu.
+func (c *Client) useIfUnleased(node Node, use func(*inode)) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := c.inodes[node]
+	if node.Snapshot != 0 || !c.isRecent(n) || n.lease.state != unleased {
+		return false
+	}
+	use(n)
+	return true
 }
 
 func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent) error) (*File, error) {

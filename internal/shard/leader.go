@@ -39,6 +39,7 @@ type leader struct {
 
 	position   watermark // The shard has applied at least this.
 	warrants   atomic.Pointer[warrant.Key]
+	quorum     quorum
 	tries      atomic.Uint64
 	drivers    turns[realm.Session]
 	writers    turns[realm.Ino]
@@ -57,6 +58,9 @@ type leader struct {
 }
 
 func (s *Service) lead(ctx context.Context, term uint64) {
+	if term > 1 && wire.Sleep(ctx, takeOverTime) != nil { // An earlier leader may still be answering reads.
+		return
+	}
 	l := &leader{
 		Service: s, ctx: ctx, term: term, firstOrphan: s.machine.keys.orphans, readers: turns[uint64]{width: maxReaders},
 		courier: courier{sent: map[queueID]uint64{}, removed: map[queueID]uint64{}, busy: map[queueID]bool{}},

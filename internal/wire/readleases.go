@@ -19,6 +19,12 @@ const (
 	MaxBriefMap = 16
 )
 
+// IsWithin reports whether less than a span lies between two readings of this machine's clocks. It asks
+// both: the monotonic one stands still while the machine is suspended, and the other may be set back.
+func IsWithin(span time.Duration, began, then time.Time) bool {
+	return then.Sub(began) < span && then.Round(0).Sub(began.Round(0)) < span
+}
+
 // ReadLease names what one shard promises not to change without telling the holder.
 type ReadLease uint64
 

@@ -1,6 +1,10 @@
 package metacache
 
-import "time"
+import (
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire"
+)
 
 const (
 	// maxSnapshotNames bounds the names that are remembered. A client reads few snapshots at a time.
@@ -52,7 +56,7 @@ func (s *SnapshotName) Use(now time.Time) (promised, ask bool) {
 	if ask {
 		s.asked = now
 	}
-	return isWithinTerm(s.promised, now), ask
+	return wire.IsWithin(wire.ClientTerm, s.promised, now), ask
 }
 
 // Promised notes that the timeline has granted a request that was sent at the given time.

@@ -36,13 +36,7 @@ func (c *Cache) Claim(shard realm.Shard, tick uint64) *pb.LeaseClaim {
 // RanSince reports whether a source's term has been running at some moment since then. A call
 // that is slower than the term can thus still finish.
 func (c *Cache) RanSince(source Source, then time.Time) bool {
-	return source == Forever || isWithinTerm(c.term(source).began, then)
-}
-
-// isWithinTerm asks both clocks. The monotonic one stands still while the machine is suspended,
-// and the other may be set back.
-func isWithinTerm(began, then time.Time) bool {
-	return then.Sub(began) < wire.ClientTerm && then.Round(0).Sub(began.Round(0)) < wire.ClientTerm
+	return source == Forever || wire.IsWithin(wire.ClientTerm, c.term(source).began, then)
 }
 
 // EndTerm makes the next use of a shard's leases ask the shard first.

@@ -110,8 +110,8 @@ type Answer struct {
 	granted []wire.ReadLease
 }
 
-// Begin starts a session's new term. The caller must have confirmed, since the request came, that
-// it leads, and must not have read any record yet. Begin returns nil if the session is banned.
+// Begin starts a session's new term. No later leader may have made its table before
+// the request came, and the caller must not have read any record yet. Begin returns nil if the session is banned.
 func (t *Table) Begin(session realm.Session, claim *pb.LeaseClaim, index uint64) *Answer {
 	t.mu.Lock()
 	defer t.mu.Unlock()
