@@ -69,6 +69,11 @@ func (c *Client) await(ctx context.Context, event <-chan struct{}) error {
 // receive waits for an event, without Client.mu.
 func (c *Client) receive(ctx context.Context, event <-chan struct{}) error {
 	select {
+	case <-event: // A mount takes a call of ctx.Done as the sign that its request has to wait.
+		return nil
+	default:
+	}
+	select {
 	case <-event:
 		return nil
 	case <-ctx.Done():
@@ -130,7 +135,7 @@ type query struct {
 func inquire[Q, R any](
 	ctx context.Context, c *Client, method wire.Method[Q, R], node Node, pin bool, build func(*pb.Header) *Q,
 ) (*R, query, error) {
-	if err := c.checkNode(node); err != nil {
+	if err := c.checkNode(ctx, node); err != nil {
 		return nil, query{}, err
 	}
 	for {
@@ -183,10 +188,12 @@ func (c *Client) finish(q query) {
 
 // checkNode refuses a number that no shard of this cluster can have made. It
 // asks about a shard that is news, so the caller does not hold Client.mu.
-func (c *Client) checkNode(node Node) error {
-	switch err := c.router.Find(c.ctx, node.shard()); {
+func (c *Client) checkNode(ctx context.Context, node Node) error {
+	switch err := c.router.Find(ctx, node.shard()); {
 	case node.shard() == realm.Timeline || wire.Is(err, pb.Failure_MALFORMED):
 		return syscall.ESTALE
+	case err != nil && c.ctx.Err() == nil && ctx.Err() != nil:
+		return interrupted(ctx)
 	case err != nil:
 		return errClosed
 	}

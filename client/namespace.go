@@ -42,14 +42,14 @@ func (c *Client) checkChange(at Place, snapDir syscall.Errno) error {
 	case errno != 0:
 		return errno
 	}
-	return c.checkNode(at.Dir)
+	return c.checkNode(c.ctx, at.Dir)
 }
 
 func (c *Client) checkLive(node Node) error {
 	if node.ReadOnly() {
 		return syscall.EROFS
 	}
-	return c.checkNode(node)
+	return c.checkNode(c.ctx, node)
 }
 
 // Spec describes a new node.
@@ -124,7 +124,7 @@ func (c *Client) Link(ctx context.Context, node Node, at Place) (Attr, error) {
 		return Attr{}, syscall.EPERM
 	case node.ReadOnly():
 		return Attr{}, syscall.EXDEV
-	case c.checkNode(node) != nil:
+	case c.checkNode(c.ctx, node) != nil:
 		return Attr{}, syscall.ENOENT
 	}
 	step := &pb.Step{Op: &pb.Step_Link{Link: &pb.Link{Ino: node.Ino, Place: at.encode()}}}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -22,13 +23,19 @@ type Claim struct {
 	Token uint64
 }
 
-// claimFormat cannot be a snapshot's name, which would have a second underscore.
-const claimFormat = "_group:%d:%x"
+// A claim cannot be a snapshot's name, which would have a second underscore.
+const (
+	claimPrefix = "_group:"
+	claimFormat = claimPrefix + "%d:%x"
+)
 
 func (c Claim) name() string { return fmt.Sprintf(claimFormat, c.Group, c.Token) }
 
 // ParseClaim returns the claim that a name in .snap makes, if any.
 func ParseClaim(name string) (c Claim, ok bool) {
+	if !strings.HasPrefix(name, claimPrefix) { // Every lookup comes here, and scanning is slow.
+		return Claim{}, false
+	}
 	_, err := fmt.Sscanf(name, claimFormat, &c.Group, &c.Token)
 	return c, err == nil && c.name() == name
 }

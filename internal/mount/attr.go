@@ -90,7 +90,7 @@ func (t *table) answer(n *node, attr client.Attr, out *fuse.AttrOut) {
 // refreshAttr makes sure that the kernel goes on with no attributes older than these. Putting
 // them in an answer is not enough, because the kernel drops the second of two answers that cross.
 func (f *fileSystem) refreshAttr(n *node, attr client.Attr) {
-	n.floorMu.Lock()
+	f.acquire(&n.floorMu)
 	defer n.floorMu.Unlock()
 	latest := kernelAttr(attr)
 	if n.floor != latest {

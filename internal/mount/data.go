@@ -35,7 +35,6 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	r.ctx = relieving{r.ctx, f.kernel}
 	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
 		r.dropPrivileges()
 	}
@@ -107,7 +106,6 @@ func (r *request) writeDirect(in *fuse.WriteIn, data []byte) error {
 		n.pages.order.Unlock()
 	}
 	for _, n := range outdated {
-		r.kernel.Relieve()
 		r.kernel.ForgetPages(n.number, offset, int64(len(data)))
 	}
 	if err == nil && in.Flags&syscall.O_DSYNC != 0 && r.node.pages.isDirect(in.Fh) { // This is pwritev2's RWF_DSYNC.

@@ -92,7 +92,6 @@ func (f *fileSystem) noteInterrupt(file *client.File, err error) error {
 func (r *request) limitIfInterrupted(file *client.File) {
 	_, interrupted := r.interrupted.Load(file)
 	if interrupted && !isVisible(r.caller.Pid) {
-		r.watch.Stop()
-		r.watch = time.AfterFunc(blindGrace, r.cancel)
+		r.life.endAfter(blindGrace)
 	}
 }

@@ -16,6 +16,7 @@ const openFlags = syscall.O_ACCMODE | syscall.O_TRUNC
 func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) error {
 	attr, err := file.Stat(r.ctx, client.Recent)
 	if err != nil {
+		r.kernel.Relieve()
 		_ = file.Close(r.fileSystem.ctx) // The first error is the one to tell.
 		return err
 	}

@@ -34,6 +34,7 @@ func (l *lobby) isOpen() bool {
 // after answers once there is a client. As in any outage, only death ends the wait.
 func (l *lobby) after(interrupt <-chan struct{}, in *fuse.InHeader, answer func() fuse.Status) fuse.Status {
 	if !l.isOpen() {
+		l.kernel.Relieve()
 		waiting, cancel := context.WithCancel(l.ctx)
 		defer cancel()
 		go func() {

@@ -200,7 +200,7 @@ func (f *fileSystem) refresh(n *node, attr client.Attr) {
 
 func (f *fileSystem) refreshPages(n *node, attr client.Attr) {
 	p := f.table.pagesOf(n)
-	p.refreshing.Lock()
+	f.acquire(&p.refreshing)
 	defer p.refreshing.Unlock()
 	if p.mirror.Holds(attr) {
 		return

@@ -2,13 +2,13 @@ package mount
 
 import (
 	"context"
+	"sync"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
 // The operations that begin tells apart, from linux/fuse.h.
@@ -23,42 +23,104 @@ const (
 // request is one request of the kernel, while it is being answered.
 type request struct {
 	*fileSystem
-	ctx    context.Context
-	cancel context.CancelFunc
-	watch  *time.Timer
+	ctx    context.Context // It is life, or is derived from that.
+	life   *requestContext
 	caller caller
 	node   *node
 }
 
-// begin gives the request a context that ends if the caller is killed (dying.go).
 func (f *fileSystem) begin(interrupt <-chan struct{}, header *fuse.InHeader) request {
-	ctx, cancel := context.WithCancel(f.ctx)
-	op, thread := header.Opcode, header.Pid
-	if op == opRmdir { // It may delete a snapshot, which is recorded.
-		ctx = client.AsUser(ctx, header.Uid)
+	op := header.Opcode
+	ctx := &requestContext{
+		fs: f, inner: f.ctx, thread: header.Pid, interrupt: interrupt,
+		repeatable: op == opFsync || op == opGetLk || op == opSetLk || op == opSetLkw,
 	}
-	watch := time.AfterFunc(killPoll, func() {
-		awaitDeath(ctx, thread, interrupt, op == opFsync || op == opGetLk || op == opSetLk || op == opSetLkw)
-		cancel()
-	})
-	return request{fileSystem: f, ctx: ctx, cancel: cancel, watch: watch, caller: caller{Caller: header.Caller}, node: f.table.node(header.NodeId)}
+	if op == opRmdir { // It may delete a snapshot, which is recorded.
+		ctx.inner = client.AsUser(f.ctx, header.Uid)
+	}
+	return request{fileSystem: f, ctx: ctx, life: ctx, caller: caller{Caller: header.Caller}, node: f.table.node(header.NodeId)}
 }
 
-// relieving is the context of a write, which keeps the device's reader until it has to wait.
-// Whatever waits asks for Done first.
-type relieving struct {
-	context.Context
-	kernel *device.Device
+func (r *request) end() { r.life.end() }
+
+// requestContext ends with its request, with the mount, or when the caller is killed (dying.go).
+//
+// Most requests are answered from memory by the device's reader, and need none of that. Code that
+// is about to wait asks its context for Done, so the first call of Done relieves the reader and
+// starts to watch the caller.
+type requestContext struct {
+	fs         *fileSystem
+	thread     uint32
+	interrupt  <-chan struct{}
+	repeatable bool
+
+	mu     sync.Mutex      // It guards the rest, since a request may start goroutines.
+	inner  context.Context // It can be cancelled by itself once watch is set.
+	cancel context.CancelFunc
+	watch  *time.Timer
+	ended  bool
 }
 
-func (c relieving) Done() <-chan struct{} {
-	c.kernel.Relieve()
-	return c.Context.Done()
+func (c *requestContext) Done() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.watch == nil && !c.ended {
+		c.fs.kernel.Relieve()
+		ctx, cancel := context.WithCancel(c.inner)
+		c.inner, c.cancel = ctx, cancel
+		c.watch = time.AfterFunc(killPoll, func() {
+			awaitDeath(ctx, c.thread, c.interrupt, c.repeatable)
+			cancel()
+		})
+	}
+	return c.inner.Done()
 }
 
-func (r *request) end() {
-	r.watch.Stop()
-	r.cancel()
+func (c *requestContext) Err() error                  { return c.current().Err() }
+func (c *requestContext) Value(key any) any           { return c.current().Value(key) }
+func (c *requestContext) Deadline() (time.Time, bool) { return time.Time{}, false }
+
+func (c *requestContext) current() context.Context {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.inner
+}
+
+// endAfter makes the context end after a while, whatever becomes of the caller.
+func (c *requestContext) endAfter(limit time.Duration) {
+	c.Done()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.watch.Stop()
+	c.watch = time.AfterFunc(limit, c.cancel)
+}
+
+// cancelled stands in for the context of a request that has ended without waiting.
+var cancelled = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+func (c *requestContext) end() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.ended = true
+	if c.watch == nil {
+		c.inner = cancelled
+		return
+	}
+	c.watch.Stop()
+	c.cancel()
+}
+
+// acquire locks a mutex whose holder may be waiting for the kernel, which may in turn be
+// waiting for a request that has not been read yet.
+func (f *fileSystem) acquire(mu *sync.Mutex) {
+	if !mu.TryLock() {
+		f.kernel.Relieve()
+		mu.Lock()
+	}
 }
 
 // status turns an error into the kernel's answer.

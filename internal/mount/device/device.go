@@ -26,13 +26,19 @@ import (
 
 // The operations that the loop must tell apart, from linux/fuse.h.
 const (
+	opLookup      = 1
 	opForget      = 2
+	opGetAttr     = 3
+	opReadLink    = 5
+	opOpen        = 14
 	opRead        = 15
 	opWrite       = 16
 	opRelease     = 18
 	opGetXattr    = 22
 	opListXattr   = 23
+	opFlush       = 25
 	opInit        = 26
+	opOpenDir     = 27
 	opReadDir     = 28
 	opReleaseDir  = 29
 	opIoctl       = 39
@@ -43,8 +49,11 @@ const (
 // maxSpare workers wait for their turn to read, since a new one must first grow its stack.
 const maxSpare = 32
 
-// briefWrite is the largest request for a write that others can be left to wait for.
-const briefWrite = 257 << 10
+// Other requests can be left to wait while so many bytes are copied. Longer copies run side by side.
+const (
+	briefRead  = 32 << 10
+	briefWrite = 257 << 10
+)
 
 // Device is the connection of one mount.
 type Device struct {
@@ -112,9 +121,10 @@ func (d *Device) passTurn(inbox *buffer) {
 	}
 }
 
-// work reads a request, lets another read on, and answers. So requests begin in the
-// order in which they came, and none waits for a goroutine to be woken. A brief write
-// seldom waits, so its worker reads on afterwards, unless it has been relieved.
+// work reads requests and answers them, so they begin in the order in which they came.
+// Waking another thread costs more than an answer from the cache does. The worker therefore
+// stays the reader during a brief request, unless it is relieved. For any other request it
+// first lets another worker read on.
 func (d *Device) work(inbox *buffer) {
 	for inbox != nil {
 		size, err := d.readRequest(inbox.bytes)
@@ -123,27 +133,41 @@ func (d *Device) work(inbox *buffer) {
 			return
 		}
 		request, next := inbox.split(size)
-		brief := as[fuse.InHeader](request.bytes).Opcode == opWrite && size <= briefWrite
+		brief := isBrief(request.bytes[:size])
 		if brief {
 			d.aside.Store(next)
 		} else {
 			d.passTurn(next)
 		}
 		d.answer(request.bytes[:size])
+		wrote := as[fuse.InHeader](request.bytes).Opcode == opWrite
 		request.free()
 		if inbox = nil; brief {
 			inbox = d.aside.Swap(nil)
 		}
-		if inbox != nil {
-			d.linger.begin()
-		} else {
+		if inbox == nil {
 			inbox = d.awaitTurn()
+		} else if wrote {
+			d.linger.begin()
 		}
 	}
 }
 
-// Relieve lets other requests be read while a write is under way. The file system must
-// call it before a write waits for anything but a mutex.
+// isBrief reports whether a request can often be answered from memory, with little work.
+func isBrief(request []byte) bool {
+	switch as[fuse.InHeader](request).Opcode {
+	case opLookup, opGetAttr, opReadLink, opGetXattr, opOpen, opFlush, opOpenDir, opReadDir, opReadDirPlus:
+		return true
+	case opRead:
+		return payloadSize(request) <= briefRead
+	case opWrite:
+		return len(request) <= briefWrite
+	}
+	return false
+}
+
+// Relieve lets other requests be read while the present one is under way. The file system must
+// call it before a request waits for anything but a mutex whose holders never wait.
 func (d *Device) Relieve() {
 	if inbox := d.aside.Swap(nil); inbox != nil {
 		d.passTurn(inbox)

@@ -38,10 +38,12 @@ func TestARequestOutlivesTheNextRead(t *testing.T) {
 type stalling struct {
 	fuse.RawFileSystem
 	stalled, abandoned chan struct{}
+	device             *Device
 }
 
-func (s stalling) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, _ *fuse.EntryOut) fuse.Status {
+func (s *stalling) Lookup(_ <-chan struct{}, _ *fuse.InHeader, name string, _ *fuse.EntryOut) fuse.Status {
 	if name == "slow" {
+		s.device.Relieve()
 		close(s.stalled)
 		<-s.abandoned
 	}
@@ -52,11 +54,12 @@ func TestARequestThatWaitsHoldsUpNeitherOthersNorTheEnd(t *testing.T) {
 	if labtest.NeedFUSE(t); os.Geteuid() != 0 {
 		t.Skip("only root can abort a mount")
 	}
-	dir, fs := t.TempDir(), stalling{fuse.NewDefaultRawFileSystem(), make(chan struct{}), make(chan struct{})}
+	dir, fs := t.TempDir(), &stalling{RawFileSystem: fuse.NewDefaultRawFileSystem(), stalled: make(chan struct{}), abandoned: make(chan struct{})}
 	d, err := Mount(dir, fs, fuse.MountOptions{FsName: "test", Name: "test"}, slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}
+	fs.device = d
 	defer func() { _ = Detach(dir) }()
 	served := make(chan error)
 	go func() { served <- d.Serve(func() { close(fs.abandoned) }) }()

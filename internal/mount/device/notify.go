@@ -37,6 +37,7 @@ func (d *Device) PruneNotify(nodes []uint64) fuse.Status {
 }
 
 func (d *Device) notify(code int32, body []byte) fuse.Status {
+	d.Relieve() // The kernel may wait for a request that has not been read yet.
 	header := fuse.OutHeader{Length: uint32(outHeaderSize + len(body)), Status: -code}
 	return fuse.Status(d.write(slices.Concat(bytesOf(&header), body), true))
 }
