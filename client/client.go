@@ -26,6 +26,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/realmfs/realmfs/client/internal/diskcache"
 	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/client/internal/stores"
 	"github.com/realmfs/realmfs/internal/cache"
@@ -37,8 +38,9 @@ import (
 
 const (
 	// DefaultCacheBytes stands in for a CacheBytes of 0.
-	DefaultCacheBytes = 128 << 20
-	defaultDirtyBytes = 64 << 20
+	DefaultCacheBytes    = 128 << 20
+	defaultDirtyBytes    = 64 << 20
+	defaultCacheDirBytes = 10 << 30
 )
 
 // Config says where the cluster is, and how much memory a client may use.
@@ -49,6 +51,10 @@ type Config struct {
 	Name       string       // Shown in the list of sessions.
 	CacheBytes int64        // For file data that was read; 0 for 128 MiB. Metadata may take half as much again.
 	DirtyBytes int64        // For writes that are not committed yet; 0 for 64 MiB.
+	// CacheDir, unless it is empty, is a directory on a local disk that also keeps file data that
+	// was read, for this client and for later ones. No other user may be able to change it.
+	CacheDir      string
+	CacheDirBytes int64 // The most that it may hold; 0 for 10 GiB.
 	// NoReadLeases makes every call by path ask the shards. It is for a virtual machine whose
 	// clocks stand still while it is paused, and which could not tell that its leases have ended.
 	NoReadLeases bool
@@ -65,8 +71,9 @@ type Client struct {
 	router  *wire.Router
 	stores  *stores.Pool
 	cache   *cache.Cache[rangeKey, []byte]
-	poke    chan struct{} // Asks for a heartbeat now.
-	staging chan struct{} // One token for each object that is being staged.
+	disk    *diskcache.Cache // Nil without a CacheDir.
+	poke    chan struct{}    // Asks for a heartbeat now.
+	staging chan struct{}    // One token for each object that is being staged.
 
 	position atomic.Uint64 // The furthest that any server has told of (R3).
 	era      atomic.Uint64 // The cluster's, as far as the client knows (era.go). It changes under mu.
@@ -130,6 +137,12 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 }
 
 func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
+	if c.config.CacheDir != "" {
+		c.disk, err = diskcache.Open(c.config.CacheDir, cmp.Or(c.config.CacheDirBytes, defaultCacheDirBytes), c.config.Log)
+		if err != nil {
+			return fmt.Errorf("cannot keep a cache in %s: %w", c.config.CacheDir, err)
+		}
+	}
 	if c.router, err = wire.Discover(ctx, node, c.config.Metas); err != nil {
 		return err
 	}
@@ -181,6 +194,9 @@ func (c *Client) stop() error {
 	c.mu.Unlock()
 	c.tasks.Wait()
 	c.stores.Wait()
+	if c.disk != nil {
+		c.disk.Close()
+	}
 	if c.sockets != nil {
 		return c.sockets.Close()
 	}
@@ -253,6 +269,8 @@ type Counters struct {
 	KernelInodes        int    `json:"kernel_inodes"` // Only a mount knows this.
 	Stuck               bool   `json:"stuck"`         // Changes are refused until a loss is reported.
 
+	DiskCache diskcache.Counters `json:"disk_cache"`
+
 	// Calls has every call to a server, by method.
 	Calls map[string]uint64 `json:"calls"`
 }
@@ -266,6 +284,9 @@ func (c *Client) Counters() Counters {
 	counters.MovedWrites, counters.HedgedReads = pool.Moved.Load(), pool.Hedged.Load()
 	counters.FetchedBytes, counters.CachedBytes = pool.FetchedBytes.Load(), c.cache.Bytes()
 	counters.CachedMetadataBytes = c.meta.Bytes()
+	if c.disk != nil {
+		counters.DiskCache = c.disk.Counters()
+	}
 	counters.DirtyBytes, counters.Stuck = c.backlog.dirty, c.stuck()
 	counters.Calls = c.router.Node.Sent.ByName()
 	return counters

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/realmfs/realmfs/client/internal/diskcache"
 	"github.com/realmfs/realmfs/client/internal/oplog"
 	"github.com/realmfs/realmfs/client/internal/stores"
 	"github.com/realmfs/realmfs/internal/cache"
@@ -217,10 +218,31 @@ func (c *Client) fetch(object *pb.Object, offset, length int) *cachedRange {
 	}
 	c.counters.CacheMisses++
 	if !c.spawn(func() {
-		data, err := c.stores.Read(c.ctx, object.Version, offset, length, min(length, int(object.Length)-offset))
+		data, err := c.load(object, offset, length)
 		c.cache.Fill(piece, data, cap(data), err)
 	}) {
 		c.cache.Fill(piece, nil, 0, errClosed)
 	}
 	return piece
+}
+
+// load gets a range of a version from the cache on disk, or else from the stores.
+func (c *Client) load(object *pb.Object, offset, length int) ([]byte, error) {
+	v, least := object.Version, min(length, int(object.Length)-offset)
+	if c.disk == nil {
+		return c.stores.Read(c.ctx, v, offset, length, least)
+	}
+	key := diskcache.Key{
+		Cluster: c.router.Node.Cluster(), Era: c.era.Load(), Session: v.GetSession(), Number: v.GetNumber(), Digest: wire.DigestOf(v),
+		Offset: uint32(offset), Length: uint32(length),
+	}
+	data, found := c.disk.Get(c.ctx, key)
+	if found && len(data) >= least {
+		return data, nil
+	}
+	data, err := c.stores.Read(c.ctx, v, offset, length, least)
+	if err == nil {
+		c.disk.Put(key, data)
+	}
+	return data, err
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,9 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 			if len(connect.Metas) == 0 {
 				return errors.New("say where the cluster is, with --metas HOST:PORT,HOST:PORT")
 			}
+			if connect.CacheDir == "" && connect.CacheDirBytes != 0 {
+				return errors.New("--cache-dir-size needs --cache-dir")
+			}
 			return daemon.run(cmd, monitor.Mount(m.connected.Load), func(log *slog.Logger) (err error) {
 				connect.Log, config.Log = log, log
 				if config.Dir, err = filepath.Abs(args[0]); err != nil {
@@ -59,6 +63,8 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags.StringSliceVar(&connect.Metas, "metas", nil, "the `ADDRESSES` of one or more meta nodes")
 	registerCredential(cmd, &connect.Credential)
 	flags.Var((*byteCount)(&connect.CacheBytes), "cache", "memory for cached file data and inodes, besides the kernel's (default 128M)")
+	flags.StringVar(&connect.CacheDir, "cache-dir", "", "also keep file data that was read in `DIR`, on a local disk, where it outlasts the mount")
+	flags.Var((*byteCount)(&connect.CacheDirBytes), "cache-dir-size", "the most that --cache-dir may hold (default 10G)")
 	flags.Var((*byteCount)(&connect.DirtyBytes), "dirty", "memory for writes that are not yet committed (default 64M)")
 	flags.BoolVar(&connect.NoReadLeases, "no-read-leases", false, "ask the servers at every step of a path; for a virtual machine whose clock stops while it is paused")
 	flags.StringSliceVarP(&config.Options, "options", "o", nil, "mount `OPTIONS`, such as suid and dev, which are off by default")
@@ -85,6 +91,9 @@ func (m *mounter) serve(ctx context.Context) error {
 		return fmt.Errorf("the mount point must be a directory, and a dead mount must first be unmounted: %w", err)
 	} else if !info.IsDir() {
 		return fmt.Errorf("the mount point %s is not a directory", m.config.Dir)
+	}
+	if m.connect.CacheDir != "" && isWithin(m.connect.CacheDir, m.config.Dir) {
+		return fmt.Errorf("--cache-dir must be on a local disk, and %s is inside the mount", m.connect.CacheDir)
 	}
 	defer tuning.SteerProcessors(ctx, tuning.MountProcessors)()
 	host, _ := os.Hostname()
@@ -119,6 +128,19 @@ func (m *mounter) serve(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// isWithin reports whether a path, which need not exist, leads through a directory.
+func isWithin(path, dir string) bool {
+	dir, err := filepath.EvalSymlinks(dir)
+	path, _ = filepath.Abs(path)
+	for ; err == nil && path != filepath.Dir(path); path = filepath.Dir(path) {
+		resolved, err := filepath.EvalSymlinks(path)
+		if err == nil {
+			return strings.HasPrefix(resolved+"/", dir+"/")
+		}
+	}
+	return false
 }
 
 // divideCache shares out --cache between file data and the kernel's inodes, after

@@ -42,7 +42,7 @@ var mayImport = map[string][]string{
 
 	"internal/frames":  {"internal/compare"},
 	"internal/compare": nil,
-	"client":           {"internal/cache", "internal/compare", "internal/schedule", "internal/wire/transport"},
+	"client":           {"internal/cache", "internal/compare", "internal/private", "internal/schedule", "internal/wire/transport"},
 	"internal/control": {"client", "internal/frames"},
 	"internal/mount":   {"client", "internal/control"},
 	"internal/console": {"client", "internal/admin", "internal/frames"},
@@ -50,7 +50,8 @@ var mayImport = map[string][]string{
 	"internal/monitor": {"client", "internal/replica"},
 	"internal/fstab":   {"internal/local"},
 	"internal/tuning":  nil,
-	"internal/local":   {"internal/admin", "internal/wire/transport"},
+	"internal/private": nil,
+	"internal/local":   {"internal/admin", "internal/private", "internal/wire/transport"},
 
 	"internal/lab": {
 		"client", "internal/admin", "internal/control", "internal/frames", "internal/lab/history", "internal/local",

@@ -2,136 +2,27 @@ package local
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
-	"os"
-	"os/user"
 	"path/filepath"
-	"slices"
-	"strconv"
-	"strings"
-	"syscall"
+
+	"github.com/realmfs/realmfs/internal/private"
 )
 
 // A cluster's processes write, mount and run with their user's rights, by path, for as long
 // as they live. Refusing symbolic links at each open could not cover all of that. So the
 // directory, and the way to it, must be such that no other user can change them.
 
-// maxLinks is how many symbolic links the kernel follows in one path.
-const maxLinks = 40
-
-// ErrShared means that another user could redirect what a cluster writes.
-var ErrShared = errors.New("choose a --dir that no other user can change")
-
-// checkPrivate fails with ErrShared unless a cluster's directory is safe to use. With
+// checkPrivate fails with private.ErrShared unless a cluster's directory is safe to use. With
 // create, it makes the directories that are missing, each inside one that has been checked.
 func checkPrivate(dir string, create bool) error {
-	dir, err := walkPrivately(dir, create)
+	dir, err := private.Resolve(dir, create)
 	if err != nil {
 		return err
 	}
 	for _, name := range []string{".", "data", "log", "mnt", "run", tlsDir} {
-		if err := checkContents(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := private.CheckContents(filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	return checkOwnerAt(filepath.Join(dir, layoutFile))
-}
-
-// walkPrivately resolves a path one name at a time, as the kernel would.
-func walkPrivately(path string, create bool) (reached string, err error) {
-	if path, err = filepath.Abs(path); err != nil {
-		return "", err
-	}
-	reached = "/"
-	for names, links := strings.Split(path, "/"), 0; len(names) > 0; {
-		next := filepath.Join(reached, names[0])
-		names = names[1:]
-		info, err := os.Lstat(next)
-		if create && errors.Is(err, fs.ErrNotExist) {
-			if err = os.Mkdir(next, 0o755); err == nil || errors.Is(err, fs.ErrExist) {
-				info, err = os.Lstat(next)
-			}
-		}
-		if err != nil {
-			return "", err
-		}
-		if err := checkOwner(next, info); err != nil {
-			return "", err
-		}
-		if info.Mode()&fs.ModeSymlink == 0 {
-			// In a sticky directory, such as /tmp, others cannot replace what is ours.
-			if reached = next; othersMayWrite(info) && info.Mode()&fs.ModeSticky == 0 {
-				return "", fmt.Errorf("other users may write to %s: %w", next, ErrShared)
-			}
-			continue
-		}
-		target, err := os.Readlink(next)
-		if links++; err != nil || links > maxLinks {
-			return "", &fs.PathError{Op: "follow", Path: next, Err: syscall.ELOOP}
-		}
-		if names = append(strings.Split(target, "/"), names...); filepath.IsAbs(target) {
-			reached = "/"
-		}
-	}
-	return reached, nil
-}
-
-// checkContents also finds the links that were planted while a directory was still open to others.
-func checkContents(dir string) error {
-	dir, err := walkPrivately(dir, false)
-	if err != nil {
-		return err
-	}
-	info, err := os.Stat(dir)
-	if err != nil {
-		return err
-	}
-	if othersMayWrite(info) {
-		return fmt.Errorf("other users may write to %s: %w", dir, ErrShared)
-	}
-	entries, err := os.ReadDir(dir)
-	for _, entry := range entries {
-		// Only links are looked at, since a mount that is paused would never answer.
-		if entry.Type()&fs.ModeSymlink != 0 {
-			err = errors.Join(err, checkOwnerAt(filepath.Join(dir, entry.Name())))
-		}
-	}
-	return err
-}
-
-func checkOwnerAt(path string) error {
-	info, err := os.Lstat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return checkOwner(path, info)
-}
-
-// checkOwner trusts this user, the one who ran sudo, and the owner of the root directory.
-// That is root, who has another number inside a user namespace.
-func checkOwner(path string, info fs.FileInfo) error {
-	trusted := []string{strconv.Itoa(os.Geteuid()), os.Getenv("SUDO_UID"), "0"}
-	if root, err := os.Stat("/"); err == nil {
-		trusted = append(trusted, ownerOf(root))
-	}
-	if !slices.Contains(trusted, ownerOf(info)) {
-		return fmt.Errorf("%s belongs to user %s: %w", path, ownerOf(info), ErrShared)
-	}
-	return nil
-}
-
-func ownerOf(info fs.FileInfo) string { return fmt.Sprint(info.Sys().(*syscall.Stat_t).Uid) }
-
-// othersMayWrite does not count the owner's own group, which many systems give each user
-// together with a umask of 002.
-func othersMayWrite(info fs.FileInfo) bool {
-	if mode := info.Mode(); mode&0o002 != 0 || mode&0o020 == 0 {
-		return mode&0o002 != 0
-	}
-	owner, ownerErr := user.LookupId(ownerOf(info))
-	group, groupErr := user.LookupGroupId(fmt.Sprint(info.Sys().(*syscall.Stat_t).Gid))
-	return ownerErr != nil || groupErr != nil || group.Gid != owner.Gid || group.Name != owner.Username
+	return private.CheckOwner(filepath.Join(dir, layoutFile))
 }

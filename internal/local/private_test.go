@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/realmfs/realmfs/internal/private"
 )
 
 func TestUpRefusesWhatAnotherUserControls(t *testing.T) {
@@ -39,7 +41,7 @@ func TestUpRefusesWhatAnotherUserControls(t *testing.T) {
 			if err := errors.Join(os.Chmod(tmp, 0o777|os.ModeSticky), os.WriteFile(victim, []byte("kept"), 0o600), c.prepare(dir, victim)); err != nil {
 				t.Fatal(err)
 			}
-			if _, err := Prepare(Options{Dir: dir}); c.safe && err != nil || !c.safe && !errors.Is(err, ErrShared) {
+			if _, err := Prepare(Options{Dir: dir}); c.safe && err != nil || !c.safe && !errors.Is(err, private.ErrShared) {
 				t.Errorf("got %v", err)
 			}
 			beside, _ := os.ReadDir(filepath.Dir(victim))

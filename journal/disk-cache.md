@@ -1,0 +1,46 @@
+# A cache on a node's disk
+
+## The problem
+
+A node's textures outgrow its memory, so every task fetched them again. Versions never change, so a cache of them needs no
+invalidation. What it needs is to be harmless: when it is damaged, when its disk is full or hangs, and when two mounts share it.
+
+## The options
+
+| | Why not |
+|---|---|
+| Pebble, which we have already | Only one process can open it. It rewrites values as it compacts, and it has no eviction. |
+| Pebble's `sharedcache` | Its index is only in memory, so it does not outlast a restart. |
+| `fastcache`, `bigcache` | They keep the data in memory. |
+| Badger | Only one process can write. It bounds age and not size, and its garbage is collected separately. |
+| Large segment files in a ring, with an index | This is the best for tiny files. But the index is either in memory, or a second database that can be damaged. |
+| **One file for each version, and no index** | A tiny file costs a block and an inode. |
+
+Only the last was built. The local file system is the index, and it already allows several processes.
+
+## The decisions
+
+**Keys.** A file's name is a hash of the cluster's id, the era, the version and the range. Two new clusters give their first
+versions the same names, so the id is needed. The era should not be, since no era uses a name again. It is there because a cache can
+outlast anything, and a forced recovery is rare enough to pay for a refill.
+
+**Nothing is synced.** Each 64 KiB block has a checksum that also covers the file's name and length. After a power cut a file is either right or a miss.
+A random read checks only its own block.
+
+**Eviction samples.** Files are hashed into 256 directories. When the cache is full, the next directory is listed, and its oldest sixteenth goes.
+A terabyte of 1 MiB objects has 4,096 files in each directory, and each eviction frees 256 MiB. Giving each directory a fixed 256th of the size would have needed no
+shared count. But a directory's load varies by chance, so a 20 GiB set would have lost data in a cache of 25 GiB.
+
+**The count is a file.** It has one number for each directory, and is changed under a lock that all mounts share. So a new mount can fill
+at once, and two mounts keep to one size. Each start counts again in the background, because a power cut may have lost an update.
+Giving the directory to the first mount alone would have been simpler, but a remount often starts before the old process has gone.
+
+**Filling gives way.** A read hands its buffer to a queue of 128 MiB, and does not wait. If the disk is slower than the network,
+some data is left out and is fetched once more. The alternative was to slow the first read to the disk's speed.
+
+**The checksum is no defence against other users.** The directory's permissions are. The cache makes its own subdirectory, so that it never changes the
+mode of a directory that it was given, and never evicts a file that is not its own.
+
+## What went wrong
+
+- At first a file was written under its final name. A second mount could then read it half written, and remove it as damaged. It now gets its name last.
