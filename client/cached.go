@@ -141,7 +141,7 @@ func (c *Client) leasesBrokenBy(steps []*pb.Step) (leases []wire.ReadLease) {
 // cachedFile returns nil unless the cache has all that a caller wants of an inode.
 func (c *Client) cachedFile(node Node, want intent) *metacache.File {
 	file := c.meta.File(node.cacheID())
-	if file == nil || want.uncached || want.objects > 0 && !(file.Mapped && want.start < objectmap.PageObjects) {
+	if file == nil || want.uncached || want.objects > 0 && (!file.Mapped || want.start >= objectmap.PageObjects) {
 		return nil
 	}
 	return file

@@ -47,11 +47,14 @@ func TestUpAsAnOrdinaryUser(t *testing.T) {
 		$user $realmfs up --detach --dir $dir/cluster --metas 1 --stores 3 >/dev/null
 		grep -c "$dir/cluster/mnt/.*user_id=65534" /proc/self/mounts
 		$user sh -ec 'cd cluster/mnt; mkdir 0/shot; echo old >0/shot/frame; mkdir 0/shot/.snap/a; echo new >0/shot/frame
-			cat 1/shot/.snap/a/frame 1/shot/frame'
+			cat 1/shot/.snap/a/frame 1/shot/frame
+			mkdir 0/out; echo approved >0/out/frame; cat 0/out/frame >/dev/null
+			mv 1/out 1/approved; mkdir 1/out; echo draft >1/out/frame
+			(cd 0/out; rm frame); cat 1/approved/frame'
 		$user $realmfs down --dir $dir/cluster >/dev/null
 		grep -c $dir /proc/self/mounts || true`)
-	if want := "2\nold\nnew\n0\n"; err != nil || !strings.HasSuffix(output, want) {
-		t.Errorf("want two mounts, both versions and then no mount, %q; got %v:\n%s", want, err, output)
+	if want := "2\nold\nnew\napproved\n0\n"; err != nil || !strings.HasSuffix(output, want) {
+		t.Errorf("want two mounts, both versions, the approved frame and then no mount, %q; got %v:\n%s", want, err, output)
 	}
 }
 

@@ -47,10 +47,11 @@ func testClaimsByRename(t *testing.T, d dirs) {
 		} else {
 			write(t, d.a+from, "job")
 		}
-		if i%3 == 1 {
+		switch i % 3 {
+		case 1:
 			check(t, os.Link(d.a+from, d.a+from+".link"))
 			open(t, d.b+from, os.O_RDONLY)
-		} else if i%3 == 2 {
+		case 2:
 			open(t, d.b+from, os.O_RDWR) // It may be mapped, and so must stay one inode to the kernel.
 		}
 		var winners atomic.Int32
@@ -60,10 +61,11 @@ func testClaimsByRename(t *testing.T, d dirs) {
 					_, _ = os.Stat(mount + "/missing")
 				}
 				err := syscall.Rename(mount+from, mount+to)
+				if errors.Is(err, syscall.ENOENT) {
+					return nil
+				}
 				if err == nil {
 					winners.Add(1)
-				} else if err == syscall.ENOENT {
-					return nil
 				}
 				return err
 			}
