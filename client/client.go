@@ -193,10 +193,10 @@ func (c *Client) stop() error {
 	c.cancel()
 	c.mu.Unlock()
 	c.tasks.Wait()
-	c.stores.Wait()
 	if c.disk != nil {
 		c.disk.Close()
 	}
+	c.stores.Wait()
 	if c.sockets != nil {
 		return c.sockets.Close()
 	}

@@ -229,8 +229,9 @@ func (c *Client) fetch(object *pb.Object, offset, length int) *cachedRange {
 // load gets a range of a version from the cache on disk, or else from the stores.
 func (c *Client) load(object *pb.Object, offset, length int) ([]byte, error) {
 	v, least := object.Version, min(length, int(object.Length)-offset)
+	fromStores := func() ([]byte, error) { return c.stores.Read(c.ctx, v, offset, length, least) }
 	if c.disk == nil {
-		return c.stores.Read(c.ctx, v, offset, length, least)
+		return fromStores()
 	}
 	key := diskcache.Key{
 		Cluster: c.router.Node.Cluster(), Era: c.era.Load(), Session: v.GetSession(), Number: v.GetNumber(), Digest: wire.DigestOf(v),
@@ -240,9 +241,9 @@ func (c *Client) load(object *pb.Object, offset, length int) ([]byte, error) {
 	if found && len(data) >= least {
 		return data, nil
 	}
-	data, err := c.stores.Read(c.ctx, v, offset, length, least)
+	data, err := fromStores()
 	if err == nil {
-		c.disk.Put(key, data)
+		c.disk.Put(key, data, fromStores)
 	}
 	return data, err
 }

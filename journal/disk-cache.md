@@ -35,12 +35,14 @@ shared count. But a directory's load varies by chance, so a 20 GiB set would hav
 at once, and two mounts keep to one size. Each start counts again in the background, because a power cut may have lost an update.
 Giving the directory to the first mount alone would have been simpler, but a remount often starts before the old process has gone.
 
-**Filling gives way.** A read hands its buffer to a queue of 128 MiB, and does not wait. If the disk is slower than the network,
-some data is left out and is fetched once more. The alternative was to slow the first read to the disk's speed.
+**Filling gives way.** A read hands its buffer to a queue of 128 MiB, and does not wait. If the queue is full, only the name is kept, and
+the data is fetched again in the background when the disk has caught up. The alternative was to slow the first read to the disk's speed.
 
 **The checksum is no defence against other users.** The directory's permissions are. The cache makes its own subdirectory, so that it never changes the
 mode of a directory that it was given, and never evicts a file that is not its own.
 
 ## What went wrong
 
+- We guessed that 128 MiB would cover any stall of a fast disk, and simply left out what did not fit. On a busy machine, two fills
+  of 2 GiB in ten left out 55 and 70 MiB, which a second read would have fetched. Hence the second fetch.
 - At first a file was written under its final name. A second mount could then read it half written, and remove it as damaged. It now gets its name last.

@@ -29,9 +29,13 @@ const (
 	// MinBytes is the smallest size. It leaves room beside the directories themselves.
 	MinBytes = 16 << 20
 
-	// The queue holds what has yet to be written. What does not fit is left out of the cache.
+	// The queue holds what has yet to be written. What does not fit is postponed.
 	queueBytes, queueLength = 128 << 20, 4096
 	writers                 = 4
+	// maxPostponed bounds the ranges that wait to be fetched again. Any more are left out of the cache.
+	maxPostponed = 1 << 15
+	refetchers   = 4
+	backlogPoll  = 20 * time.Millisecond
 	// maxReads bounds the threads that a hung disk can hold.
 	maxReads = 32
 	// patience is how long Get and Close wait for the disk.
@@ -67,10 +71,11 @@ type Cache struct {
 	reads   chan struct{} // One token for each read that is under way.
 	overdue atomic.Int32  // Reads that Get has given up, and that have yet to end.
 
-	queue   chan fill
-	queued  atomic.Int64 // Bytes in the queue, or being written.
-	closing atomic.Bool
-	workers sync.WaitGroup
+	queue     chan fill
+	queued    atomic.Int64 // Bytes in the queue, or being written.
+	postponed chan *postponement
+	closing   atomic.Bool
+	workers   sync.WaitGroup
 
 	read, written, skipped, damaged atomic.Uint64
 
@@ -84,13 +89,23 @@ type fill struct {
 	data []byte
 }
 
+// postponement is a range for which the queue had no room.
+type postponement struct {
+	key     Key
+	size    int
+	refetch func() ([]byte, error)
+}
+
 // Open creates the directory if need be. It refuses one that is unsafe or that makes no
 // sense. If only the disk is at fault, it returns a cache that keeps trying.
 func Open(path string, limit int64, log *slog.Logger) (*Cache, error) {
 	if limit < MinBytes {
 		return nil, fmt.Errorf("its size must be at least %d MiB: %w", MinBytes>>20, syscall.EINVAL)
 	}
-	c := &Cache{path: path, limit: limit, log: log, reads: make(chan struct{}, maxReads), queue: make(chan fill, queueLength)}
+	c := &Cache{
+		path: path, limit: limit, log: log, reads: make(chan struct{}, maxReads),
+		queue: make(chan fill, queueLength), postponed: make(chan *postponement, maxPostponed),
+	}
 	root, err := openPrivate(path)
 	switch {
 	case err == nil:
@@ -104,6 +119,9 @@ func Open(path string, limit int64, log *slog.Logger) (*Cache, error) {
 	for range writers {
 		c.workers.Go(c.writeLoop)
 	}
+	for range refetchers {
+		c.workers.Go(c.refetchLoop)
+	}
 	return c, nil
 }
 
@@ -112,11 +130,12 @@ func isDiskFault(err error) bool {
 		errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EUCLEAN)
 }
 
-// Close writes what is queued, and leaves the workers behind if the disk hangs.
+// Close writes what is queued, but not what is postponed. It leaves the workers behind if the disk hangs.
 // Put must not be called any more.
 func (c *Cache) Close() {
 	c.closing.Store(true)
 	close(c.queue)
+	close(c.postponed)
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
@@ -182,8 +201,9 @@ func (c *Cache) readOrRemove(root *os.Root, e entry, offset, length uint32) []by
 	return data
 }
 
-// Put has a range written soon, unless the disk is behind. The data must not change afterwards.
-func (c *Cache) Put(key Key, data []byte) {
+// Put has a range written soon. The data must not change afterwards. If the disk is behind,
+// Put lets go of the data, and refetch is called to get it again once the disk has caught up.
+func (c *Cache) Put(key Key, data []byte, refetch func() ([]byte, error)) {
 	size := int64(len(data))
 	if c.queued.Add(size) <= queueBytes {
 		select {
@@ -193,19 +213,51 @@ func (c *Cache) Put(key Key, data []byte) {
 		}
 	}
 	c.queued.Add(-size)
-	c.skipped.Add(uint64(size))
+	select {
+	case c.postponed <- &postponement{key, len(data), refetch}:
+	default:
+		c.skipped.Add(uint64(size))
+	}
 }
 
 func (c *Cache) writeLoop() {
 	for f := range c.queue {
-		counter := &c.skipped
-		// A second try finds the directory made anew, if it had been removed.
-		if c.tryWrite(f) || c.tryWrite(f) {
-			counter = &c.written
-		}
-		counter.Add(uint64(len(f.data)))
+		c.writeOrSkip(f)
 		c.queued.Add(-int64(len(f.data)))
 	}
+}
+
+// refetchLoop works only while the queue is short, so that it pushes nothing else out.
+func (c *Cache) refetchLoop() {
+	for p := range c.postponed {
+		for !c.closing.Load() && (c.queued.Load() > queueBytes/2 || len(c.queue) > queueLength/2) {
+			time.Sleep(backlogPoll)
+		}
+		root := c.writableRoot()
+		if root == nil || c.closing.Load() {
+			c.skipped.Add(uint64(p.size))
+			continue
+		}
+		if _, err := root.Lstat(entryOf(p.key).path()); err == nil {
+			continue // Another read has put it there meanwhile.
+		}
+		data, err := p.refetch()
+		if err != nil {
+			c.skipped.Add(uint64(p.size))
+			continue
+		}
+		c.writeOrSkip(fill{p.key, data})
+	}
+}
+
+func (c *Cache) writeOrSkip(f fill) {
+	for range 2 { // A second try finds the directory made anew, if it had been removed.
+		if c.tryWrite(f) {
+			c.written.Add(uint64(len(f.data)))
+			return
+		}
+	}
+	c.skipped.Add(uint64(len(f.data)))
 }
 
 func (c *Cache) tryWrite(f fill) bool {

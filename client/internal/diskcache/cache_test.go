@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -48,7 +49,7 @@ func content(number, size int) []byte {
 
 // put returns once the data has been written or skipped.
 func put(c *Cache, key Key, data []byte) {
-	c.Put(key, data)
+	c.Put(key, data, nil)
 	for c.queued.Load() > 0 {
 		time.Sleep(50 * time.Microsecond)
 	}
@@ -85,8 +86,8 @@ func TestDataOutlastsTheProcessAndAnswersOnlyItsOwnKey(t *testing.T) {
 	dir, data := t.TempDir(), content(1, 3*blockSize+5)
 	block := Key{Cluster: 1, Number: 2, Offset: blockSize, Length: blockSize}
 	c := open(t, dir, MinBytes)
-	c.Put(whole(1), data)
-	c.Put(block, data[:blockSize])
+	c.Put(whole(1), data, nil)
+	c.Put(block, data[:blockSize], nil)
 	c.Close()
 
 	c = open(t, dir, MinBytes)
@@ -195,24 +196,52 @@ func TestARemovedDirectoryComesBack(t *testing.T) {
 	}
 }
 
+// holdUpWrites takes the directory's lock, until the file is closed.
+func holdUpWrites(t *testing.T, dir string) *os.File {
+	lock, err := os.Open(filepath.Join(dir, ownDir))
+	must(t, err)
+	must(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	return lock
+}
+
+func TestWhatAStalledDiskMissedIsFetchedAgain(t *testing.T) {
+	t.Parallel()
+	const extra = 5
+	const count = queueBytes/realm.ObjectSize + extra
+	dir, data := t.TempDir(), content(1, realm.ObjectSize)
+	c := open(t, dir, 2*queueBytes)
+	lock := holdUpWrites(t, dir)
+	var refetched atomic.Int32
+	for i := range count {
+		c.Put(whole(i), data, func() ([]byte, error) { refetched.Add(1); return data, nil })
+	}
+	must(t, lock.Close())
+	for deadline := time.Now().Add(time.Minute); c.Counters().WrittenBytes < count*realm.ObjectSize; time.Sleep(backlogPoll) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the counts are still %+v", c.Counters())
+		}
+	}
+	if !has(t, c, whole(count-1), data) || refetched.Load() != extra {
+		t.Errorf("the last range is missing, or %d were fetched again", refetched.Load())
+	}
+}
+
 func TestAHungDiskHoldsUpOneReadAndNoWrite(t *testing.T) {
 	t.Parallel()
 	dir, data := t.TempDir(), content(1, realm.ObjectSize)
 	c := open(t, dir, MinBytes)
 	put(c, whole(1), data)
-	// Opening a FIFO hangs until it has a writer, and every write hangs while another has the lock.
+	// Opening a FIFO hangs until it has a writer.
 	fifo := fileOf(dir, whole(1))
 	must(t, errors.Join(os.Remove(fifo), syscall.Mkfifo(fifo, 0o600)))
-	lock, err := os.Open(filepath.Join(dir, ownDir))
-	must(t, err)
-	must(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	lock := holdUpWrites(t, dir)
 
 	for i := range 1000 { // If each waited, this would outlast the test.
 		has(t, c, whole(1), data)
-		c.Put(whole(2+i), data)
+		c.Put(whole(2+i), data, nil)
 	}
-	if c.overdue.Load() != 1 || c.queued.Load() > queueBytes || c.Counters().SkippedBytes == 0 {
-		t.Errorf("%d reads are overdue, %d bytes are queued, and the counts are %+v", c.overdue.Load(), c.queued.Load(), c.Counters())
+	if c.overdue.Load() != 1 || c.queued.Load() > queueBytes {
+		t.Errorf("%d reads are overdue, and %d bytes are queued", c.overdue.Load(), c.queued.Load())
 	}
 	c.Close()
 	writer, err := os.OpenFile(fifo, os.O_RDWR, 0)
