@@ -173,6 +173,10 @@ func (p *plan) switchOver(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	edits := slices.Concat(p.edits[:]...)
+	if err := p.out.recallFor(ctx, edits); err != nil {
+		return err
+	}
 	if err := p.out.flush(ctx, pb.Restore_SWITCHING); err != nil {
 		return err
 	}
@@ -187,7 +191,7 @@ func (p *plan) switchOver(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	for _, edit := range slices.Concat(p.edits[:]...) {
+	for _, edit := range edits {
 		p.out.queue(edit.shard, edit.Edit)
 	}
 	if err := p.out.flushShards(ctx); err != nil {

@@ -100,6 +100,27 @@ func (s *sender) flushShards(ctx context.Context) error {
 	return calls.Wait()
 }
 
+// recallFor has the shards recall the read leases that some edits will break (R17).
+func (s *sender) recallFor(ctx context.Context, edits []shardEdit) error {
+	byShard := map[realm.Shard][]*pb.Edit{}
+	for _, edit := range edits {
+		byShard[edit.shard] = append(byShard[edit.shard], edit.Edit)
+	}
+	calls, ctx := errgroup.WithContext(ctx)
+	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
+		calls.Go(func() error {
+			for batch := range slices.Chunk(byShard[shard], batchEdits) {
+				request := &pb.EditsRequest{Header: s.header(shard), Restore: s.restore, Edits: batch, RecallOnly: true}
+				if _, err := wire.Edits.Ask(ctx, s.router, shard, request); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
 func (s *sender) drain(ctx context.Context, shard realm.Shard, l *list) error {
 	for {
 		done := min(l.applied-l.first, uint64(len(l.edits)))

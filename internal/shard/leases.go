@@ -84,6 +84,9 @@ func (l *leader) attend(ctx context.Context, request *pb.AttendRequest) (reply *
 	if err != nil {
 		return nil, err
 	}
+	if news := l.readLeases.Supersede(request.Header.Leases); news != nil && !request.Leaving {
+		return &pb.AttendReply{Leases: news, Position: l.position.Load()}, nil
+	}
 	poll, done := l.poll(ctx)
 	defer done()
 	l.readLeases.Acknowledge(session, request.Header.Leases)

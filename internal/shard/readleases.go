@@ -48,10 +48,14 @@ func brokenByPart(r records.Reader, part *pb.Part) (broken []wire.ReadLease) {
 	return broken
 }
 
-// brokenByEdits is for the edits that one command can apply.
-func brokenByEdits(r records.Reader, job *pb.Restore, request *pb.EditsRequest) (broken []wire.ReadLease) {
+// nextEdits returns the edits that one command can apply.
+func nextEdits(job *pb.Restore, request *pb.EditsRequest) []*pb.Edit {
 	edits := request.Edits[min(max(job.GetApplied(), request.First)-request.First, uint64(len(request.Edits))):]
-	for _, edit := range edits[:min(len(edits), editBudget)] {
+	return edits[:min(len(edits), editBudget)]
+}
+
+func brokenByEdits(r records.Reader, edits []*pb.Edit) (broken []wire.ReadLease) {
+	for _, edit := range edits {
 		if name := edit.GetName(); name != nil {
 			broken = append(broken, wire.ContentsLease(name.Dir))
 		} else if edit.GetCopy() == nil { // A copy has no name yet.
@@ -97,11 +101,10 @@ func proposeChange[R any](
 		slices.Sort(broken)
 		broken = slices.Compact(broken)
 		command.Recalled = append(command.Recalled, wire.EncodeLeases(broken)...)
-		change := l.readLeases.Recall(who, broken, index)
-		defer change.End()
-		l.guests.wakeAll(change.Wake)
-		if err := errors.Join(change.Wait(ctx), ctx.Err()); err != nil {
-			return nil, wire.Unavailable("recalling read leases: %v", err)
+		end, err := l.recallReadLeases(ctx, who, broken, index)
+		defer end()
+		if err != nil {
+			return nil, err
 		}
 		// The leases stay blocked until the command is applied, even if its caller gives up.
 		// It must not enter the log of a later leadership, which has granted leases of its own.
@@ -120,10 +123,35 @@ func proposeChange[R any](
 	}
 }
 
+// recallReadLeases returns once nobody uses some leases. They are granted to nobody until end is
+// called, which the caller must do even after an error.
+func (l *leader) recallReadLeases(ctx context.Context, who readlease.Changer, leases []wire.ReadLease, index uint64) (end func(), err error) {
+	change := l.readLeases.Recall(who, leases, index)
+	l.guests.wakeAll(change.Wake)
+	if err := errors.Join(change.Wait(ctx), ctx.Err()); err != nil {
+		return change.End, wire.Unavailable("recalling read leases: %v", err)
+	}
+	return change.End, nil
+}
+
+// recallAhead recalls the leases that a restore's switch will break. Readers and snapshots of
+// its target wait for the switch, and must not thereby wait for a holder.
+func (l *leader) recallAhead(ctx context.Context, edits []*pb.Edit) error {
+	var broken []wire.ReadLease
+	var index uint64
+	l.group.View(func(state pebble.Reader) {
+		broken, index = brokenByEdits(l.machine.records.Read(state), edits), l.machine.totals.Index
+	})
+	slices.Sort(broken)
+	end, err := l.recallReadLeases(ctx, readlease.Changer{}, slices.Compact(broken), index)
+	end()
+	return err
+}
+
 // grants hands out the leases that go with one read. Its methods need a View.
 type grants struct {
-	machine *Machine
-	answer  *readlease.Answer // Nil if the caller gets none.
+	leader *leader
+	answer *readlease.Answer // Nil if the caller gets none.
 }
 
 // beginGrants starts the caller's term, if it asks for leases. The leader is known to be current.
@@ -132,42 +160,62 @@ func (l *leader) beginGrants(header *pb.Header, at realm.Position) grants {
 	if header.Leases == nil || at != realm.Live || m.sessions[session] == nil {
 		return grants{}
 	}
-	return grants{m, l.readLeases.Begin(session, header.Leases, m.totals.Index)}
+	return grants{l, l.readLeases.Begin(session, header.Leases, m.totals.Index)}
 }
 
-func (g grants) grant(lease wire.ReadLease) bool {
-	if g.answer == nil {
-		return false
-	}
-	for _, prepared := range g.machine.prepared {
+// grant must be called with the lease that covers each record in the answer. It refuses unless allowed.
+func (g grants) grant(s scope, lease wire.ReadLease, allowed func() bool) bool {
+	return g.answer.Grant(lease, func() bool {
+		// A leader that has stepped down no longer knows which of its proposals may yet be applied.
+		return allowed() && g.leader.ctx.Err() == nil && !g.leader.machine.willBreak(s.Reader, lease)
+	})
+}
+
+// willBreak reports whether a change whose leases have been recalled already is still to come.
+func (m *Machine) willBreak(r records.Reader, lease wire.ReadLease) bool {
+	for _, prepared := range m.prepared {
 		if slices.Contains(prepared.Recalled, uint64(lease)) {
-			return false // It is applied at its decision, with no further recall.
+			return true // It is applied at its decision, with no further recall.
 		}
 	}
-	return g.answer.Grant(lease)
+	for _, job := range m.restores {
+		if lease == wire.ContentsLease(job.Target.Dir) || within(r, job, realm.Ino(lease.Dir()), nil) {
+			return true // Snapshots wait for its switch, which therefore should find no holders.
+		}
+	}
+	return false
 }
 
-// dir grants both leases on a directory, and reports whether they cover its contents. A caller
-// for whom the directory is only on the way sees a filtered listing, which no lease covers.
+func always() bool { return true }
+func never() bool  { return false }
+
+// contents leaves out a caller for whom the directory is only on the way. That one sees a
+// filtered listing, which no lease covers.
+func (g grants) contents(s scope, dir uint64) bool {
+	return g.grant(s, wire.ContentsLease(dir), func() bool { return s.hasDir(realm.Ino(dir), realm.Live) })
+}
+
+// dir grants both leases on a directory, and reports whether they cover its contents.
 func (g grants) dir(s scope, dir *pb.Inode) bool {
-	if g.answer == nil || dir.GetLinks() == 0 {
+	if dir.GetLinks() == 0 {
 		return false
 	}
-	g.grant(wire.PlaceLease(dir.Ino))
-	return s.hasDir(realm.Ino(dir.Ino), realm.Live) && g.grant(wire.ContentsLease(dir.Ino))
+	g.grant(s, wire.PlaceLease(dir.Ino), always)
+	return g.contents(s, dir.Ino)
 }
 
 // child grants the lease for an inode that a name has led to, and reports whether it covers all of it.
 func (g grants) child(s scope, inode *pb.Inode) bool {
 	cover, linked := wire.CoverOf(inode)
-	if g.answer == nil || !linked || wire.BeingWritten(inode) {
+	if !linked || wire.BeingWritten(inode) {
 		return false
 	}
 	if realm.Ino(inode.Ino).IsDir() {
-		g.grant(wire.PlaceLease(inode.Ino))
+		g.grant(s, wire.PlaceLease(inode.Ino), always)
+		g.grant(s, cover, never) // A walk through a directory should not hold up the saves in it.
 		return false
 	}
-	return s.hasDir(realm.Ino(cover.Dir()), realm.Live) && g.grant(cover)
+	return g.contents(s, cover.Dir())
 }
 
 // renew starts a term and reads nothing, so it does not queue behind other reads.

@@ -166,10 +166,13 @@ func (l *leader) edits(ctx context.Context, request *pb.EditsRequest) (*pb.Edits
 	if slices.ContainsFunc(request.Edits, func(edit *pb.Edit) bool { return !soundEdit(edit, l.machine.id) }) {
 		return nil, wire.Malformed("an edit makes no sense at shard %d", l.machine.id)
 	}
+	if request.RecallOnly {
+		return &pb.EditsReply{}, l.recallAhead(ctx, request.Edits)
+	}
 	start := time.Now()
 	command := &pb.ShardCommand{What: &pb.ShardCommand_Edits{Edits: request}}
 	reply, err := proposeChange[pb.EditsReply](ctx, l, readlease.Changer{}, command, func(r records.Reader) []wire.ReadLease {
-		return brokenByEdits(r, l.machine.restores[request.Restore], request)
+		return brokenByEdits(r, nextEdits(l.machine.restores[request.Restore], request))
 	})
 	if err != nil {
 		return nil, err
@@ -199,7 +202,7 @@ func (u *update) applyEdits(request *pb.EditsRequest) any {
 	} else if request.First > job.Applied {
 		return wire.Malformed("edit %d comes before edit %d", request.First, job.Applied)
 	}
-	if err := u.checkRecalled(brokenByEdits(u.Reader, job, request)); err != nil {
+	if err := u.checkRecalled(brokenByEdits(u.Reader, nextEdits(job, request))); err != nil {
 		return err
 	}
 	for budget := editBudget; budget > 0 && job.Applied-request.First < uint64(len(request.Edits)); budget-- {

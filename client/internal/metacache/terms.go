@@ -75,7 +75,7 @@ func (c *Cache) Accept(shard realm.Shard, sent Request, news *pb.Leases) Answer 
 		c.dropTree(tree{shard: shard})
 		return Answer{}
 	}
-	if t.compare(news) != 0 {
+	if t.compare(news) != 0 || news.NoTerm {
 		return Answer{}
 	}
 	if sent.At.After(t.began) {

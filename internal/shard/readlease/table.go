@@ -25,7 +25,9 @@ const (
 	// quietTime is how long nothing is granted after another session's change. Directories
 	// that are being rendered into thus have no holders for a save to wait for.
 	quietTime = time.Second
-	// A session that holds up changes twice within slowWindow gets no term for banTime.
+	// A session may take promptTime to acknowledge a recall. If what it takes beyond that adds
+	// up to more than a term within slowWindow, it gets no term for banTime.
+	promptTime = wire.LeaseTerm / 5
 	slowWindow = time.Minute
 	banTime    = 30 * time.Second
 	// reportTime is how long a paused session has to report the files that it opened under a lease.
@@ -45,8 +47,8 @@ type Table struct {
 	mu       sync.Mutex
 	serial   uint64 // Of the newest holder.
 	holders  map[realm.Session]*holder
-	granted  map[wire.ReadLease]map[*holder]struct{} // Not recalled. It mirrors holder.leases.
-	held     int                                     // The pairs in granted.
+	granted  map[wire.ReadLease]map[realm.Session]*holder // Not recalled. It mirrors holder.leases.
+	held     int                                          // The pairs in granted.
 	changing map[wire.ReadLease]*activity
 	// unreported are recalls of leases under which files may be open.
 	unreported []*recall
@@ -64,7 +66,10 @@ type holder struct {
 	reported uint64 // It has listed its open files since hearing of the recalls up to this.
 	tick     uint64 // Of the latest request that started a term.
 
-	slowAt, bannedUntil time.Time
+	// It has held up changes for slowFor in the window that began at slowSince. That is counted up to slowUntil.
+	slowFor              time.Duration
+	slowSince, slowUntil time.Time
+	bannedUntil          time.Time
 }
 
 type recall struct {
@@ -93,7 +98,7 @@ type activity struct {
 func New(term uint64) *Table {
 	t := &Table{
 		term: term, holders: map[realm.Session]*holder{},
-		granted: map[wire.ReadLease]map[*holder]struct{}{}, changing: map[wire.ReadLease]*activity{},
+		granted: map[wire.ReadLease]map[realm.Session]*holder{}, changing: map[wire.ReadLease]*activity{},
 	}
 	if term > 1 {
 		t.openAt = time.Now().Add(wire.LeaseTerm)
@@ -107,7 +112,9 @@ type Answer struct {
 	holder  *holder
 	tick    uint64
 	latest  uint64 // The holder's, before anything was read.
+	noTerm  bool
 	granted []wire.ReadLease
+	decided map[wire.ReadLease]bool // Whether each lease that has been asked for was granted.
 }
 
 // Begin starts a session's new term. No later leader may have made its table before
@@ -125,18 +132,19 @@ func (t *Table) Begin(session realm.Session, claim *pb.LeaseClaim, index uint64)
 	if now.Before(h.bannedUntil) {
 		return nil
 	}
+	// A holder that kept renewing without acknowledging could hold up one change after another.
+	if slices.ContainsFunc(h.recalls, (*recall).isAwaited) {
+		return &Answer{table: t, holder: h, noTerm: true}
+	}
 	h.termEnd, h.tick = now.Add(wire.LeaseTerm), max(h.tick, claim.Tick)
 	if len(h.leases) >= maxPerHolder {
 		t.shedLocked(h, index, now)
 	}
-	return &Answer{table: t, holder: h, tick: claim.Tick, latest: h.latest}
+	return &Answer{table: t, holder: h, tick: claim.Tick, latest: h.latest, decided: map[wire.ReadLease]bool{}}
 }
 
 // shedLocked recalls a quarter of a holder's leases, to make room for those that it uses now.
 func (t *Table) shedLocked(h *holder, index uint64, now time.Time) {
-	if len(h.recalls) > maxPerHolder {
-		return // It acknowledges nothing, so it gets nothing more.
-	}
 	for lease := range h.leases {
 		if len(h.leases) <= maxPerHolder*3/4 {
 			return
@@ -145,12 +153,24 @@ func (t *Table) shedLocked(h *holder, index uint64, now time.Time) {
 	}
 }
 
-// Grant reports whether the answer carries a lease. No command may be applied between reading
-// what the lease covers and this call.
-func (a *Answer) Grant(lease wire.ReadLease) bool {
-	if a == nil {
+// Grant reports whether the answer carries a lease. It must be called for each record in the
+// answer, with the lease that covers the record, and before any further command is applied.
+//
+// The first decision about a lease stands. The holder keeps all that a lease covers in the
+// answer, and a record that was read after a refusal may have changed since without a recall.
+func (a *Answer) Grant(lease wire.ReadLease, allowed func() bool) bool {
+	if a == nil || a.noTerm {
 		return false
 	}
+	granted, decided := a.decided[lease]
+	if !decided {
+		granted = allowed() && a.add(lease)
+		a.decided[lease] = granted
+	}
+	return granted
+}
+
+func (a *Answer) add(lease wire.ReadLease) bool {
 	t, h := a.table, a.holder
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -158,19 +178,17 @@ func (a *Answer) Grant(lease wire.ReadLease) bool {
 		return false
 	}
 	if _, has := h.leases[lease]; !has {
-		if len(h.leases) >= maxPerHolder || t.held >= maxHeld {
+		if len(h.leases) >= maxPerHolder || len(h.recalls) >= maxPerHolder || t.held >= maxHeld {
 			return false
 		}
 		if t.granted[lease] == nil {
-			t.granted[lease] = map[*holder]struct{}{}
+			t.granted[lease] = map[realm.Session]*holder{}
 		}
-		t.granted[lease][h] = struct{}{}
+		t.granted[lease][h.session] = h
 		t.held++
 	}
 	h.leases[lease] = max(h.leases[lease], a.tick)
-	if !slices.Contains(a.granted, lease) {
-		a.granted = append(a.granted, lease)
-	}
+	a.granted = append(a.granted, lease)
 	return true
 }
 
@@ -194,6 +212,7 @@ func (a *Answer) Finish() *pb.Leases {
 	a.table.mu.Lock()
 	defer a.table.mu.Unlock()
 	news := a.table.newsLocked(a.holder)
+	news.NoTerm = a.noTerm
 	// The holder takes the recalls first, so none of them may be newer than a grant.
 	if a.holder.latest == a.latest {
 		news.Granted = wire.EncodeLeases(a.granted)
@@ -219,6 +238,15 @@ func (t *Table) News(session realm.Session) *pb.Leases {
 		return nil
 	}
 	return t.newsLocked(h)
+}
+
+// Supersede returns news that makes a session drop the leases of earlier leaders, or nil if its
+// claim shows that it has. Until then it may open files under them, which its report would lack.
+func (t *Table) Supersede(claim *pb.LeaseClaim) *pb.Leases {
+	if claim == nil || claim.Term >= t.term {
+		return nil
+	}
+	return &pb.Leases{Term: t.term}
 }
 
 // Acknowledge notes which recalls a session has heard of.
@@ -294,7 +322,7 @@ func (t *Table) Recall(who Changer, leases []wire.ReadLease, index uint64) *Chan
 	defer t.mu.Unlock()
 	change, now := &Change{table: t, session: who.Session, leases: leases}, time.Now()
 	for _, lease := range leases {
-		for h := range t.granted[lease] {
+		for _, h := range t.granted[lease] {
 			grantedAt := h.leases[lease]
 			r := t.recallLocked(h, lease, index, now)
 			// A late repeat of the request must not pass off a newer grant as surrendered.
@@ -339,7 +367,7 @@ func (t *Table) recallLocked(h *holder, lease wire.ReadLease, index uint64, now 
 
 func (t *Table) revokeLocked(h *holder, lease wire.ReadLease) {
 	delete(h.leases, lease)
-	delete(t.granted[lease], h)
+	delete(t.granted[lease], h.session)
 	if len(t.granted[lease]) == 0 {
 		delete(t.granted, lease)
 	}
@@ -348,11 +376,14 @@ func (t *Table) revokeLocked(h *holder, lease wire.ReadLease) {
 
 // settle ends the waits for a recall. It needs the table's lock.
 func (r *recall) settle() {
-	if r.heard != nil && !r.settled {
+	if r.isAwaited() {
 		r.settled = true
 		close(r.heard)
 	}
 }
+
+// isAwaited reports whether a recall came during a term and is unsettled. It needs the table's lock.
+func (r *recall) isAwaited() bool { return r.heard != nil && !r.settled }
 
 func (r *recall) isOver(now time.Time) bool {
 	select {
@@ -371,10 +402,12 @@ func (c *Change) Wait(ctx context.Context) error {
 			return err
 		}
 	}
+	var slowest *holder
 	for _, r := range c.waits {
 		if r.isOver(time.Now()) {
 			continue
 		}
+		slowest = r.holder
 		timer := time.NewTimer(time.Until(r.deadline))
 		select {
 		case <-r.heard:
@@ -385,24 +418,28 @@ func (c *Change) Wait(ctx context.Context) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if time.Since(began) > wire.LeaseTerm/2 {
-			c.table.blame(r.holder)
-		}
+	}
+	// Only one is blamed, because an overloaded leader finds all of its holders slow.
+	if slowest != nil {
+		c.table.blame(slowest, began.Add(promptTime))
 	}
 	return nil
 }
 
-// blame notes that a holder has held up a change. A pause explains that once.
-func (t *Table) blame(h *holder) {
+// blame notes that a holder has held up a change since the given time. One pause gets it no ban.
+func (t *Table) blame(h *holder, since time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
-	since := now.Sub(h.slowAt)
-	if since < wire.LeaseTerm {
-		return // Several changes have waited for the same term.
+	if !now.After(since) {
+		return
 	}
-	h.slowAt = now
-	if since < slowWindow {
+	if now.Sub(h.slowSince) > slowWindow {
+		h.slowSince, h.slowFor = now, 0
+	}
+	h.slowFor += min(now.Sub(since), now.Sub(h.slowUntil)) // Several changes may have waited together.
+	h.slowUntil = now
+	if h.slowFor > wire.LeaseTerm {
 		h.bannedUntil = now.Add(banTime)
 	}
 }

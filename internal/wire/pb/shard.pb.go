@@ -309,9 +309,11 @@ type Leases struct {
 	Term   uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Serial uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	// The recalls that have not been acknowledged. Their numbers are consecutive and end at `latest`.
-	Recalled      []uint64 `protobuf:"varint,3,rep,packed,name=recalled,proto3" json:"recalled,omitempty"`
-	Latest        uint64   `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
-	Granted       []uint64 `protobuf:"varint,5,rep,packed,name=granted,proto3" json:"granted,omitempty"` // These cover the records in the same answer.
+	Recalled []uint64 `protobuf:"varint,3,rep,packed,name=recalled,proto3" json:"recalled,omitempty"`
+	Latest   uint64   `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	Granted  []uint64 `protobuf:"varint,5,rep,packed,name=granted,proto3" json:"granted,omitempty"` // These cover the records in the same answer.
+	// This answer starts no term, because a change may be waiting for one of its recalls.
+	NoTerm        bool `protobuf:"varint,190,opt,name=no_term,json=noTerm,proto3" json:"no_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +381,13 @@ func (x *Leases) GetGranted() []uint64 {
 		return x.Granted
 	}
 	return nil
+}
+
+func (x *Leases) GetNoTerm() bool {
+	if x != nil {
+		return x.NoTerm
+	}
+	return false
 }
 
 // Renew only starts a new term.
@@ -4140,13 +4149,14 @@ const file_shard_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05heard\x18\x03 \x01(\x04R\x05heard\x12\x12\n" +
-	"\x04tick\x18\x04 \x01(\x04R\x04tick\"\x82\x01\n" +
+	"\x04tick\x18\x04 \x01(\x04R\x04tick\"\x9c\x01\n" +
 	"\x06Leases\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1a\n" +
 	"\brecalled\x18\x03 \x03(\x04R\brecalled\x12\x16\n" +
 	"\x06latest\x18\x04 \x01(\x04R\x06latest\x12\x18\n" +
-	"\agranted\x18\x05 \x03(\x04R\agranted\"7\n" +
+	"\agranted\x18\x05 \x03(\x04R\agranted\x12\x18\n" +
+	"\ano_term\x18\xbe\x01 \x01(\bR\x06noTerm\"7\n" +
 	"\fRenewRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"Q\n" +
 	"\n" +
