@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -15,7 +16,9 @@ import (
 // These answer reads from the metadata cache, and keep that in step with the shards (R17).
 // Each reports whether it is done. If it is not, the caller asks a shard.
 
-func newMetaCache(config Config) *metacache.Cache { return metacache.New(config.CacheBytes / 2) }
+func newMetaCache(config Config) *metacache.Cache {
+	return metacache.New(config.CacheBytes/2, time.Duration(float64(wire.ClientTerm)/cmp.Or(config.ClockRate, 1)))
+}
 
 func (n Node) cacheID() metacache.ID { return metacache.ID{Snapshot: n.Snapshot, Ino: n.Ino} }
 

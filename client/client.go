@@ -58,7 +58,10 @@ type Config struct {
 	// NoReadLeases makes every call by path ask the shards. It is for a virtual machine whose
 	// clocks stand still while it is paused, and which could not tell that its leases have ended.
 	NoReadLeases bool
-	Log          *slog.Logger // Nil for none.
+	// ClockRate is for simulations, whose nodes all share one clock. The client times its
+	// read leases as if its own ran at this rate. 0 means 1.
+	ClockRate float64
+	Log       *slog.Logger // Nil for none.
 }
 
 // Client is a connection to a cluster.

@@ -217,7 +217,7 @@ func (c *Client) SnapshotAt(ctx context.Context, at Place) (sequence, dir uint64
 	cache := c.meta
 	if known := cache.SnapshotName(at.Dir.Ino, at.Name); known != nil && !c.config.NoReadLeases {
 		now := time.Now()
-		promised, ask := known.Use(now)
+		promised, ask := cache.UseSnapshotName(known, now)
 		if ask {
 			c.spawn(func() { c.confirmSnapshot(known, now) })
 		}

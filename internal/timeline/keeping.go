@@ -174,7 +174,20 @@ func (k keeper) Realm(dir uint64) (snapshots []*pb.Snapshot, spread *pb.Mileston
 	return snapshots, spread
 }
 
+// Do leaves an expiry that must wait for readers to the background. A round takes one directory
+// at a time, so this snapshot and all the later ones would wait too.
 func (k keeper) Do(ctx context.Context, chore *pb.Chore) error {
-	_, err := propose[pb.Empty](ctx, k.leader, &pb.TimelineCommand{What: &pb.TimelineCommand_Chore{Chore: chore}})
+	commandOf := func(chore *pb.Chore) *pb.TimelineCommand {
+		return &pb.TimelineCommand{What: &pb.TimelineCommand_Chore{Chore: chore}}
+	}
+	if !k.snapshotTerms.anyPromised(deletedBy(commandOf(chore))) {
+		_, err := propose[pb.Empty](ctx, k.leader, commandOf(chore))
+		return err
+	}
+	_, err := propose[pb.Empty](ctx, k.leader, commandOf(&pb.Chore{Schedule: chore.Schedule, Dir: chore.Dir, Take: chore.Take}))
+	if err == nil {
+		expiry := commandOf(&pb.Chore{Schedule: chore.Schedule, Dir: chore.Dir, Expire: chore.Expire})
+		k.expiries.Go(func() { _, _ = propose[pb.Empty](ctx, k.leader, expiry) }) // After a failure the next round tries again.
+	}
 	return err
 }

@@ -56,6 +56,7 @@ type leader struct {
 
 	drivers       drivers
 	snapshotTerms *snapshotTerms
+	expiries      sync.WaitGroup // Deletions by schedules that wait for promises to run out.
 
 	shardLost      atomic.Bool            // Some shard has said that it needs a recovery.
 	witnessed      atomic.Uint64          // A position that a store knew and the timeline did not.
@@ -79,6 +80,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	}
 	defer l.endSeeding()
 	defer l.drivers.wait()
+	defer l.expiries.Wait()
 	clock := schedule.NewClock(l.router, keeper{l}, l.log)
 	defer clock.Wait()
 	s.leader.Store(l)

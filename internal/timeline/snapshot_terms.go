@@ -3,6 +3,7 @@ package timeline
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,6 +48,14 @@ func (t *snapshotTerms) promise(name snapshotName) bool {
 	}
 	t.until[name] = time.Now().Add(wire.LeaseTerm)
 	return true
+}
+
+// anyPromised reports whether deleting some snapshots would have to wait.
+func (t *snapshotTerms) anyPromised(names []snapshotName) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	return slices.ContainsFunc(names, func(name snapshotName) bool { return now.Before(t.openAt) || now.Before(t.until[name]) })
 }
 
 // beginDeleting returns when the promises about some snapshots run out. The caller must call end

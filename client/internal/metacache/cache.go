@@ -99,14 +99,16 @@ type Cache struct {
 
 	snapshotNames map[place]*SnapshotName
 
-	terms map[realm.Shard]*term
-	own   ownChanges
+	termLength time.Duration
+	terms      map[realm.Shard]*term
+	own        ownChanges
 }
 
-// New returns a cache that takes about so many bytes at most.
-func New(limit int64) *Cache {
+// New returns a cache that takes about so many bytes at most, and whose terms have the given length.
+func New(limit int64, termLength time.Duration) *Cache {
 	return &Cache{
-		limit: limit, holdings: map[tree]map[wire.ReadLease]*holding{}, files: map[ID]*File{}, places: map[place]*holding{},
+		limit: limit, termLength: termLength,
+		holdings: map[tree]map[wire.ReadLease]*holding{}, files: map[ID]*File{}, places: map[place]*holding{},
 		snapshotNames: map[place]*SnapshotName{}, terms: map[realm.Shard]*term{}, own: ownChanges{leases: map[wire.ReadLease]*ownChange{}},
 	}
 }

@@ -45,9 +45,9 @@ func (c *Cache) NoteSnapshotName(dir uint64, name string, found SnapshotName) {
 	c.snapshotNames[place{dir, name}] = &found
 }
 
-// Use notes a lookup that begins now. It reports whether the timeline's promise covers that
+// UseSnapshotName notes a lookup that begins now. It reports whether the timeline's promise covers that
 // moment, and whether the caller should ask for a new one.
-func (s *SnapshotName) Use(now time.Time) (promised, ask bool) {
+func (c *Cache) UseSnapshotName(s *SnapshotName, now time.Time) (promised, ask bool) {
 	if now.Sub(s.used) > confirmEvery {
 		s.streak = 0
 	}
@@ -56,7 +56,7 @@ func (s *SnapshotName) Use(now time.Time) (promised, ask bool) {
 	if ask {
 		s.asked = now
 	}
-	return wire.IsWithin(wire.ClientTerm, s.promised, now), ask
+	return wire.IsWithin(c.termLength, s.promised, now), ask
 }
 
 // Promised notes that the timeline has granted a request that was sent at the given time.

@@ -36,7 +36,7 @@ func (c *Cache) Claim(shard realm.Shard, tick uint64) *pb.LeaseClaim {
 // RanSince reports whether a source's term has been running at some moment since then. A call
 // that is slower than the term can thus still finish.
 func (c *Cache) RanSince(source Source, then time.Time) bool {
-	return source == Forever || wire.IsWithin(wire.ClientTerm, c.term(source).began, then)
+	return source == Forever || wire.IsWithin(c.termLength, c.term(source).began, then)
 }
 
 // EndTerm makes the next use of a shard's leases ask the shard first.

@@ -55,6 +55,10 @@ type Options struct {
 	Place func(k int) (domain string, capacity int64)
 	// CacheBytes and DirtyBytes are passed to each client.
 	CacheBytes, DirtyBytes int64
+	// Configure, if set, may change each client's configuration.
+	Configure func(*client.Config)
+	// HandOverLimit is passed to each meta, for Server.Stop.
+	HandOverLimit time.Duration
 	// KeepLogBytes is passed to each meta. With little, a short absence needs a state transfer.
 	KeepLogBytes uint64
 	// Clients, if it has a role, is the credential of each client, under the node's
@@ -122,7 +126,7 @@ func (c *Cluster) runMeta(ctx context.Context, name string, network wire.Network
 		err := meta.Run(ctx, meta.Config{
 			Network: network, FS: disk, Dir: "/data", Listen: name, Advertise: name, Log: c.logger(name),
 			Metas: founders, Join: !slices.Contains(founders, name), Shards: cmp.Or(c.options.Shards, 3), Seats: c.options.Seats,
-			ReplaceAfter: c.options.ReplaceAfter, KeepLogBytes: c.options.KeepLogBytes,
+			ReplaceAfter: c.options.ReplaceAfter, KeepLogBytes: c.options.KeepLogBytes, HandOverLimit: c.options.HandOverLimit,
 		})
 		// One that is removed comes back as a spare.
 		if !errors.Is(err, meta.ErrRemoved) {
@@ -187,10 +191,14 @@ func (c *Cluster) Dial(ctx context.Context, node string) (*client.Client, error)
 		holder.Name, holder.Serial = node, uint64(crc32.ChecksumIEEE([]byte(node)))
 		c.Net.SetHolder(node, holder)
 	}
-	connected, err := client.Connect(ctx, client.Config{
+	config := client.Config{
 		Metas: Names(c.Metas), Network: c.Net.Node(node), Name: node, Log: c.logger(node),
 		CacheBytes: c.options.CacheBytes, DirtyBytes: c.options.DirtyBytes,
-	})
+	}
+	if c.options.Configure != nil {
+		c.options.Configure(&config)
+	}
+	connected, err := client.Connect(ctx, config)
 	if err == nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -232,8 +240,9 @@ type Server struct {
 	rotten atomic.Bool
 
 	// Guarded by Cluster.mu.
-	disk *simdisk.Disk
-	stop context.CancelFunc // Nil unless it is running.
+	disk    *simdisk.Disk
+	stop    context.CancelFunc // Nil unless it is running.
+	stopped chan struct{}      // Closed when its latest process has ended.
 }
 
 // Start starts the server unless it is running. The test fails if it then stops by
@@ -253,7 +262,10 @@ func (s *Server) Start() {
 			c.options.Syncing(s)
 		}
 	}
+	stopped := make(chan struct{})
+	s.stopped = stopped
 	c.running.Go(func() {
+		defer close(stopped)
 		err := s.run(ctx, s.Name, network, disk)
 		for ctx.Err() == nil && s.rotten.Load() && wire.Sleep(ctx, time.Second) == nil {
 			c.logger(s.Name).Warn("starting again", "error", err)
@@ -263,6 +275,18 @@ func (s *Server) Start() {
 			c.t.Errorf("%s stopped by itself: %v", s.Name, err)
 		}
 	})
+}
+
+// Stop asks the process to end, and waits for that. A meta hands its groups over first.
+func (s *Server) Stop() {
+	s.cluster.mu.Lock()
+	stop, stopped := s.stop, s.stopped
+	s.cluster.mu.Unlock()
+	if stop != nil {
+		stop()
+		<-stopped
+		s.Kill()
+	}
 }
 
 // Kill kills the process. Its unsynced writes survive, and are still unsynced.

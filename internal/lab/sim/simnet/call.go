@@ -49,6 +49,13 @@ func (n *Net) SetHook(hook Hook) {
 	n.hook = hook
 }
 
+// Hook returns the present hook, or nil.
+func (n *Net) Hook() Hook {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.hook
+}
+
 // Replay serves a call again, now, whatever the state of the links.
 func (n *Net) Replay(ctx context.Context, call Call) (wire.Reply, error) {
 	reply, _, err := n.serve(ctx, call)
