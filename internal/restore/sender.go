@@ -110,8 +110,8 @@ func (s *sender) recallFor(ctx context.Context, edits []shardEdit) error {
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 		calls.Go(func() error {
 			for batch := range slices.Chunk(byShard[shard], batchEdits) {
-				request := &pb.EditsRequest{Header: s.header(shard), Restore: s.restore, Edits: batch, RecallOnly: true}
-				if _, err := wire.Edits.Ask(ctx, s.router, shard, request); err != nil {
+				request := &pb.EditsRequest{Header: s.header(shard), Restore: s.restore, Edits: batch}
+				if _, err := wire.RecallAhead.Ask(ctx, s.router, shard, request); err != nil {
 					return err
 				}
 			}

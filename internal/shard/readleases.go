@@ -136,16 +136,16 @@ func (l *leader) recallReadLeases(ctx context.Context, who readlease.Changer, le
 
 // recallAhead recalls the leases that a restore's switch will break. Readers and snapshots of
 // its target wait for the switch, and must not thereby wait for a holder.
-func (l *leader) recallAhead(ctx context.Context, edits []*pb.Edit) error {
+func (l *leader) recallAhead(ctx context.Context, request *pb.EditsRequest) (*pb.Empty, error) {
 	var broken []wire.ReadLease
 	var index uint64
 	l.group.View(func(state pebble.Reader) {
-		broken, index = brokenByEdits(l.machine.records.Read(state), edits), l.machine.totals.Index
+		broken, index = brokenByEdits(l.machine.records.Read(state), request.Edits), l.machine.totals.Index
 	})
 	slices.Sort(broken)
 	end, err := l.recallReadLeases(ctx, readlease.Changer{}, slices.Compact(broken), index)
 	end()
-	return err
+	return &pb.Empty{}, err
 }
 
 // grants hands out the leases that go with one read. Its methods need a View.

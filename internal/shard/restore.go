@@ -166,9 +166,6 @@ func (l *leader) edits(ctx context.Context, request *pb.EditsRequest) (*pb.Edits
 	if slices.ContainsFunc(request.Edits, func(edit *pb.Edit) bool { return !soundEdit(edit, l.machine.id) }) {
 		return nil, wire.Malformed("an edit makes no sense at shard %d", l.machine.id)
 	}
-	if request.RecallOnly {
-		return &pb.EditsReply{}, l.recallAhead(ctx, request.Edits)
-	}
 	start := time.Now()
 	command := &pb.ShardCommand{What: &pb.ShardCommand_Edits{Edits: request}}
 	reply, err := proposeChange[pb.EditsReply](ctx, l, readlease.Changer{}, command, func(r records.Reader) []wire.ReadLease {

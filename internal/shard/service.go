@@ -69,6 +69,7 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.GiveUp, (*leader).giveUp)
 	handle(d, wire.Found, (*leader).found)
 	handle(d, wire.Edits, (*leader).edits)
+	handle(d, wire.RecallAhead, (*leader).recallAhead)
 	handle(d, wire.Discard, (*leader).discard)
 	handle(d, wire.ChangedInodes, (*leader).changedInodes)
 	handle(d, wire.ChangedEntries, (*leader).changedEntries)

@@ -134,6 +134,8 @@ var (
 	Flush   = Method[pb.FlushRequest, pb.Empty]{ID: 71, Who: Servers}
 	Edits   = Method[pb.EditsRequest, pb.EditsReply]{ID: 75, Who: Servers}
 	Discard = Method[pb.DiscardRequest, pb.DiscardReply]{ID: 121, Who: Servers}
+	// RecallAhead applies nothing. It recalls the read leases that the edits will break.
+	RecallAhead = Method[pb.EditsRequest, pb.Empty]{ID: 190, Who: Servers}
 
 	// The timeline makes these in a recovery.
 	Standing = Method[pb.StandingRequest, pb.ShardStanding]{ID: 141, Who: Servers}

@@ -679,13 +679,11 @@ func (*Edit_Attributes) isEdit_What() {}
 // A restore has one list of edits for each shard, the same whoever works it out,
 // so a shard skips those that it has applied. It may stop before the last.
 type EditsRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Header  *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Restore uint64                 `protobuf:"varint,2,opt,name=restore,proto3" json:"restore,omitempty"`
-	First   uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"` // How many come before these.
-	Edits   []*Edit                `protobuf:"bytes,4,rep,name=edits,proto3" json:"edits,omitempty"`
-	// The shard applies nothing, and only recalls the read leases that these edits will break.
-	RecallOnly    bool `protobuf:"varint,190,opt,name=recall_only,json=recallOnly,proto3" json:"recall_only,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Restore       uint64                 `protobuf:"varint,2,opt,name=restore,proto3" json:"restore,omitempty"`
+	First         uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"` // How many come before these.
+	Edits         []*Edit                `protobuf:"bytes,4,rep,name=edits,proto3" json:"edits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,13 +744,6 @@ func (x *EditsRequest) GetEdits() []*Edit {
 		return x.Edits
 	}
 	return nil
-}
-
-func (x *EditsRequest) GetRecallOnly() bool {
-	if x != nil {
-		return x.RecallOnly
-	}
-	return false
 }
 
 type EditsReply struct {
@@ -1545,14 +1536,12 @@ const file_restore_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\fR\x04nameB\x06\n" +
-	"\x04what\"\xae\x01\n" +
+	"\x04what\"\x8c\x01\n" +
 	"\fEditsRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x18\n" +
 	"\arestore\x18\x02 \x01(\x04R\arestore\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12#\n" +
-	"\x05edits\x18\x04 \x03(\v2\r.realmfs.EditR\x05edits\x12 \n" +
-	"\vrecall_only\x18\xbe\x01 \x01(\bR\n" +
-	"recallOnly\"&\n" +
+	"\x05edits\x18\x04 \x03(\v2\r.realmfs.EditR\x05edits\"&\n" +
 	"\n" +
 	"EditsReply\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\"\xbd\x01\n" +
