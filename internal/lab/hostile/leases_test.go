@@ -1,15 +1,19 @@
 package hostile
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/lab/sim"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -139,6 +143,29 @@ func TestAHostileHolderDelaysNoSnapshot(t *testing.T) {
 			s.between("a snapshot", time.Since(began), 0, slack/2)
 		}
 		s.between("the save beside them", <-saved, wire.LeaseTerm/2, wire.LeaseTerm+slack)
+	})
+}
+
+// The change stays in the leader's log for longer than a directory needs to count as quiet.
+func TestAChangeWhoseCallerGaveUpStillBlocksLeases(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		const name = "held up between the metas"
+		a, reader, place := s.render(), s.Connect("reader"), s.place(shot, name)
+		at := client.Place{Dir: s.ref(shot), Name: name}
+		s.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			return simnet.Fate{DropRequest: strings.HasPrefix(call.From, "meta") && bytes.Contains(call.Request.Message, place.Name)}
+		})
+		ctx, cancel := context.WithTimeout(s.ctx, slack)
+		defer cancel()
+		request := &pb.CommitRequest{Header: a.header(place.Dir), Number: a.next(), Steps: []*pb.Step{makeStep(place, syscall.S_IFIFO)}}
+		if _, err := wire.Commit.Ask(ctx, a.router, s.home, request); err == nil {
+			t.Fatal("the change was not held up")
+		}
+		time.Sleep(1100 * time.Millisecond)
+		s.refused("a lookup before the change", second(reader.Lookup(s.ctx, at)), syscall.ENOENT)
+		s.Net.SetHook(nil)
+		s.ok(sim.Await(s.ctx, func(ctx context.Context) error { return second(s.owner.Lookup(ctx, at)) }))
+		s.ok(second(reader.Lookup(s.ctx, at)))
 	})
 }
 

@@ -1,6 +1,7 @@
 package readlease
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -223,8 +224,10 @@ func TestOnePauseGetsAHolderNoBan(t *testing.T) {
 	onBench(t, func(b *bench) {
 		b.read(shot, assets)
 		first, second := b.recall(shot), b.recall(assets)
-		go b.wait(first)
-		b.wait(second)
+		var both sync.WaitGroup
+		both.Go(func() { b.wait(first) })
+		both.Go(func() { b.wait(second) })
+		both.Wait()
 		time.Sleep(2 * quietTime)
 		b.read()
 		want(b, "grants", b.read(shot), 1)
