@@ -55,6 +55,9 @@ type Config struct {
 	// was read, for this client and for later ones. No other user may be able to change it.
 	CacheDir      string
 	CacheDirBytes int64 // The most that it may hold; 0 for 10 GiB.
+	// ForwardAbove is the size above which a write leaves the client once, and the stores pass
+	// it on. A smaller one is sent to all three of its stores. It is 0 for 128 KiB.
+	ForwardAbove int
 	// NoReadLeases makes every call by path ask the shards. It is for a virtual machine whose
 	// clocks stand still while it is paused, and which could not tell that its leases have ended.
 	NoReadLeases bool
@@ -132,7 +135,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	}
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	node := wire.NewNode(config.Network)
-	c.stores = stores.NewPool(c.ctx, node, c.beatSoon, func() time.Duration { return c.router.Launching() })
+	c.stores = stores.NewPool(c.ctx, node, c.beatSoon, func() time.Duration { return c.router.Launching() }, config.ForwardAbove)
 	if err := c.start(ctx, node); err != nil {
 		return nil, errors.Join(err, c.stop())
 	}

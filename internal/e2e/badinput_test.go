@@ -187,6 +187,7 @@ var requests = sync.OnceValue(func() map[uint16]proto.Message {
 	add(requestOf(wire.Audit))
 	add(requestOf(wire.Locate))
 	add(requestOf(wire.Write))
+	add(requestOf(wire.Forward))
 	add(requestOf(wire.Read))
 	add(requestOf(wire.Notify))
 	add(requestOf(wire.Inventory))

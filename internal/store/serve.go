@@ -113,23 +113,23 @@ func (s *store) parseWrite(ctx context.Context, request *pb.WriteRequest, data [
 // write does not ask whether the store is a member of the group. The shard does,
 // with the true map, and what a stranger staged goes once the shard has spoken.
 func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte) (*pb.WriteReply, []byte, error) {
+	if request.Forwarder != 0 && len(data) == 0 {
+		forwarded, err := s.askForwarder(ctx, request)
+		if err != nil {
+			return nil, nil, err
+		}
+		defer wire.ReturnBuffer(forwarded)
+		data = forwarded
+	}
 	w, err := s.parseWrite(ctx, request, data)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := s.guardWrite(ctx, request); err != nil {
+	if err := s.admitWrite(ctx, request); err != nil {
 		return nil, nil, err
 	}
-	if s.ledger.currentMap().Group(w.ID.Group) == nil {
-		if err := s.refresh(ctx, request.MapPosition); err != nil {
-			return nil, nil, err
-		}
-		if s.ledger.currentMap().Group(w.ID.Group) == nil {
-			return nil, nil, wire.Malformed("there is no group %d", w.ID.Group)
-		}
-	}
-	if s.ledger.isFenced(w.ID.Session) {
-		return nil, nil, wire.Errorf(pb.Failure_FENCED, "session %d is fenced", w.ID.Session)
+	if request.Forwarder == s.id {
+		defer s.transit.offer(w.ID, data)()
 	}
 	trusted := wire.Trusted(wire.Caller(ctx))
 	if !trusted {
@@ -149,6 +149,26 @@ func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte
 		reply.Receipt = s.key.Receipt(s.id, s.incarnation, &pb.Object{Version: versionOf(w.ID), Length: w.Length, Sequence: w.Context.Sequence})
 	}
 	return reply, nil, nil
+}
+
+// admitWrite checks the caller's proofs, that the group exists, and that the session is not fenced.
+func (s *store) admitWrite(ctx context.Context, request *pb.WriteRequest) error {
+	if err := s.guardWrite(ctx, request); err != nil {
+		return err
+	}
+	id := idOf(request.Version)
+	if s.ledger.currentMap().Group(id.Group) == nil {
+		if err := s.refresh(ctx, request.MapPosition); err != nil {
+			return err
+		}
+		if s.ledger.currentMap().Group(id.Group) == nil {
+			return wire.Malformed("there is no group %d", id.Group)
+		}
+	}
+	if s.ledger.isFenced(id.Session) {
+		return wire.Errorf(pb.Failure_FENCED, "session %d is fenced", id.Session)
+	}
+	return nil
 }
 
 func (s *store) stage(w *engine.Write) error {

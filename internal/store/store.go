@@ -104,6 +104,7 @@ type store struct {
 	reads   slots
 	fetches slots
 	kin     kin
+	transit transit
 	heat    heat
 	proxy   *proxy
 
@@ -138,6 +139,8 @@ func runIncarnation(ctx context.Context, config Config, dir *directory) (err err
 	s.ledger = newLedger()
 
 	wire.Write.HandleBulk(s.node, s.write)
+	wire.Forward.HandleBulk(s.node, s.forward)
+	wire.Ping.Handle(s.node, func(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) { return &pb.Empty{}, s.awaitJoin(ctx) })
 	wire.Read.HandleBulk(s.node, s.read)
 	wire.Notify.Handle(s.node, s.notify)
 	wire.StoreStatus.Handle(s.node, s.serveStatus)

@@ -151,4 +151,8 @@ var (
 	// Witness asks a store for the furthest position of the timeline that it has heard of.
 	Witness   = Method[pb.Empty, pb.Milestone]{ID: 85, Who: Servers}
 	Inventory = Method[pb.InventoryRequest, pb.InventoryReply]{ID: 84, Who: Inspectors}
+	// Forward is how the other members of a group get the bytes that a client has sent to one.
+	Forward = Method[pb.ForwardRequest, pb.Empty]{ID: 220, Who: Servers, Lane: Bulk, Pooled: true}
+	// Ping shares a connection with the caller's writes, so its answer shows that the earlier ones have arrived.
+	Ping = Method[pb.Empty, pb.Empty]{ID: 221, Who: Writers, Lane: Bulk}
 )

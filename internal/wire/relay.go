@@ -23,8 +23,10 @@ const (
 	relayedByteWork = time.Microsecond
 )
 
-// Forwards reports whether a method carries the calls of clients from server to server.
-func Forwards(method uint16) bool { return method == relayMethod || method == Gathered.ID }
+// Forwards reports whether a method carries the calls or the data of clients from server to server.
+func Forwards(method uint16) bool {
+	return method == relayMethod || method == Gathered.ID || method == Forward.ID
+}
 
 // ServeRelay makes the router's node pass calls on to the other meta nodes.
 func (r *Router) ServeRelay() {

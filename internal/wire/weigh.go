@@ -53,6 +53,9 @@ const (
 	numberWork    = 500 * time.Nanosecond
 )
 
+// BulkByteWork estimates the work for one byte of file data that a server takes in or sends.
+const BulkByteWork = 4 * time.Nanosecond
+
 // Cost is what a call takes from a server.
 type Cost struct {
 	Memory int           // In bytes, until the call has been answered.

@@ -49,7 +49,9 @@ type Pool struct {
 	launching func() time.Duration
 	calls     sync.WaitGroup
 	seed      uint64
-	current   atomic.Pointer[view]
+	// forwardAbove is the size of the largest write that goes to every member of its group.
+	forwardAbove int
+	current      atomic.Pointer[view]
 
 	mu        sync.Mutex
 	suspects  map[uint32]time.Time // Until when.
@@ -58,6 +60,9 @@ type Pool struct {
 	turn      int                  // Bytes of new objects so far.
 	writeTime time.Duration        // Moving averages.
 	readTime  time.Duration
+
+	records    map[uint32]record // By store.
+	largeBytes int               // Of the writes above forwardAbove that have no quorum yet.
 
 	hotFor      int    // How many more reads go through the proxy, unless one is hot.
 	proxyChoice uint64 // The proxy's place in this client's random sequence of stores.
@@ -79,10 +84,12 @@ type view struct {
 
 // NewPool returns a pool whose calls end with the context. It calls refresh,
 // which must not wait, when it would like a newer map. For launching, see wire.Router.
-func NewPool(ctx context.Context, node *wire.Node, refresh func(), launching func() time.Duration) *Pool {
+// Writes of more than forwardAbove bytes are sent only once; 0 stands for the default.
+func NewPool(ctx context.Context, node *wire.Node, refresh func(), launching func() time.Duration, forwardAbove int) *Pool {
 	p := &Pool{
 		ctx: ctx, node: node, launching: launching, refresh: refresh, seed: rand.Uint64(),
 		suspects: map[uint32]time.Time{}, behind: map[uint32]int{},
+		records: map[uint32]record{}, forwardAbove: cmp.Or(forwardAbove, defaultForwardAbove),
 	}
 	p.current.Store(&view{Map: &placement.Map{}})
 	return p

@@ -271,6 +271,8 @@ type sending struct {
 	bulk    [][]byte
 	bytes   int
 
+	forwarding *forwarding // Nil if every member gets the bytes from this client.
+
 	started time.Time
 	cancel  context.CancelFunc // Ends the calls.
 	answers chan answer
@@ -288,6 +290,13 @@ type answer struct {
 func (s *sending) run(ctx context.Context, v *view, group *pb.Group, patience time.Duration) error {
 	p := s.pool
 	calls, cancel := context.WithCancel(p.ctx)
+	if s.bytes > p.forwardAbove && len(s.request.Extents) == 1 && s.earlier == nil {
+		defer p.countLarge(s.bytes)()
+		if forwarder := p.chooseForwarder(ctx, v, group); forwarder != nil {
+			s.forwarding = p.startForwarding(calls, forwarder, s.request)
+			defer s.forwarding.settle()
+		}
+	}
 	s.started, s.cancel, s.answers, s.silent = time.Now(), cancel, make(chan answer, len(group.Members)), slices.Clone(group.Members)
 	for _, store := range group.Members {
 		ended := make(chan struct{})
@@ -328,7 +337,7 @@ func (s *sending) call(ctx context.Context, store uint32, address string) error 
 		case <-ctx.Done():
 		}
 	}
-	reply, _, err := wire.Write.CallBulk(ctx, s.pool.node, address, s.request, s.bulk)
+	reply, err := s.deliver(ctx, store, address)
 	if err == nil && reply.Store != store {
 		err = fmt.Errorf("%s is now store %d, not %d", address, reply.Store, store)
 	}

@@ -69,7 +69,7 @@ func (x ReadRequest_Route) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReadRequest_Route.Descriptor instead.
 func (ReadRequest_Route) EnumDescriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{2, 0}
+	return file_store_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // Write stages a version: the first `keep` bytes of the base, overlaid with the
@@ -78,15 +78,20 @@ func (ReadRequest_Route) EnumDescriptor() ([]byte, []int) {
 // durable. A repeat succeeds. A store that lacks a base that it needs (keep > 0)
 // fetches it from the group, or fails with LACKS.
 type WriteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
-	Base          *Version               `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"` // Unset for a new object; otherwise of the same group.
-	Keep          uint32                 `protobuf:"varint,3,opt,name=keep,proto3" json:"keep,omitempty"`
-	Length        uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
-	Extents       []*WriteRequest_Extent `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"`
-	Context       *Context               `protobuf:"bytes,6,opt,name=context,proto3" json:"context,omitempty"`
-	Checksums     []uint32               `protobuf:"fixed32,7,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`                // wire.Checksums of the bulk.
-	MapPosition   uint64                 `protobuf:"varint,8,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"` // A store with an older map refreshes it if it must.
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Version     *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
+	Base        *Version               `protobuf:"bytes,2,opt,name=base,proto3" json:"base,omitempty"` // Unset for a new object; otherwise of the same group.
+	Keep        uint32                 `protobuf:"varint,3,opt,name=keep,proto3" json:"keep,omitempty"`
+	Length      uint32                 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
+	Extents     []*WriteRequest_Extent `protobuf:"bytes,5,rep,name=extents,proto3" json:"extents,omitempty"`
+	Context     *Context               `protobuf:"bytes,6,opt,name=context,proto3" json:"context,omitempty"`
+	Checksums   []uint32               `protobuf:"fixed32,7,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`                // wire.Checksums of the bulk.
+	MapPosition uint64                 `protobuf:"varint,8,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"` // A store with an older map refreshes it if it must.
+	// The member of the group to which the client sends the bulk, or 0 if it sends it
+	// to every member. The others get this request without bulk, and ask the forwarder
+	// for it. They fail with LACKS if the forwarder does not deliver. A forwarded
+	// write has one extent.
+	Forwarder     uint32 `protobuf:"varint,220,opt,name=forwarder,proto3" json:"forwarder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +182,67 @@ func (x *WriteRequest) GetMapPosition() uint64 {
 	return 0
 }
 
+func (x *WriteRequest) GetForwarder() uint32 {
+	if x != nil {
+		return x.Forwarder
+	}
+	return 0
+}
+
+// Forward asks a write's forwarder for its bulk. It fails with LACKS if the write
+// does not arrive there within a short time, and may then be repeated.
+type ForwardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"` // Without its digest.
+	Extent        *WriteRequest_Extent   `protobuf:"bytes,2,opt,name=extent,proto3" json:"extent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardRequest) Reset() {
+	*x = ForwardRequest{}
+	mi := &file_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardRequest) ProtoMessage() {}
+
+func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardRequest.ProtoReflect.Descriptor instead.
+func (*ForwardRequest) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ForwardRequest) GetVersion() *Version {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *ForwardRequest) GetExtent() *WriteRequest_Extent {
+	if x != nil {
+		return x.Extent
+	}
+	return nil
+}
+
 type WriteReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -191,7 +257,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_store_proto_msgTypes[1]
+	mi := &file_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +269,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[1]
+	mi := &file_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +282,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{1}
+	return file_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WriteReply) GetStore() uint32 {
@@ -276,7 +342,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +354,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +367,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{2}
+	return file_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadRequest) GetVersion() *Version {
@@ -354,7 +420,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +432,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +445,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3}
+	return file_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadReply) GetChecksums() []uint32 {
@@ -438,7 +504,7 @@ type Notices struct {
 
 func (x *Notices) Reset() {
 	*x = Notices{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +516,7 @@ func (x *Notices) String() string {
 func (*Notices) ProtoMessage() {}
 
 func (x *Notices) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +529,7 @@ func (x *Notices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notices.ProtoReflect.Descriptor instead.
 func (*Notices) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Notices) GetKeep() []*Version {
@@ -532,7 +598,7 @@ type Overwrite struct {
 
 func (x *Overwrite) Reset() {
 	*x = Overwrite{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +610,7 @@ func (x *Overwrite) String() string {
 func (*Overwrite) ProtoMessage() {}
 
 func (x *Overwrite) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +623,7 @@ func (x *Overwrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overwrite.ProtoReflect.Descriptor instead.
 func (*Overwrite) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Overwrite) GetVersion() *Version {
@@ -626,7 +692,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +704,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +717,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoreStatus) GetId() uint32 {
@@ -845,7 +911,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +923,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +936,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -928,7 +994,7 @@ type InventoryRequest struct {
 
 func (x *InventoryRequest) Reset() {
 	*x = InventoryRequest{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1006,7 @@ func (x *InventoryRequest) String() string {
 func (*InventoryRequest) ProtoMessage() {}
 
 func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1019,7 @@ func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
 func (*InventoryRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InventoryRequest) GetGroup() uint32 {
@@ -988,7 +1054,7 @@ type InventoryReply struct {
 
 func (x *InventoryReply) Reset() {
 	*x = InventoryReply{}
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1066,7 @@ func (x *InventoryReply) String() string {
 func (*InventoryReply) ProtoMessage() {}
 
 func (x *InventoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1079,7 @@ func (x *InventoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReply.ProtoReflect.Descriptor instead.
 func (*InventoryReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{9}
+	return file_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *InventoryReply) GetVersions() []*Version {
@@ -1047,7 +1113,7 @@ type WriteRequest_Extent struct {
 
 func (x *WriteRequest_Extent) Reset() {
 	*x = WriteRequest_Extent{}
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1125,7 @@ func (x *WriteRequest_Extent) String() string {
 func (*WriteRequest_Extent) ProtoMessage() {}
 
 func (x *WriteRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1159,7 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\arealmfs\x1a\vtypes.proto\"\xeb\x02\n" +
+	"\vstore.proto\x12\arealmfs\x1a\vtypes.proto\"\x8a\x03\n" +
 	"\fWriteRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x12\n" +
@@ -1102,10 +1168,14 @@ const file_store_proto_rawDesc = "" +
 	"\aextents\x18\x05 \x03(\v2\x1c.realmfs.WriteRequest.ExtentR\aextents\x12*\n" +
 	"\acontext\x18\x06 \x01(\v2\x10.realmfs.ContextR\acontext\x12\x1c\n" +
 	"\tchecksums\x18\a \x03(\aR\tchecksums\x12!\n" +
-	"\fmap_position\x18\b \x01(\x04R\vmapPosition\x1a8\n" +
+	"\fmap_position\x18\b \x01(\x04R\vmapPosition\x12\x1d\n" +
+	"\tforwarder\x18\xdc\x01 \x01(\rR\tforwarder\x1a8\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\rR\x06length\"\xb2\x01\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\"r\n" +
+	"\x0eForwardRequest\x12*\n" +
+	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x124\n" +
+	"\x06extent\x18\x02 \x01(\v2\x1c.realmfs.WriteRequest.ExtentR\x06extent\"\xb2\x01\n" +
 	"\n" +
 	"WriteReply\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
@@ -1211,49 +1281,52 @@ func file_store_proto_rawDescGZIP() []byte {
 }
 
 var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_store_proto_goTypes = []any{
 	(ReadRequest_Route)(0),      // 0: realmfs.ReadRequest.Route
 	(*WriteRequest)(nil),        // 1: realmfs.WriteRequest
-	(*WriteReply)(nil),          // 2: realmfs.WriteReply
-	(*ReadRequest)(nil),         // 3: realmfs.ReadRequest
-	(*ReadReply)(nil),           // 4: realmfs.ReadReply
-	(*Notices)(nil),             // 5: realmfs.Notices
-	(*Overwrite)(nil),           // 6: realmfs.Overwrite
-	(*StoreStatus)(nil),         // 7: realmfs.StoreStatus
-	(*GroupStatus)(nil),         // 8: realmfs.GroupStatus
-	(*InventoryRequest)(nil),    // 9: realmfs.InventoryRequest
-	(*InventoryReply)(nil),      // 10: realmfs.InventoryReply
-	(*WriteRequest_Extent)(nil), // 11: realmfs.WriteRequest.Extent
-	(*Version)(nil),             // 12: realmfs.Version
-	(*Context)(nil),             // 13: realmfs.Context
+	(*ForwardRequest)(nil),      // 2: realmfs.ForwardRequest
+	(*WriteReply)(nil),          // 3: realmfs.WriteReply
+	(*ReadRequest)(nil),         // 4: realmfs.ReadRequest
+	(*ReadReply)(nil),           // 5: realmfs.ReadReply
+	(*Notices)(nil),             // 6: realmfs.Notices
+	(*Overwrite)(nil),           // 7: realmfs.Overwrite
+	(*StoreStatus)(nil),         // 8: realmfs.StoreStatus
+	(*GroupStatus)(nil),         // 9: realmfs.GroupStatus
+	(*InventoryRequest)(nil),    // 10: realmfs.InventoryRequest
+	(*InventoryReply)(nil),      // 11: realmfs.InventoryReply
+	(*WriteRequest_Extent)(nil), // 12: realmfs.WriteRequest.Extent
+	(*Version)(nil),             // 13: realmfs.Version
+	(*Context)(nil),             // 14: realmfs.Context
 }
 var file_store_proto_depIdxs = []int32{
-	12, // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
-	12, // 1: realmfs.WriteRequest.base:type_name -> realmfs.Version
-	11, // 2: realmfs.WriteRequest.extents:type_name -> realmfs.WriteRequest.Extent
-	13, // 3: realmfs.WriteRequest.context:type_name -> realmfs.Context
-	12, // 4: realmfs.ReadRequest.version:type_name -> realmfs.Version
-	0,  // 5: realmfs.ReadRequest.route:type_name -> realmfs.ReadRequest.Route
-	13, // 6: realmfs.ReadReply.context:type_name -> realmfs.Context
-	12, // 7: realmfs.ReadReply.family:type_name -> realmfs.Version
-	12, // 8: realmfs.Notices.keep:type_name -> realmfs.Version
-	12, // 9: realmfs.Notices.clone:type_name -> realmfs.Version
-	12, // 10: realmfs.Notices.release:type_name -> realmfs.Version
-	12, // 11: realmfs.Notices.unsettled:type_name -> realmfs.Version
-	6,  // 12: realmfs.Notices.overwrites:type_name -> realmfs.Overwrite
-	12, // 13: realmfs.Overwrite.version:type_name -> realmfs.Version
-	12, // 14: realmfs.Overwrite.base:type_name -> realmfs.Version
-	8,  // 15: realmfs.StoreStatus.groups:type_name -> realmfs.GroupStatus
-	12, // 16: realmfs.InventoryRequest.after:type_name -> realmfs.Version
-	12, // 17: realmfs.InventoryReply.versions:type_name -> realmfs.Version
-	12, // 18: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
-	12, // 19: realmfs.InventoryReply.resume:type_name -> realmfs.Version
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	13, // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
+	13, // 1: realmfs.WriteRequest.base:type_name -> realmfs.Version
+	12, // 2: realmfs.WriteRequest.extents:type_name -> realmfs.WriteRequest.Extent
+	14, // 3: realmfs.WriteRequest.context:type_name -> realmfs.Context
+	13, // 4: realmfs.ForwardRequest.version:type_name -> realmfs.Version
+	12, // 5: realmfs.ForwardRequest.extent:type_name -> realmfs.WriteRequest.Extent
+	13, // 6: realmfs.ReadRequest.version:type_name -> realmfs.Version
+	0,  // 7: realmfs.ReadRequest.route:type_name -> realmfs.ReadRequest.Route
+	14, // 8: realmfs.ReadReply.context:type_name -> realmfs.Context
+	13, // 9: realmfs.ReadReply.family:type_name -> realmfs.Version
+	13, // 10: realmfs.Notices.keep:type_name -> realmfs.Version
+	13, // 11: realmfs.Notices.clone:type_name -> realmfs.Version
+	13, // 12: realmfs.Notices.release:type_name -> realmfs.Version
+	13, // 13: realmfs.Notices.unsettled:type_name -> realmfs.Version
+	7,  // 14: realmfs.Notices.overwrites:type_name -> realmfs.Overwrite
+	13, // 15: realmfs.Overwrite.version:type_name -> realmfs.Version
+	13, // 16: realmfs.Overwrite.base:type_name -> realmfs.Version
+	9,  // 17: realmfs.StoreStatus.groups:type_name -> realmfs.GroupStatus
+	13, // 18: realmfs.InventoryRequest.after:type_name -> realmfs.Version
+	13, // 19: realmfs.InventoryReply.versions:type_name -> realmfs.Version
+	13, // 20: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
+	13, // 21: realmfs.InventoryReply.resume:type_name -> realmfs.Version
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1268,7 +1341,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -77,11 +77,10 @@ const (
 	// savingFor is how long a modest client counts as saving after a write or a commit.
 	savingFor = 10 * time.Second
 
-	// These estimate the work for a frame, a new connection, and one byte in or out.
+	// These estimate the work for a frame, a new connection, and one byte of a message in or out.
 	frameWork       = 50 * time.Microsecond
 	connectionWork  = time.Millisecond
 	messageByteWork = 20 * time.Nanosecond
-	bulkByteWork    = 4 * time.Nanosecond
 	// failureWork is added for a call that fails, which may have waited for seconds first.
 	failureWork = time.Millisecond
 )
@@ -199,14 +198,14 @@ func (b *budget) sweep() {
 // poolFor returns the pool that pays for a frame.
 func (a *account) poolFor(h header) pool {
 	switch {
+	case a.calls == serverCalls && wire.Forwards(h.method):
+		return forwardedCalls
 	case h.lane == wire.Bulk:
 		return a.calls + 1
 	case a.calls == clientCalls && h.method == wire.Heartbeat.ID && h.message+h.bulk <= maxHeartbeat:
 		return clientHeartbeats
 	case a.calls == serverCalls && (h.method == wire.Report.ID || h.method == wire.ReportMeta.ID):
 		return serverReports
-	case a.calls == serverCalls && wire.Forwards(h.method):
-		return forwardedCalls
 	}
 	return a.calls
 }
@@ -253,7 +252,7 @@ func (a *account) othersSave(now time.Time) bool {
 }
 
 func byteWork(message, bulk int) time.Duration {
-	return time.Duration(message)*messageByteWork + time.Duration(bulk)*bulkByteWork
+	return time.Duration(message)*messageByteWork + time.Duration(bulk)*wire.BulkByteWork
 }
 
 // pace waits until the account may send a frame whose header has been read.

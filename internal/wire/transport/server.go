@@ -106,7 +106,7 @@ func (s *server) serve(socket net.Conn) {
 		}
 	}
 	if errors.Is(err, errProtocol) {
-		c.reply(h.call, wire.Failed(wire.Malformed("%v", err)))
+		c.reply(h, wire.Failed(wire.Malformed("%v", err)))
 		linger(socket)
 	}
 }
@@ -148,7 +148,7 @@ func (s *server) receive(c *caller, h header) error {
 	case bill == nil:
 		_, err := c.reader.Discard(h.message + h.bulk)
 		if !memo {
-			c.reply(h.call, wire.Failed(errOverloaded))
+			c.reply(h, wire.Failed(errOverloaded))
 		}
 		return err
 	case memo:
@@ -187,7 +187,7 @@ func (s *server) receiveCall(c *caller, h header, bill *bill) error {
 		reply := s.handler(ctx, request)
 		sent := bill.chargeReply(reply) // A caller that has given up pays too.
 		if ctx.Err() == nil {
-			c.reply(h.call, sent)
+			c.reply(h, sent)
 		}
 		c.finish(h.call)
 		wire.ReturnBuffer(bulk)
@@ -218,11 +218,11 @@ func (c *caller) finish(call uint64) {
 }
 
 // reply needs no context: a socket that takes nothing is closed after deadAfter.
-func (c *caller) reply(call uint64, reply wire.Reply) {
+func (c *caller) reply(request header, reply wire.Reply) {
 	if err := checkSizes(len(reply.Message), len(reply.Bulk)); err != nil {
 		reply = wire.Failed(wire.Malformed("%v", err))
 	}
-	h := header{kind: kindReply, call: call}
+	h := header{kind: kindReply, method: request.method, call: request.call}
 	if reply.Failed {
 		h.kind = kindFailure
 	}

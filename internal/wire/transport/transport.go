@@ -336,7 +336,9 @@ func (l *link) receive() error {
 			return fmt.Errorf("%w: a frame of kind %d is no reply", errProtocol, h.kind)
 		}
 		reply := wire.Reply{Failed: h.kind == kindFailure, Message: make([]byte, h.message)}
-		if h.bulk > 0 {
+		if h.method == wire.Forward.ID {
+			reply.Bulk = wire.TakeBuffer(h.bulk) // The store gives it back after the write.
+		} else if h.bulk > 0 {
 			reply.Bulk = make([]byte, h.bulk)
 		}
 		if err := l.conn.read(reply.Message, reply.Bulk); err != nil {

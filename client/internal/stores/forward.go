@@ -1,0 +1,200 @@
+package stores
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A render node has one link, so the bytes of a large write leave it once. They go to one
+// member of the group, the forwarder. The other members get the request alone, and ask the
+// forwarder for the bytes. All three answer this client, so the quorum is counted as for
+// any write.
+//
+// Only a slow forwarder can delay a write. It is therefore a store that has just answered,
+// and if it fails all the same, the client sends the bytes to the others itself.
+// journal/forwarding.md has the reasons.
+
+const (
+	// defaultForwardAbove is about where two more copies on a 1 Gbit/s link cost as much as the extra hop.
+	defaultForwardAbove = 128 << 10
+	// A store that has answered within freshFor may forward without a ping.
+	freshFor = 25 * time.Millisecond
+	// A store whose ping takes lateBy longer than a usual write forwards only as a last
+	// resort, for lateFor.
+	lateBy  = 20 * time.Millisecond
+	lateFor = 30 * time.Second
+	// A store that has failed as a forwarder is none for barredFor, and is also counted late.
+	barredFor = 10 * time.Second
+	// minGrace and byteTime are the parts of Pool.grace. The latter is that of 1 Gbit/s.
+	minGrace = 25 * time.Millisecond
+	byteTime = 8 * time.Nanosecond
+)
+
+// record is what speaks for or against a store as a forwarder: when each thing last happened.
+type record struct{ answered, late, failed time.Time }
+
+func (p *Pool) amend(store uint32, change func(*record)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	r := p.records[store]
+	change(&r)
+	p.records[store] = r
+}
+
+func (p *Pool) noteAnswer(store uint32) { p.amend(store, func(r *record) { r.answered = time.Now() }) }
+
+func (p *Pool) noteLate(store uint32) { p.amend(store, func(r *record) { r.late = time.Now() }) }
+
+func (p *Pool) bar(store uint32) {
+	p.amend(store, func(r *record) { r.late, r.failed = time.Now(), time.Now() })
+}
+
+// countLarge counts a large write as under way until done is called.
+func (p *Pool) countLarge(bytes int) (done func()) {
+	add := func(bytes int) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.largeBytes += bytes
+	}
+	add(bytes)
+	return func() { add(-bytes) }
+}
+
+// grace is how long a healthy store may take to answer, behind the writes that share this client's link.
+func (p *Pool) grace() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return minGrace + 2*p.writeTime + time.Duration(p.largeBytes)*byteTime
+}
+
+// candidates returns the members that may forward, and those of them that have just answered.
+func (p *Pool) candidates(v *view, group *pb.Group) (all, fresh []*pb.Store) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	for _, id := range group.Members {
+		if p.working(v, id, now) && now.Sub(p.records[id].failed) >= barredFor && v.Store(id) != nil {
+			all = append(all, v.Store(id))
+		}
+	}
+	late := func(store *pb.Store) bool { return now.Sub(p.records[store.Id].late) < lateFor }
+	prompt := slices.DeleteFunc(slices.Clone(all), late)
+	if len(prompt) > 1 { // A ping to a single store would wait if that one has just been paused.
+		all = prompt
+	}
+	stale := func(store *pb.Store) bool { return now.Sub(p.records[store.Id].answered) >= freshFor }
+	return all, slices.DeleteFunc(slices.Clone(all), stale)
+}
+
+// chooseForwarder returns nil if no member is fit, and the client must send every copy.
+func (p *Pool) chooseForwarder(ctx context.Context, v *view, group *pb.Group) *pb.Store {
+	all, fresh := p.candidates(v, group)
+	if len(fresh) > 0 {
+		return fresh[rand.IntN(len(fresh))]
+	}
+	answers := make(chan *pb.Store, len(all))
+	started, limit := time.Now(), p.grace()
+	usual := min(p.typical(&p.writeTime)+lateBy, limit)
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	for _, store := range all {
+		p.calls.Go(func() {
+			answered := p.ping(p.ctx, store, limit)
+			if !answered || time.Since(started) > usual {
+				p.noteLate(store.Id)
+			}
+			if answered {
+				answers <- store
+			} else {
+				answers <- nil
+			}
+		})
+	}
+	for range all {
+		select {
+		case store := <-answers:
+			if store != nil {
+				return store
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}
+
+func (p *Pool) ping(ctx context.Context, store *pb.Store, limit time.Duration) (answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	_, err := wire.Ping.Call(ctx, p.node, store.Address, &pb.Empty{})
+	if err == nil {
+		p.noteAnswer(store.Id)
+	}
+	return err == nil
+}
+
+// forwarding is the state of a write that has a forwarder.
+type forwarding struct {
+	request *pb.WriteRequest // It names the forwarder.
+	// trusted ends when the forwarder is given up. The other members' calls end with it.
+	trusted context.Context
+	giveUp  context.CancelFunc
+	// open ends, by settle, once the write has a quorum or has failed.
+	open   context.Context
+	settle context.CancelFunc
+}
+
+// startForwarding watches the way from this client to the forwarder. The other members
+// watch the way from there to themselves.
+func (p *Pool) startForwarding(ctx context.Context, forwarder *pb.Store, request *pb.WriteRequest) *forwarding {
+	f := &forwarding{request: proto.CloneOf(request)}
+	f.request.Forwarder = forwarder.Id
+	f.trusted, f.giveUp = context.WithCancel(ctx)
+	f.open, f.settle = context.WithCancel(ctx)
+	p.calls.Go(func() {
+		// The ping follows the bytes. If it is answered, they have arrived, and the write
+		// is waiting for disks. More copies from this client would not help then.
+		if wire.Sleep(f.open, p.grace()) == nil && !p.ping(f.open, forwarder, p.grace()) && f.open.Err() == nil {
+			p.bar(forwarder.Id)
+			f.giveUp()
+		}
+	})
+	return f
+}
+
+// deliver gets the write to one member, through the forwarder if that works.
+func (s *sending) deliver(ctx context.Context, store uint32, address string) (*pb.WriteReply, error) {
+	p, f := s.pool, s.forwarding
+	write := func(ctx context.Context, request *pb.WriteRequest, bulk [][]byte) (*pb.WriteReply, error) {
+		reply, _, err := wire.Write.CallBulk(ctx, p.node, address, request, bulk)
+		if err == nil && f != nil {
+			p.noteAnswer(store)
+		}
+		return reply, err
+	}
+	if f == nil {
+		return write(ctx, s.request, s.bulk)
+	}
+	if store == f.request.Forwarder {
+		reply, err := write(ctx, f.request, s.bulk)
+		if err != nil {
+			f.giveUp()
+		}
+		return reply, err
+	}
+	reply, err := write(f.trusted, f.request, nil)
+	if err == nil || ctx.Err() != nil {
+		return reply, err
+	}
+	// After a quorum, the fault is more likely the complaining member's own.
+	if wire.Is(err, pb.Failure_LACKS) && f.open.Err() == nil {
+		p.bar(f.request.Forwarder)
+	}
+	return write(ctx, s.request, s.bulk)
+}
