@@ -1,0 +1,147 @@
+package client_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/lab/sim"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// oneGroup has three stores, and clients that need receipts.
+var oneGroup = sim.Options{Stores: 3, Clients: credential.Holder{Role: credential.Render}}
+
+// countBulk counts the file data that client a sends, and leaves each call's fate to a hook, if there is one.
+func (w *world) countBulk(hook simnet.Hook) *atomic.Int64 {
+	var sent atomic.Int64
+	w.Net.SetHook(func(call simnet.Call) simnet.Fate {
+		if call.From == "a" && len(call.Request.Bulk) > 0 {
+			sent.Add(int64(len(call.Request.Bulk[0])))
+		}
+		if hook == nil {
+			return simnet.Fate{}
+		}
+		return hook(call)
+	})
+	return &sent
+}
+
+func (w *world) storeStatus(store *sim.Server) *pb.StoreStatus {
+	status, err := wire.StoreStatus.Call(w.ctx, w.Router.Node, store.Name+":7200", &pb.Empty{})
+	w.ok(err)
+	return status
+}
+
+func TestAFrameLeavesItsClientOnce(t *testing.T) {
+	for name, hold := range map[string]func(simnet.Call) time.Duration{
+		"on time": func(simnet.Call) time.Duration { return 0 },
+		// The forwarder has then answered the client, and has the bytes only on its disk.
+		"the others ask late": func(call simnet.Call) time.Duration {
+			if call.Request.Method == wire.Forward.ID {
+				return 10 * time.Millisecond
+			}
+			return 0
+		},
+		"the bytes come late": func(call simnet.Call) time.Duration {
+			if len(call.Request.Bulk) > 0 {
+				return 200 * time.Millisecond
+			}
+			return 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWith(t, oneGroup, func(w *world) {
+				sent := w.countBulk(func(call simnet.Call) simnet.Fate {
+					gate := make(chan struct{})
+					time.AfterFunc(hold(call), func() { close(gate) })
+					return simnet.Fate{HoldRequest: gate}
+				})
+				frame := noise(1, 5*mib+mib/4)
+				w.save(w.a, "frame", frame)
+				w.tidy()
+				w.equal("bytes sent", sent.Load(), len(frame))
+				for _, store := range w.Stores {
+					w.equal("copies made by repair", w.storeStatus(store).Repaired, 0)
+				}
+				w.holds(w.b, "frame", frame)
+			})
+		})
+	}
+}
+
+func TestAPausedStoreIsNotChosenToForward(t *testing.T) {
+	runWith(t, oneGroup, func(w *world) {
+		w.save(w.a, "first", noise(0, mib))
+		sent := w.countBulk(nil)
+		for i, store := range w.Stores {
+			time.Sleep(time.Minute)
+			w.Net.Pause(store.Name)
+			w.within(20*time.Millisecond, func() { w.save(w.a, fmt.Sprint(i), noise(1, 4*mib)) })
+			w.equal("bytes sent", sent.Swap(0), 4*mib)
+			w.Net.Resume(store.Name)
+		}
+		w.tidy()
+	})
+}
+
+func TestAForwarderThatFailsCostsOneShortDelay(t *testing.T) {
+	for name, fault := range map[string]func(w *world, store string){
+		"paused":                  func(w *world, store string) { w.Net.Pause(store) },
+		"cut off from the client": func(w *world, store string) { w.Net.Cut("a", store) },
+		"cut off from its group": func(w *world, store string) {
+			for _, other := range w.Stores {
+				w.Net.Cut(other.Name, store)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWith(t, oneGroup, func(w *world) {
+				names := map[uint32]string{}
+				for _, store := range w.Stores {
+					names[w.storeStatus(store).Id] = store.Name
+				}
+				var victim string
+				intercept(w, wire.Write, func(write *pb.WriteRequest, _ simnet.Call) simnet.Fate {
+					if victim == "" {
+						victim = names[write.Forwarder]
+						fault(w, victim)
+					}
+					return simnet.Fate{}
+				})
+				frame := noise(1, mib)
+				if took := takes(func() { w.save(w.a, "frame", frame) }); took < 50*time.Millisecond || took > 120*time.Millisecond {
+					t.Errorf("the save that met the fault took %v", took)
+				}
+				for i := range 20 {
+					w.within(20*time.Millisecond, func() { w.save(w.a, fmt.Sprint(i), frame) })
+				}
+				w.Net.Heal()
+				w.Net.Resume(victim)
+				w.holds(w.b, "frame", frame)
+				w.tidy()
+			})
+		})
+	}
+}
+
+func TestAClientSendsEveryCopyWhileNoStoreCanReachAnother(t *testing.T) {
+	runWith(t, oneGroup, func(w *world) {
+		for _, from := range w.Stores {
+			for _, to := range w.Stores {
+				w.Net.Cut(from.Name, to.Name)
+			}
+		}
+		frame := noise(1, mib)
+		w.within(500*time.Millisecond, func() {
+			for i := range 20 {
+				w.save(w.a, fmt.Sprint(i), frame)
+			}
+		})
+		w.tidy()
+	})
+}
