@@ -37,6 +37,12 @@ func (w *world) storeStatus(store *sim.Server) *pb.StoreStatus {
 	return status
 }
 
+func opensAfter(delay time.Duration) <-chan struct{} {
+	gate := make(chan struct{})
+	time.AfterFunc(delay, func() { close(gate) })
+	return gate
+}
+
 func TestAFrameLeavesItsClientOnce(t *testing.T) {
 	for name, hold := range map[string]func(simnet.Call) time.Duration{
 		"on time": func(simnet.Call) time.Duration { return 0 },
@@ -57,9 +63,7 @@ func TestAFrameLeavesItsClientOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWith(t, oneGroup, func(w *world) {
 				sent := w.countBulk(func(call simnet.Call) simnet.Fate {
-					gate := make(chan struct{})
-					time.AfterFunc(hold(call), func() { close(gate) })
-					return simnet.Fate{HoldRequest: gate}
+					return simnet.Fate{HoldRequest: opensAfter(hold(call))}
 				})
 				frame := noise(1, 5*mib+mib/4)
 				w.save(w.a, "frame", frame)
@@ -127,6 +131,25 @@ func TestAForwarderThatFailsCostsOneShortDelay(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The store answers pings and its own writes at once, and is never slow enough to be given up.
+func TestASlowForwarderIsUsedOnce(t *testing.T) {
+	runWith(t, oneGroup, func(w *world) {
+		w.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			if call.Request.Method == wire.Forward.ID && call.To == w.Stores[0].Name {
+				return simnet.Fate{HoldReply: opensAfter(50 * time.Millisecond)}
+			}
+			return simnet.Fate{}
+		})
+		slow, frame := 0, noise(1, mib/4)
+		for i := range 60 {
+			if takes(func() { w.save(w.a, fmt.Sprint(i), frame) }) > 20*time.Millisecond {
+				slow++
+			}
+		}
+		w.equal("slow saves", slow, 1)
+	})
 }
 
 func TestAClientSendsEveryCopyWhileNoStoreCanReachAnother(t *testing.T) {

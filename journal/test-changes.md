@@ -135,3 +135,10 @@ facts: which frames exist, and which are empty or open. The judge, the load and 
 | `TestSnapDirectories` asks the shard about a deleted snapshot before it expects ESTALE. | A snapshot's metadata is now cached for good. | It is looser: a reader that has everything cached reads on. The documents always allowed that. |
 
 No second reader yet.
+
+## Forwarding
+
+In `lab/sim/trial_test.go`, the clients of every third seed have the stores forward all writes of more than one byte. Only one write in
+25 to 1,000 is large there, so forwarding would otherwise meet few faults. The choice draws no random number, and the workloads,
+faults, limits and judges are unchanged. The other two seeds in three keep the default, and so still send small writes to all three stores.
+The hostile suite's list of the methods that a writer may call gains `Ping`. No second reader yet.

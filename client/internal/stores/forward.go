@@ -26,8 +26,8 @@ const (
 	defaultForwardAbove = 128 << 10
 	// A store that has answered within freshFor may forward without a ping.
 	freshFor = 25 * time.Millisecond
-	// A store whose ping takes lateBy longer than a usual write forwards only as a last
-	// resort, for lateFor.
+	// A store is late if a ping to it, or a write through it, takes lateBy more than twice
+	// the usual time of a write. For lateFor, it then forwards only as a last resort.
 	lateBy  = 20 * time.Millisecond
 	lateFor = 30 * time.Second
 	// A store that has failed as a forwarder is none for barredFor, and is also counted late.
@@ -50,7 +50,12 @@ func (p *Pool) amend(store uint32, change func(*record)) {
 
 func (p *Pool) noteAnswer(store uint32) { p.amend(store, func(r *record) { r.answered = time.Now() }) }
 
-func (p *Pool) noteLate(store uint32) { p.amend(store, func(r *record) { r.late = time.Now() }) }
+// noteDelay takes the time of a ping to a store, or of a write that it has forwarded.
+func (p *Pool) noteDelay(store uint32, took time.Duration) {
+	if took > lateBy+2*p.typical(&p.writeTime) {
+		p.amend(store, func(r *record) { r.late = time.Now() })
+	}
+}
 
 func (p *Pool) bar(store uint32) {
 	p.amend(store, func(r *record) { r.late, r.failed = time.Now(), time.Now() })
@@ -101,14 +106,11 @@ func (p *Pool) chooseForwarder(ctx context.Context, v *view, group *pb.Group) *p
 	}
 	answers := make(chan *pb.Store, len(all))
 	started, limit := time.Now(), p.grace()
-	usual := min(p.typical(&p.writeTime)+lateBy, limit)
 	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	for _, store := range all {
 		p.calls.Go(func() {
 			answered := p.ping(p.ctx, store, limit)
-			if !answered || time.Since(started) > usual {
-				p.noteLate(store.Id)
-			}
+			p.noteDelay(store.Id, time.Since(started))
 			if answered {
 				answers <- store
 			} else {

@@ -307,6 +307,9 @@ func (s *sending) run(ctx context.Context, v *view, group *pb.Group, patience ti
 		})
 	}
 	err := s.quorum(ctx, patience)
+	if s.forwarding != nil {
+		p.noteDelay(s.forwarding.request.Forwarder, time.Since(s.started))
+	}
 	if s.lingers = errors.Is(err, errStuck) && s.bytes <= maxRaceBytes; s.lingers {
 		return err
 	}
