@@ -56,7 +56,7 @@ type Config struct {
 	CacheDir      string
 	CacheDirBytes int64 // The most that it may hold; 0 for 10 GiB.
 	// ForwardAbove is the size above which a write leaves the client once, and the stores pass
-	// it on. A smaller one is sent to all three of its stores. It is 0 for 128 KiB.
+	// it on. A smaller one is sent to all three of its stores. It is 0 for 256 KiB.
 	ForwardAbove int
 	// NoReadLeases makes every call by path ask the shards. It is for a virtual machine whose
 	// clocks stand still while it is paused, and which could not tell that its leases have ended.

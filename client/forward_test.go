@@ -37,12 +37,6 @@ func (w *world) storeStatus(store *sim.Server) *pb.StoreStatus {
 	return status
 }
 
-func opensAfter(delay time.Duration) <-chan struct{} {
-	gate := make(chan struct{})
-	time.AfterFunc(delay, func() { close(gate) })
-	return gate
-}
-
 func TestAFrameLeavesItsClientOnce(t *testing.T) {
 	for name, hold := range map[string]func(simnet.Call) time.Duration{
 		"on time": func(simnet.Call) time.Duration { return 0 },
@@ -63,9 +57,9 @@ func TestAFrameLeavesItsClientOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWith(t, oneGroup, func(w *world) {
 				sent := w.countBulk(func(call simnet.Call) simnet.Fate {
-					return simnet.Fate{HoldRequest: opensAfter(hold(call))}
+					return delayed(hold(call))
 				})
-				frame := noise(1, 5*mib+mib/4)
+				frame := noise(1, 5*mib+mib/2)
 				w.save(w.a, "frame", frame)
 				w.tidy()
 				w.equal("bytes sent", sent.Load(), len(frame))
@@ -138,11 +132,11 @@ func TestASlowForwarderIsUsedOnce(t *testing.T) {
 	runWith(t, oneGroup, func(w *world) {
 		w.Net.SetHook(func(call simnet.Call) simnet.Fate {
 			if call.Request.Method == wire.Forward.ID && call.To == w.Stores[0].Name {
-				return simnet.Fate{HoldReply: opensAfter(50 * time.Millisecond)}
+				return delayed(50 * time.Millisecond)
 			}
 			return simnet.Fate{}
 		})
-		slow, frame := 0, noise(1, mib/4)
+		slow, frame := 0, noise(1, mib/2)
 		for i := range 60 {
 			if takes(func() { w.save(w.a, fmt.Sprint(i), frame) }) > 20*time.Millisecond {
 				slow++

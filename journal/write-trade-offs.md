@@ -24,7 +24,7 @@ library on 8 cores, 12 saves a second for 14 s, and then four writers of 8 MiB f
 
 Forwarding gives one client 45% more throughput, and costs a third more at the p99. The p99 is what we are
 for, so the choice stands. A client might one day forward only its streams. The forwarder was simple: it
-passed a write on only once it had all of it.
+passed a write on only once it had all of it. [Large writes are now forwarded](forwarding.md), in another way.
 
 **Giving two copies a head start** (ff10c0f) should have let them finish a third sooner, with the third copy as
 a hedge. On the same machines, against the same code without it:

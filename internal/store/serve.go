@@ -120,6 +120,12 @@ func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte
 		}
 		defer wire.ReturnBuffer(forwarded)
 		data = forwarded
+	} else if request.Forwarder != 0 {
+		// The other members check the rest for themselves, and need not wait while this store does.
+		if err := s.guardWrite(ctx, request); err != nil {
+			return nil, nil, err
+		}
+		defer s.transit.offer(idOf(request.Version), data)()
 	}
 	w, err := s.parseWrite(ctx, request, data)
 	if err != nil {
@@ -127,9 +133,6 @@ func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte
 	}
 	if err := s.admitWrite(ctx, request); err != nil {
 		return nil, nil, err
-	}
-	if request.Forwarder == s.id {
-		defer s.transit.offer(w.ID, data)()
 	}
 	trusted := wire.Trusted(wire.Caller(ctx))
 	if !trusted {

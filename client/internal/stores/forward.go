@@ -22,8 +22,9 @@ import (
 // journal/forwarding.md has the reasons.
 
 const (
-	// defaultForwardAbove is about where two more copies on a 1 Gbit/s link cost as much as the extra hop.
-	defaultForwardAbove = 128 << 10
+	// defaultForwardAbove is about where two more copies on a 1 Gbit/s link cost as much as a
+	// ping and an extra hop of 2 ms each. Below it, no single store can delay a write at all.
+	defaultForwardAbove = 256 << 10
 	// A store that has answered within freshFor may forward without a ping.
 	freshFor = 25 * time.Millisecond
 	// A store is late if a ping to it, or a write through it, takes lateBy more than twice

@@ -1,0 +1,55 @@
+# A frame leaves its client once
+
+## The problem
+
+A render node has one link, and the client sent all three copies itself. Loopback hides that. Behind a cap of
+1 Gbit/s, one stream reached 41 MB/s, where CephFS reached 110. `scripts/capped-link` now measures this.
+
+[An earlier forwarder](write-trade-offs.md) (`80e01aa`) had lost for two reasons. It added a third to the p99
+of a save, and a paused store stalled a third of its groups' writes until they timed out.
+
+## The design
+
+The client sends the bytes to one member of the group, the forwarder, and the request alone to the other two.
+These ask the forwarder for the bytes. Their calls are already waiting when the object arrives, so it is passed on at
+once, beside the forwarder's own write. A member that asks late is served from the forwarder's disk.
+
+**The other members pull.** If the forwarder pushed, as in `80e01aa`, it would write at its peers with a store's rights. It would
+have to pass on who the client is, be trusted to bill it, and collect receipts. With pulling, each store has a call from the client
+itself. Passes, permits, fences, budgets, digests, incarnations and the client's count of two answers are the code that was there.
+A client names only a store's number, and a store accepts only a fellow member's. When the client gives up, all the work ends.
+
+**The unit is the object.** An object takes 8 ms to leave a client at 1 Gbit/s, and several are in flight, so the stores pass one on
+while the next arrives. Only a frame's last object pays for the hop. Smaller pieces could save at most that one transfer between
+two stores, 1 ms at 10 Gbit/s, and would need a streaming transport and its simulation. We did not build that.
+
+**The forwarder serves both others.** In a line of three, a paused store in the middle would stop the quorum. Here only the forwarder can.
+
+## A forwarder that fails
+
+| What goes wrong | Who notices | Cost |
+|---|---|---|
+| A store is already paused or dead | The client takes a store that has answered in the last 25 ms, or the first to answer a ping. | Nothing but the ping's round trip |
+| It dies with the write in flight | Its connections fail. | A round trip, and the copies |
+| It is paused then, or cut off from its group | It must answer its peers every 25 ms, even if it has nothing yet. They give up after 90 ms. | Up to 90 ms, once |
+| It is cut off from the client | The client sends a ping behind the bytes, and gives up if that goes unanswered. | 50 ms, plus four usual writes, once |
+| It is slow | The write, or a ping, takes 20 ms more than two usual writes. | That write. Others forward for 30 s. |
+
+After any failure the client sends the same version to the other members itself. If no store can reach another, all three
+members are soon barred as forwarders, and the client sends three copies as it used to.
+
+A plain timer at the client would not do. On a full link every write is late, and sending two more copies makes that worse.
+The peers' polls do not cross the client's link, and the ping is answered as soon as the bytes are through.
+
+**What is lost.** A large write that is in flight when its forwarder stalls now waits, as the table says, where two of three answers
+used to hide the stall completely. The threshold was 128 KiB at first. `TestASaveWaitsForNoThirdCopy`, whose frames have 256 KiB and whose
+store turns slow without warning, then failed with one save of 101 ms. No choice of a single store can avoid that. At 256 KiB two more copies take
+4 ms on 1 Gbit/s, about what a ping and a hop do, so writes up to that size still go to all three. So do writes with several extents, and
+patches to a version that is still on its way.
+
+## Why the commit does not run beside the stores' sync
+
+A commit is what makes data visible, to readers and to snapshots, and it carries two receipts. A commit that was applied before
+the syncs could show data that a power cut then takes away. To be safe it would have to stay hidden until a second entry in the
+shard's log confirmed it, and that entry would follow the syncs just as the commit does now. Nothing would be gained, so we did not build it.
+Full objects were already sent while the program is still writing.
