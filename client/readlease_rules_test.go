@@ -219,6 +219,23 @@ func TestR17ANewLeaderWaitsOutTheOldLeases(t *testing.T) {
 	})
 }
 
+// The old leader may not know of its successor, and answers reads for 100 ms without asking a majority.
+func TestR17ANewLeaderServesNothingWhileTheOldOneMay(t *testing.T) {
+	runWith(t, sim.Options{Shards: 1, HandOverLimit: time.Second}, func(w *world) {
+		leader, request := w.leaderOf(1), &pb.StatRequest{Header: &pb.Header{Shard: 1}, Ino: client.Root.Ino}
+		began := time.Now()
+		leader.Stop()
+		for ; time.Since(began) < 110*time.Millisecond; time.Sleep(time.Millisecond) {
+			for _, meta := range w.Metas {
+				if _, err := wire.Stat.Call(w.ctx, w.Router.Node, meta.Name, request); err == nil {
+					t.Fatalf("%s answered after %v", meta.Name, time.Since(began))
+				}
+			}
+		}
+		w.within(100*time.Millisecond, func() { w.ok(second(wire.Stat.Ask(w.ctx, w.Router, 1, request))) })
+	})
+}
+
 // The client reports to the new leader, and only then opens a file under a lease of the old one.
 func TestR17AFileOpenedUnderAnOldLeadersLeaseOutlivesItsName(t *testing.T) {
 	runWith(t, sim.Options{Shards: 1, HandOverLimit: time.Second}, func(w *world) {
