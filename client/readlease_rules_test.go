@@ -252,8 +252,9 @@ func TestR17AFileOpenedUnderAnOldLeadersLeaseOutlivesItsName(t *testing.T) {
 			}
 			return simnet.Fate{}
 		})
+		late := after(wire.ClientTerm - 20*time.Millisecond)
 		leader.Stop()
-		time.Sleep(200 * time.Millisecond)
+		<-late
 		opened.Store(true)
 		f, err := w.a.Open(w.ctx, at, client.OpenOptions{})
 		w.ok(err)

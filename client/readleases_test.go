@@ -87,17 +87,17 @@ func TestR17EveryKindOfChangeIsSeenAtOnce(t *testing.T) {
 					w.mkdir(w.b, "show/.snap/empty")
 					task := w.assets(dir, 3)
 					w.ok(w.b.FS().Link(w.ctx, dir+"/1", "other/link"))
+					limit := 100 * time.Millisecond
+					if !reachable {
+						w.hideRecalls()
+						limit += wire.LeaseTerm
+					}
 					time.Sleep(quiet)
 					for range 2 {
 						task()
 						w.holds(w.a, "other/link", []byte("old"))
 					}
 					w.equal("reads under the leases", w.cost(task).MetaReads, 0)
-					limit := 100 * time.Millisecond
-					if !reachable {
-						w.deafen("a")
-						limit += wire.LeaseTerm
-					}
 					w.within(limit, func() { c.change(w) })
 					w.Net.SetHook(nil)
 					c.see(w)
@@ -117,6 +117,8 @@ func (w *world) deafen(name string) {
 func TestR17AFileOpenedUnderALeaseOutlivesItsName(t *testing.T) {
 	run(t, func(w *world) {
 		w.assets("assets", 1)()
+		time.Sleep(3 * wire.LongPoll) // That read's pin ends.
+		w.stat(w.a, "assets/0")
 		w.deafen("a")
 		var f *client.File
 		w.equal("reads for the open", w.cost(func() { f = w.open(w.a, "assets/0", os.O_RDONLY) }).MetaReads, 0)
