@@ -41,8 +41,25 @@ the data is fetched again in the background when the disk has caught up. The alt
 **The checksum is no defence against other users.** The directory's permissions are. The cache makes its own subdirectory, so that it never changes the
 mode of a directory that it was given, and never evicts a file that is not its own.
 
+## The figures
+
+Through a real mount, with TLS and 12 stores, all on one disk of a 32-core machine whose load average was 45 to 120. The bytes are exact, and the times are rough.
+
+| 20 GiB, in a cache of 21 GiB | Over the network | Time | The mount's memory afterwards |
+|---|---|---|---|
+| The first read, with the cache's writes held up for 2 s on purpose | 20.7 GiB | 71 s | 166 MiB |
+| The second, after a remount | 0 | 53 s | 166 MiB |
+
+| 2 GiB, seven alternating runs: median and range | Time to read, s | Median save of 1 MiB on that mount meanwhile, ms | The mount's CPU, s |
+|---|---|---|---|
+| No cache | 3.5 (2.2 to 5.3) | 19 (14 to 26) | 5.9 |
+| Filling the cache | 3.7 (2.5 to 8.1) | 21 (15 to 34) | 11.2 |
+
+So filling costs about 2.7 s of CPU for each GiB. No read waits for it, but on a node without an idle core it competes with
+reads and saves. Three earlier pairs of runs, under a rising load, were 17 to 43% slower when filling. A quiet machine has not been measured.
+
 ## What went wrong
 
 - We guessed that 128 MiB would cover any stall of a fast disk, and simply left out what did not fit. On a busy machine, two fills
-  of 2 GiB in ten left out 55 and 70 MiB, which a second read would have fetched. Hence the second fetch.
+  of 2 GiB in eleven left out 55 and 70 MiB, which a second read would have fetched. Hence the second fetch.
 - At first a file was written under its final name. A second mount could then read it half written, and remove it as damaged. It now gets its name last.

@@ -49,6 +49,9 @@ which crowds no shard, so only the stores' hints are at work. One run each.
 
 What remains uneven is the first 16 reads of each version at each member, and the chance in the choice of proxies. Both matter less with more clients.
 
+On real processes, with TLS and 12 stores, 120 mounts read 30 textures at once. The three members served 632 to 719 reads each, where they would have
+served 1,200, and the other nine stores 150 to 276. These are counts. The stores' CPU in a launch of thousands was not measured here.
+
 ## What went wrong
 
 - At first a client whose proxy was silent picked another for its next read. When all were silent, each read cost half a second.
