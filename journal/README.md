@@ -14,7 +14,7 @@ guesses. Figures are as they were measured then; [docs/](../docs/) has the prese
 | Clients | [the log](client-log.md), [the backlog](client-backlog.md), [a save beside a stream](beside-a-stream.md), [after a fence](after-a-fence.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [the transport](transport.md) |
 | Clients | [the log](client-log.md), [the backlog](client-backlog.md), [a save beside a stream](beside-a-stream.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [mappings and whole writes](mappings.md), [the transport](transport.md) |
 | Clients | [the log](client-log.md), [the backlog](client-backlog.md), [after a fence](after-a-fence.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [a cache on disk](disk-cache.md), [the transport](transport.md) |
-| Clients | [the log](client-log.md), [the backlog](client-backlog.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [mappings and whole writes](mappings.md), [the transport](transport.md) |
+| Clients | [the log](client-log.md), [the backlog](client-backlog.md), [what a save waits for](save-path.md), [small files and the tail](small-files-and-the-tail.md), [the slowest saves](slowest-saves.md), [what a mount costs](mount-costs.md), [answering from the cache](cached-requests.md), [the write path's trade-offs](write-trade-offs.md), [the kernel's caches](kernel-caches.md), [mappings and whole writes](mappings.md), [the transport](transport.md) |
 | Security | [TLS and credentials](tls.md), [hostile clients](authorisation.md), [bounding one command](bounded-commands.md) |
 | Security | [TLS and credentials](tls.md), [hostile clients](authorisation.md), [budgets for clients](budgets.md) |
 | Supervisors | [rollback, clones and diffs](rollback.md), [a rollback and its writers](rollback-and-writers.md), [unfinished frames](unfinished-frames.md), [schedules and space](schedules-and-space.md), [the console](console.md), [quotas](quotas.md) |

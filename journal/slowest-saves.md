@@ -32,7 +32,7 @@ store and no longer hold up the disk. Long batches are still written in place, s
 shards, which takes 5. That met 13 of 1,211 saves, and 4 of the slowest 24. A file's first write now waits, up to 3,
 for another thread's burst to end. In the next run it met none.
 
-**The reader of /dev/fuse answers a write itself**, and stays awake for 200 µs (`mount/device/linger.go`). The median
+**The reader of /dev/fuse answers a write itself**, and stayed awake for 200 µs, until we [took that out](cached-requests.md). The median
 for 1 MiB in writes of 4 KiB, on a busy machine, two runs:
 
 | | ms | the mounts' CPU, s |

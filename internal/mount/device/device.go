@@ -70,7 +70,6 @@ type Device struct {
 	turn    chan *buffer // Whoever has this buffer is the one reader.
 	ended   chan error
 	aside   atomic.Pointer[buffer] // It lies here while nobody reads.
-	linger  linger
 }
 
 // Mount mounts a file system, whose requests wait until Serve is called. Of the
@@ -140,20 +139,18 @@ func (d *Device) work(inbox *buffer) {
 			d.passTurn(next)
 		}
 		d.answer(request.bytes[:size])
-		wrote := as[fuse.InHeader](request.bytes).Opcode == opWrite
 		request.free()
 		if inbox = nil; brief {
 			inbox = d.aside.Swap(nil)
 		}
 		if inbox == nil {
 			inbox = d.awaitTurn()
-		} else if wrote {
-			d.linger.begin()
 		}
 	}
 }
 
 // isBrief reports whether a request can often be answered from memory, with little work.
+// A release is not brief, because the kernel may drop all of a file's pages inside the answer.
 func isBrief(request []byte) bool {
 	switch as[fuse.InHeader](request).Opcode {
 	case opLookup, opGetAttr, opReadLink, opGetXattr, opOpen, opFlush, opOpenDir, opReadDir, opReadDirPlus:
@@ -195,11 +192,10 @@ func (d *Device) readRequest(p []byte) (size int, err error) {
 }
 
 func (d *Device) read(p []byte) (size int, err error) {
-	defer d.linger.end()
 	var errno syscall.Errno
 	err = d.conn.Read(func(fd uintptr) bool {
 		// ENOENT is a request that was interrupted while it was being read.
-		for errno = unix.EINTR; errno == unix.EINTR || errno == unix.ENOENT || errno == unix.EAGAIN && d.linger.lasts(); {
+		for errno = unix.EINTR; errno == unix.EINTR || errno == unix.ENOENT; {
 			size, errno = briefCall(unix.SYS_READ, fd, p)
 		}
 		return errno != unix.EAGAIN
