@@ -219,6 +219,21 @@ func TestR17ANewLeaderWaitsOutTheOldLeases(t *testing.T) {
 	})
 }
 
+// No lease covers a file that is being written, so only the leader's trust in its majority could answer for it.
+func TestR17ACutOffLeaderSoonStopsAnsweringReads(t *testing.T) {
+	const trusted = 100 * time.Millisecond
+	runWith(t, sim.Options{Shards: 1}, func(w *world) {
+		w.write(w.open(w.b, "log", create), 0, []byte("one"))
+		leader := w.leaderOf(1)
+		w.stat(w.a, "log")
+		w.Net.Partition([]string{leader.Name}, slices.DeleteFunc(sim.Names(w.Metas), func(name string) bool { return name == leader.Name }))
+		time.Sleep(trusted)
+		ctx, cancel := context.WithTimeout(w.ctx, trusted)
+		defer cancel()
+		w.fails(second(w.a.FS().Stat(ctx, "log")), syscall.EINTR)
+	})
+}
+
 // The old leader may not know of its successor, and answers reads for 100 ms without asking a majority.
 func TestR17ANewLeaderServesNothingWhileTheOldOneMay(t *testing.T) {
 	runWith(t, sim.Options{Shards: 1, HandOverLimit: time.Second}, func(w *world) {

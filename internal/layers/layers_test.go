@@ -44,7 +44,7 @@ var mayImport = map[string][]string{
 	"internal/compare": nil,
 	"client":           {"internal/cache", "internal/compare", "internal/private", "internal/schedule", "internal/wire/transport"},
 	"internal/control": {"client", "internal/frames"},
-	"internal/mount":   {"client", "internal/control"},
+	"internal/mount":   {"client", "internal/control", "internal/frames"},
 	"internal/console": {"client", "internal/admin", "internal/frames"},
 	"internal/admin":   {"internal/mend", "internal/replica"},
 	"internal/monitor": {"client", "internal/replica"},
