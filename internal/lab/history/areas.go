@@ -95,9 +95,19 @@ func (j *judge) judgeFailure(e *Event) {
 }
 
 // judgeHeldFailure checks the error of a call on a descriptor that was opened at some time.
-// Whatever has ended the mount's session since then explains it.
+// Whatever has ended the mount's session since then explains it. A disk that was full
+// earlier explains only a confirmation, which may report a refused write-back of a mapping.
 func (j *judge) judgeHeldFailure(e *Event, opened Time) {
 	held := *e
-	held.Start = opened
+	if e.Err != errnoNoSpace || e.Kind == Confirm {
+		held.Start = opened
+	}
 	j.judgeFailure(&held)
+}
+
+// judgeDelayBeside checks the delay of a call that may have to wait while a certain mount is faulted.
+func (j *judge) judgeDelayBeside(e *Event, mount string) {
+	if e.End < never && !j.faults.afflicted[mount].settled().touches(e.Start, e.End) {
+		j.judgeDelay(e)
+	}
 }

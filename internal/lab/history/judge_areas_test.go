@@ -197,7 +197,27 @@ var areaStories = []tale{
 		s.fault(either(bad, "pause mount", OperatorFence), 1, "mount.0")
 		s.onMapping(Event{Kind: Store, Handle: 1, Length: 1, Mount: "mount.0", Err: BusError})
 	}},
+	{Errors, "a store gets SIGBUS from a full disk", func(s *story, bad bool) {
+		s.fault(FullPrefix, 3, "store.0")
+		s.onMapping(Event{Kind: Store, Handle: 1, Length: 1, Err: either(bad, BusError, "")})
+	}},
+	{Errors, "a pwrite gets ENOSPC long after the disk was full", func(s *story, bad bool) {
+		s.fault(FullPrefix, 3, "store.0")
+		s.onMapping(Event{Kind: Store, Handle: 1, Length: 1})
+		s.now += 20 * second
+		s.onMapping(Event{Kind: either(bad, Patch, Confirm), Handle: 1, Offset: 1, Length: 1, Err: errnoNoSpace})
+	}},
+	{"P5", "a reading of a mapped file waits for a mount that has not mapped it", func(s *story, bad bool) {
+		s.onMapping(Event{Kind: Open, Mount: "mount.0"})
+		s.fault("pause mount", 20, either(bad, "mount.1", "mount.0"))
+		s.stall(s.add(Event{Kind: Lanes, Area: "m" + MappingArea}), 5)
+	}},
 
+	{"P5", "a second renderer waits for a mount that does not hold the frame", func(s *story, bad bool) {
+		s.onFrame(Begin, "")
+		s.fault("pause mount", 20, either(bad, "mount.2", "mount.0"))
+		s.stall(s.onFrame(Render, ""), 5)
+	}},
 	{"P5", "a writer finishes its frame after an operator's fence", func(s *story, bad bool) {
 		s.renderDuring(OperatorFence, 3)
 		s.onFrame(Resume, "").Err = either(bad, "", "EIO")

@@ -37,8 +37,10 @@ func (j *judge) judgeLateWriter(events []*Event) {
 		switch e.Kind {
 		case Resume:
 			j.judgeHeldFailure(e, events[0].Start)
+			j.judgeDelayBeside(e, renderer(events))
 		case Render:
-			j.judgeFailure(e) // It waits until the silent mount is fenced.
+			j.judgeFailure(e)
+			j.judgeDelayBeside(e, events[0].Mount) // It waits until a silent mount is fenced.
 		default:
 			j.judgeOutcome(e)
 		}
@@ -61,6 +63,14 @@ func (j *judge) judgeLateWriter(events []*Event) {
 			j.judgeFrame(e, render, resume, fence != nil)
 		}
 	}
+}
+
+// renderer returns the mount that rendered the frame again, or "".
+func renderer(events []*Event) string {
+	if i := slices.IndexFunc(events, func(e *Event) bool { return e.Kind == Render }); i >= 0 {
+		return events[i].Mount
+	}
+	return ""
 }
 
 func (j *judge) judgeFrame(reading, render, resume *Event, fenced bool) {

@@ -30,17 +30,13 @@ const CheckedMappings = "readings of mapped files"
 // that began later. Until it is confirmed, a store has no place in P2's order.
 func (j *judge) judgeMappings(events []*Event) {
 	for _, e := range events {
-		switch {
-		case e.Err == BusError:
-			refused := *e
-			refused.Err = ShortWrite // The same faults explain both.
-			j.judgeHeldFailure(&refused, events[0].Start)
-		case e.Handle != 0:
+		if e.Handle != 0 {
 			j.judgeHeldFailure(e, events[0].Start)
-		default:
-			// A page fault on a paused mount stalls the whole process, so delays say nothing here.
+		} else {
 			j.judgeFailure(e)
 		}
+		// A page fault on a paused mount stalls the whole process, and so its calls on other mounts too.
+		j.judgeDelayBeside(e, events[0].Mount)
 		if e.Kind == Lanes && e.succeeded() {
 			j.report.Checked[CheckedMappings]++
 			j.judgeLanes(events, e)
