@@ -59,6 +59,9 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 			if config.Harsh {
 				run += ", harsh"
 			}
+			if config.DiskCache {
+				run += ", with a cache on disk"
+			}
 			cmd.PrintErrln(run)
 			report, err := faults.Campaign(cmd.Context(), config, clusters)
 			if report == nil {
@@ -86,6 +89,7 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().BoolVar(&config.Operator, "operator", false, "also use quotas, drain and restart servers, and with --tls limit and revoke credentials")
 	cmd.Flags().BoolVar(&config.Crowds, "crowds", false, crowdsHelp)
 	cmd.Flags().BoolVar(&config.Harsh, "harsh", false, "also use locks, make disks and links slow or faulty, fence mounts, and drain metas if there is a spare")
+	cmd.Flags().BoolVar(&config.DiskCache, "disk-cache", false, "give all mounts but one a shared cache on disk, and flip bits in it")
 	cmd.Flags().IntVar(&config.Metas, "metas", 3, "meta processes; four are a crew and a spare")
 }
 

@@ -143,13 +143,18 @@ func (d *disks) restore(node local.Node) error {
 	return errors.Join(tool("", "cp", "-aT", d.copyOf(node.Kind), d.cluster.DataDir(node)), d.withRoot(node, unix.Syncfs))
 }
 
-// corrupt flips bits in a disk that stands still, mostly in its larger files.
-// It passes over stretches of zeros, which are probably not in use.
+// corrupt flips bits in a disk that stands still.
 func (d *disks) corrupt(node local.Node, random *rand.Rand) error {
+	return errors.Join(flipBelow(d.cluster.DataDir(node), random), d.withRoot(node, unix.Syncfs))
+}
+
+// flipBelow flips bits in a directory's files, mostly in the larger ones.
+// It passes over stretches of zeros, which are probably not in use.
+func flipBelow(dir string, random *rand.Rand) error {
 	var names []string
 	var ends []int64
 	var total int64
-	err := filepath.WalkDir(d.cluster.DataDir(node), func(name string, entry fs.DirEntry, err error) error {
+	err := filepath.WalkDir(dir, func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}
@@ -174,7 +179,7 @@ func (d *disks) corrupt(node local.Node, random *rand.Rand) error {
 			left--
 		}
 	}
-	return errors.Join(err, d.withRoot(node, unix.Syncfs))
+	return err
 }
 
 func flip(name string, at int64, bit byte) (bool, error) {

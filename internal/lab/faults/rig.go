@@ -29,6 +29,7 @@ type rig struct {
 	network  *network
 	disks    *disks
 	early    atomic.Bool // A mount that starts now does not wait for the servers.
+	auditing atomic.Bool // The load has stopped.
 
 	mu     sync.Mutex
 	faults int
@@ -91,6 +92,7 @@ func (r *rig) prepare(node local.Node, cmd *exec.Cmd) {
 	}
 	if node.Kind == local.Mount {
 		cmd.Args = append(cmd.Args, "--cache", "16MiB") // So that reading again reaches the stores.
+		cmd.Args = append(cmd.Args, r.cacheFlags(node)...)
 		if node.Index == containedMount {
 			cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
 		}

@@ -46,10 +46,12 @@ type Config struct {
 	// Operator adds quotas and an operator's rounds, and with TLS lesser and revoked credentials.
 	Operator bool
 	// Harsh adds locks, partial faults, fences and drains of metas, and with Operator and TLS a render node.
-	Harsh    bool
-	Metas    int  // 0 means the default.
-	Crowds   bool // See load.Config.
-	Progress io.Writer
+	Harsh  bool
+	Metas  int  // 0 means the default.
+	Crowds bool // See load.Config.
+	// DiskCache gives some mounts a cache on a local disk, and damages it all the time.
+	DiskCache bool
+	Progress  io.Writer
 }
 
 // The promises that only whoever runs the cluster can see broken.
@@ -102,7 +104,7 @@ func Campaign(ctx context.Context, config Config, clusters int) (*history.Report
 		running.Go(func() {
 			cmd := self(ctx, "cluster", "--dir", dir, "--seed", seed, "--duration", config.Duration.String(), "--rounds", strings.Join(config.Rounds, ","),
 				"--tls="+strconv.FormatBool(config.TLS), "--operator="+strconv.FormatBool(config.Operator), "--crowds="+strconv.FormatBool(config.Crowds),
-				"--harsh="+strconv.FormatBool(config.Harsh), "--metas", strconv.Itoa(config.Metas))
+				"--harsh="+strconv.FormatBool(config.Harsh), "--disk-cache="+strconv.FormatBool(config.DiskCache), "--metas", strconv.Itoa(config.Metas))
 			cmd.SysProcAttr.Cloneflags, cmd.SysProcAttr.Pdeathsig, cmd.Stderr = syscall.CLONE_NEWNET, syscall.SIGTERM, config.Progress
 			cmd.SysProcAttr.Unshareflags = syscall.CLONE_NEWNS
 			output, err := cmd.Output()
@@ -177,6 +179,9 @@ func (r *rig) torture(ctx context.Context) error {
 	if r.config.Operator && r.config.TLS {
 		operator.Go(func() { r.revokeInTurn(loading) })
 	}
+	if r.config.DiskCache {
+		operator.Go(func() { r.spoilCache(loading) })
+	}
 	sleep(ctx, 2*time.Second)
 	healthy := r.playRounds(ctx)
 	stopLoad()
@@ -222,6 +227,7 @@ func (r *rig) onMounts(ctx context.Context, args ...string) *exec.Cmd {
 // checks that deleting it frees all of the space.
 func (r *rig) finish(ctx context.Context) {
 	r.say("the faults have ended; auditing")
+	r.auditing.Store(true)
 	r.each(r.Nodes(local.Mount), r.Stop)
 	r.each(r.Nodes(local.Mount), func(node local.Node) error { r.revive(ctx, node); return nil })
 	audit := func(args ...string) bool {
