@@ -99,7 +99,9 @@ func (f *File) plan(ctx context.Context, offset uint64, length int, retry bool) 
 			return nil, syscall.EBADF
 		}
 		if stale {
-			if err := c.refresh(ctx, n, index, retry); err != nil {
+			// What is cached of a snapshot never expires, so only the shard can tell of its deletion.
+			uncached := retry || n.node.Snapshot != 0 && !c.isRecent(n)
+			if err := c.refresh(ctx, n, index, uncached); err != nil {
 				return nil, err
 			}
 		}

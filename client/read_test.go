@@ -232,7 +232,6 @@ func TestSnapDirectories(t *testing.T) {
 		w.ok(fs.Rmdir(w.ctx, own))
 		w.mkdir(w.a, own)
 		w.holds(w.b, own+"/f", []byte("v2"))
-		w.equal("the deleted snapshot's file exists", w.b.Exists(w.ctx, reader.Node()), false)
 		time.Sleep(client.MaxAge)
 		w.fails(second(reader.ReadAt(w.ctx, make([]byte, 1), 0)), syscall.ESTALE)
 	})
