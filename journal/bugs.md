@@ -752,3 +752,8 @@ soon as the fault load had mappings. Now every handle that may have made those s
 
 The timeline took any report with a position from its future as proof that it had gone back, stopped the cluster and
 fenced every client. The test that sends malformed messages found it. The leader now calls the store back first.
+
+## A reader never heard that its snapshot was deleted
+
+Once clients cached a snapshot's metadata for good, an open descriptor went on reading a deleted snapshot, and its test had been
+changed to allow that. A read now asks the shard again once the file's record is a second old (`TestSnapDirectories`).

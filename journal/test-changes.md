@@ -18,7 +18,11 @@ not write the change.
 | The judge knows `spawn` as a call that changes and confirms nothing, expects the audit to have the snapshots of areas, and allows the new readings no ENOSPC. | They are new calls. | No old call is judged differently. |
 | The 40 s test demands that the new workloads did something. A second test plays one `wake` round. | | Its seed, length and old demands are the same. |
 
-The `wake` round is played only when it is named, so every old seed plays the faults that it did. No second reader yet.
+The `wake` round is played only when it is named, so every old seed plays the faults that it did. The function `tellTwice` was
+also split out of `TestJudge`, which this entry had left out. It tells the same stories in the same way.
+
+A second reader compared the load and the judge with d6cd3c2, and found no old rule weaker. Three of the new rules were looser
+than the promises. They are [tightened below](#mapped-files-late-writers-and-the-cache-on-disk).
 
 ## Shortened tests, restored
 
@@ -27,7 +31,7 @@ The `wake` round is played only when it is named, so every old seed plays the fa
 - b8f8e37 gave `TestMetaThatReadsRotRecoversByItself` 300 names instead of 1,000. It has 1,000 again. That commit also made
   the set-up restart the meta until it has written tables. We kept that, since without tables there is nothing to spoil.
 
-No second reader yet.
+A second reader compared all three with what this entry says, and found them restored.
 
 ## Changes from before this record began
 
@@ -36,33 +40,34 @@ only added a fault, a workload or a rule are left out. "None recorded" means tha
 
 | Commit | Change | Effect | Second reader |
 |---|---|---|---|
-| b401bd0, 6609c79 | The judge allows ESTALE on an open file that had no name when its mount was fenced. | Looser; the second commit narrowed it | None recorded |
+| b401bd0, 6609c79 | The judge allows ESTALE on an open file that had no name when its mount was fenced. | Looser; the second commit narrowed it | Accepted, later |
 | d46c738 | Writers rest through lulls, and more calls count as confirming. | Less load, and stricter rules | None recorded |
-| bf9a514 | The judge allows errors anywhere on a mount whose write a rollback took, and seven rivals in eight became idle. | Looser, to fit the system | None recorded |
-| 666e42c | A restore that fails may have happened, if another rollback ended its mount's session. | Looser, to fit the system | None recorded |
-| 806b047 | The load opens a stage's file before it reads the attributes. | Looser, to fit the system; now undone | None recorded |
+| bf9a514 | The judge allows errors anywhere on a mount whose write a rollback took, and seven rivals in eight became idle. | Looser, to fit the system | Accepted, once undone |
+| 666e42c | A restore that fails may have happened, if another rollback ended its mount's session. | Looser, to fit the system | Accepted, once undone |
+| 806b047 | The load opens a stage's file before it reads the attributes. | Looser, to fit the system; now undone | Accepted, once undone |
 | c460a6f | Roaming writers do without `chmod`, which could follow an old name. | A case left out, to fit the system; publishers now make it | None recorded |
 | a72e07e | The judge allows EIO while a killed mount's threads are dying. | Looser, for an answer of the kernel's | Accepted |
 | 8859c76 | Each cluster has a mount namespace, so that its disks can be mounted again. | The same | Accepted |
 | 5b0e75c, 98bab96, 9071cb5 | A short run in which too little happened could add further seeds, and a call on a snapshot could get ESTALE. | Looser; both undone | Not accepted |
-| d5bcbd8 | A link may get ENOENT only during a replacement, and no longer for a second after it. | Stricter | None recorded |
+| d5bcbd8 | A link may get ENOENT only during a replacement, and no longer for a second after it. | Stricter | Accepted, later |
 | b71d1c1 | A descriptor of a killed mount may give ENOTCONN however late. | Looser, for an answer of the kernel's | Accepted |
 | af3739b | Two releases of one hold make one line in the audit. | Corrected | Accepted |
 | 68df702 | An operator's fence excuses EIO, and a wait for a lock is no delay. | Only for a new fault and a new call | Accepted |
-| 0ffe51b | The final reading may take several snapshots at once, if asked to. | The same by default | None recorded |
+| 0ffe51b | The final reading may take several snapshots at once, if asked to. | The same by default | Accepted, later |
 | 82883ca | Scheduled snapshots are ordered by sequence, and not by name. | Corrected | Accepted |
-| b7184af | In the Raft host's random test, syncs take no time while a member opens or closes. | Mends a hang of the test | None recorded |
-| 0610d7a | In the simulation, stores that are down or full no longer excuse a fence. | Stricter | None recorded |
+| b7184af | In the Raft host's random test, syncs take no time while a member opens or closes. | Mends a hang of the test | Accepted, later |
+| 0610d7a | In the simulation, stores that are down or full no longer excuse a fence. | Stricter | Accepted, later |
 | be2684a | On a simulated network that loses messages, 6 s count towards the 30. A meta's tables no longer rot there. | Looser | Accepted, with reservations |
 | 12b3727, 8501896 | After rot in one meta, the simulation damaged no second one. | Looser, and it hid a bug; undone | Not accepted |
 | 8fabe0a | The check of diffs is waived below a directory that was renamed away. | Corrected | None recorded |
 | 5446c00 | The simulation's checks of health pass over removed stores, and compare digests. | Stricter | Accepted |
-| 2fd0821 | The client's test of a full disk demands that writes wait, where it had demanded EIO. | Follows a change of design | None recorded |
+| 2fd0821 | The client's test of a full disk demands that writes wait, where it had demanded EIO. | Follows a change of design | Accepted, later |
 | 1733d15 | The test of open frames ran while no rollback did. | Looser, and it hid a bug; undone | Accepted, once undone |
 | 9169adb | A candidate catches up before it stands, in two tests of votes. | Mends the set-up | Accepted |
 | ceb63ad | A store's test puts its rot at byte 5,000, where the data had moved. | The same | Accepted |
-| 596c715, b8f8e37 | Three tests were shortened to save time. | Looser; now undone | None recorded |
-| f2f0a85 | The tests of trimming's cost use 20 files and 20 snapshots, instead of 50 and 40. They inject no faults. | Smaller, with a tighter bound | None recorded |
+| 596c715, b8f8e37 | Three tests were shortened to save time. | Looser; now undone | Accepted, once undone |
+| f2f0a85 | The tests of trimming's cost use 20 files and 20 snapshots, instead of 50 and 40. They inject no faults. | Smaller, with a tighter bound | Accepted, later |
+
 ## Writers of a fenced session
 
 - `TestPitfallNoChangeSucceedsAfterAWriteWasLostInSilence` (client) demanded that a descriptor which had written nothing works
@@ -74,13 +79,17 @@ only added a fault, a workload or a rule are left out. "None recorded" means tha
 - Its model expected an idle handle to work on after a fence, so seed 4 failed once that was refused. A renderer that holds such a handle
   now goes through the checks for a lost session at once. They still fail the trial if nothing explains the loss.
 
+A second reader compared these with d6cd3c2. The two client tests had demanded what P5 forbids, and all four are now stricter.
 
 ## Two rounds for several crews
 
 `crew-outage` and `forced-recovery` are new, in `internal/lab/faults/recovery.go`. They are in the deck only when they are named, so
 every seed deals what it did. The judge is unchanged. The second round tells it that an operator has fenced every mount and that every
 store starts again, which is what a forced recovery does. The planted bug `p1-snapshot-takes-effect-late` has its lines of context
-refreshed, and plants what it did. Second reader: none yet.
+refreshed, and plants what it did.
+
+A second reader found the judge unchanged by this. In `forced-recovery` it excuses EIO on every mount and sets no time limit, but it
+still demands every confirmed write and snapshot. That round does not test a recovery which loses confirmed changes.
 
 ## A rollback excuses no error outside its tree
 
@@ -92,9 +101,12 @@ refreshed, and plants what it did. Second reader: none yet.
   `TestRollbackAsksWritersToFlushAndWaitsOnlyAMoment` bounds the wait with one.
 - `TestRollbackUnderOnesOwnWritesTellsItsOutcome` expects ESTALE too. The rollback no longer ends the session, so the test fences it, to reach the same code.
 
+A second reader compared the judge and the rivals with those before bf9a514. The excuse is gone from every check, and the gaps and rates are
+the old ones. Both tests keep their limits. All of this is stricter than d6cd3c2.
+
 ## Repair on full stores and hung disks
 
-No limit, workload or seed of an existing test changed. None of these has had a second reader yet.
+No limit, workload or seed of an existing test changed.
 
 - `faults/disks.go`: `fill` now calls `fillWhile`, so that a round can keep a disk full until a repair has ended. For its old callers it does the same as before.
 - `faults/rounds.go` lists the new rounds `hung-store` and `full-newcomers`. They are played only when named, so other seeds play as before.
@@ -103,6 +115,12 @@ No limit, workload or seed of an existing test changed. None of these has had a 
 - `TestNearlyFullStores` is new, and was changed once after it failed (seed 14). It had demanded the words "the cluster is full" after the first ENOSPC, though a move had just made
   room and `status` rightly named the move. It now fails if `status` is healthy after any ENOSPC, and writes on until it gets those words.
 - An idle store now syncs a probe file every three seconds. A simulated power cut that waits for a store's next sync can therefore fall on the probe, if the store is idle for that long.
+
+A second reader compared these, and found the old tests as strict as before. `TestNearlyFullStores` is **looser than its first version**,
+since the words may now come at the twentieth ENOSPC instead of the first. The reader accepts that, because the first version demanded a
+false statement, and the promise that a full cluster is never called healthy is now checked at every refusal. The same commit, 4aef704,
+also made the network of `TestRepairListsEachNameAboutOnce` ten times slower and let it wait three hours instead of one, which
+this entry had left out. That test bounds the names that are listed, and a slower repair makes the bound harder to keep.
 
 ## Changes that came with the bounds on commands
 
@@ -114,13 +132,15 @@ No limit, workload or seed of an existing test changed. None of these has had a 
 | The audit that `sim.Tidy` and `fsck` use also compares entries with the tree and the snapshots. | It missed damage. | Its old check of entries is kept, except for the names that a rollback or a clone is changing at that moment. `Tidy` demands that none is running. |
 | `TestSnapshotsShowOnlyWhatWasInside` (hostile) expects the owner, mode and parent of an ancestor in a snapshot, where it expected ESTALE. | A limited mount needs them to check who may read an inherited snapshot. | It is looser by those fields, and demands that no other is sent. `docs/security.md` lists the leak. |
 
-No second reader yet.
+A second reader compared these. The first four are as strict. `TestSnapshotsShowOnlyWhatWasInside` is **looser**: a limited client now learns
+the past owner, mode and parent of the directories above its subtree. It could already read their present ones, and P1 to P5 do not depend on this.
+The test compares the whole record, and a new one shows that neighbours and listings stay hidden. The reader accepts it as a change of design.
 
 ## Frame ranges
 
 `lab/supervisor`, through which the recorded load asks for a snapshot's frames, follows the new signature of `control.Survey`. It finds the
 snapshot first, as the command does, and asks for names only, since the load's frames are not images. It still hands the judge the same
-facts: which frames exist, and which are empty or open. The judge, the load and their limits are unchanged. This has had no second reader yet.
+facts: which frames exist, and which are empty or open. The judge, the load and their limits are unchanged. A second reader compared it, and agrees.
 
 ## Changes that came with removing the path check, and with read leases
 
@@ -132,13 +152,42 @@ facts: which frames exist, and which are empty or open. The judge, the load and 
 | The simulation's workers pass no trails, and `crews_test.go` asks a new shard for a removed directory's snapshots instead of sending a trail through it. | The protocol has no trails. | Both show whether the shard has applied the removal. |
 | The hostile suite no longer guesses hidden names through trails, and calls `Renew` and `ConfirmSnapshot` too. | The same. | The field that could leak is gone. |
 | The shard's unit tests play the leader's part, and list the read leases that a command is turned back for. | Commands must list them. | No assertion changed. |
-| `TestSnapDirectories` asks the shard about a deleted snapshot before it expects ESTALE. | A snapshot's metadata is now cached for good. | It is looser: a reader that has everything cached reads on. The documents always allowed that. |
+| `TestSnapDirectories` asked the shard about a deleted snapshot before it expected ESTALE. | A snapshot's metadata is cached for good. | It was looser, and is now undone. |
 
-No second reader yet.
+A second reader compared these with d6cd3c2, and accepts all but the last. **`TestSnapDirectories` had been loosened to fit the system.** With
+the added line taken out, it failed. The client now asks the shard again when it reads through a descriptor of a snapshot whose record is a second old.
+
+The reader also found these changes, which had not been recorded. None is in a fault test or a judge.
+
+| Change | Verdict |
+|---|---|
+| `TestARequestThatWaitsHoldsUpNeitherOthersNorTheEnd` (device) has its file system call `Relieve` before it waits. | Looser. The device used to cope with any wait, and now relies on the mount to announce each. No test shows that the mount always does, but the judge's limit of 5 s would notice a wait for a paused client. |
+| `TestCachedAnswersLagBoundedlyAndNeverHideAName` checks the lag through `Stat`, and no longer through `Lookup`. | As strict. A lookup may no longer lag at all. |
+| The tests of a stream that gives way, of saves that take turns, of commits that wait for a create, and of counting clones are gone. | They tested mechanisms that were removed. `client/stream_test.go` and `store/clones_test.go` test what replaced them. |
+| `TestR17EveryKindOfChangeIsSeenAtOnce` hides recalls before the leases are granted, and `TestR17AFileOpenedUnderALeaseOutlivesItsName` lets an earlier pin end. | Stricter, with the same limits. |
+| The simulated network can replace a request's bytes, and a simulated server can be stopped gently. | Only new tests use these. |
 
 ## Forwarding
 
 In `lab/sim/trial_test.go`, the clients of every third seed have the stores forward all writes of more than one byte. Only one write in
 25 to 1,000 is large there, so forwarding would otherwise meet few faults. The choice draws no random number, and the workloads,
 faults, limits and judges are unchanged. The other two seeds in three keep the default, and so still send small writes to all three stores.
-The hostile suite's list of the methods that a writer may call gains `Ping`. No second reader yet.
+The hostile suite's list of the methods that a writer may call gains `Ping`. A second reader compared these, and agrees.
+
+## Mapped files, late writers and the cache on disk
+
+The second reader of the wider load tightened three of its rules. Each has a new story in `judge_areas_test.go`.
+
+| Before | Now |
+|---|---|
+| No delay was judged on a mapped file, nor for the two writers of a frame that is rendered again. | The usual limits hold, unless the mount that has the file mapped, or the other writer's mount, is faulted. |
+| A full disk excused SIGBUS. | Only a fence or a killed mount does. |
+| A disk that had been full at any time since the open excused ENOSPC from `pwrite`, and from a late writer. | It must be full during the call. |
+
+`msync`, `fsync` and `close` of a mapped file may still get ENOSPC, if a disk was full since the open. The mount first hears of a store when
+the kernel writes it back, so that is the earliest call which can refuse it. `docs/semantics.md` had not said so, and now does.
+
+`torture --disk-cache` is new. It gives all mounts but the first a shared cache on disk, and flips bits in that every two seconds. The judge
+is not told, so this excuses nothing. Without the option, a run is as it was.
+
+These changes only add demands. No second reader yet.
