@@ -25,9 +25,10 @@ A position stands for 8 µs since the year 2000, so the 49 bits of an inode's se
 a second for long. If the clock is behind a number that is known to be used, we add 2^32 instead. A store also compares a repeated
 write with what it holds, so a name that is used twice all the same gives an error and no wrong bytes.
 
-The numbers of rollbacks and clones have too few bits for a clock. They skip between 16,384 and 81,919, by an amount that depends on the
-era. Two eras from the same disks can therefore give copies the same inode numbers, with a chance of about n in 32,768 if each makes n
-rollbacks. Clients do not mix those up, since their caches count only within an era.
+The numbers of rollbacks and clones have too few bits for a clock. At first they only skipped between 16,384 and 81,919, by an amount
+that depends on the era. Two eras from the same disks could then give copies the same inode numbers, with a chance of about n in 32,768 if
+each made n rollbacks. Now every store notes about how high the numbers have gone, and the timeline skips above that when the store joins.
+No rollback starts in an era before a store has joined. The old chance remains only while every store that has joined missed the lost era.
 
 The crew's own count of forced recoveries had the same flaw, and follows the clock now too.
 
@@ -48,6 +49,9 @@ a later `mkdir` had been dealt to the shard that was down.
 
 Our first version also stopped every rollback that was under way. That would have left half of one even when nothing was lost. A rollback's
 edits follow from its snapshots alone, so it is now finished if those are whole.
+
+One that ended in the lost time cannot be finished: the timeline may have forgotten it, and a shard that went back lacks its undo snapshot.
+At first such a rollback was not even counted. Each shard now keeps a trace of the last 1,024, and `status` names every one whose end some shard has lost.
 
 ## Caches
 

@@ -12,8 +12,12 @@ could not be removed, and fsck gave only the version's number. The way out was t
 The mark is the top bit of the version's count of names. So it needs no key of its own, costs a commit nothing, and goes with the last name.
 
 **A mistake must be harmless.** An operator may give up while the three stores are only switched off. So a store never drops a sound copy of
-a marked version while it is in the group. It tells the shard, which takes the mark off and has the others fetch it. For the same reason a group
+a marked version. It tells the shard, which takes the mark off and has the others fetch it. For the same reason a group
 whose stores are all away gets no new members unless an operator drains them, and that drain is refused while any shard still lists a version in it.
+
+At first that held only for a store that was still in the group. One that had been replaced while it was away dropped the last copy on its return,
+whether or not it had been given up. Such a store now asks the members, and drops only what two of them have. When members find no source for a
+version, the timeline lists every store that still holds some of the group as a former member, and they copy from it.
 
 **Finding the files.** An index from versions to files would cost every commit a write, for something that may never happen. So fsck has the shard
 read its object records, in a frozen state, and only if something is lost. The shard gives directories and inodes, for the live tree and

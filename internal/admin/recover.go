@@ -43,27 +43,33 @@ type RecoveryReport struct {
 	FoundInodes      uint64 `json:"found_inodes"`
 	DeletedSnapshots uint64 `json:"deleted_snapshots"`
 	StoppedRestores  uint64 `json:"stopped_restores"`
+	// Stopped lists those rollbacks and clones. Each may be half done.
+	Stopped []RestoreReport `json:"stopped,omitempty"`
 }
 
-func reportRecovery(r *pb.Recovery) *RecoveryReport {
+func reportRecovery(r *pb.Recovery, stopped []*pb.TimelineStatus_Restore) *RecoveryReport {
 	if r == nil {
 		return nil
 	}
-	return &RecoveryReport{
+	report := &RecoveryReport{
 		Era: r.Era, Began: time.Unix(0, r.Time).UTC(), Over: r.Stage == pb.Recovery_OVER, Accepted: !r.Pending,
-		RemovedNames: r.RemovedNames, FoundInodes: r.FoundInodes, DeletedSnapshots: r.DeletedSnapshots, StoppedRestores: r.StoppedRestores,
+		RemovedNames: r.RemovedNames, FoundInodes: r.FoundInodes, DeletedSnapshots: r.DeletedSnapshots, StoppedRestores: uint64(len(stopped)),
 	}
+	for _, job := range stopped {
+		report.Stopped = append(report.Stopped, reportRestore(job))
+	}
+	return report
 }
 
 // Changes says what was done to make the groups agree.
 func (r *RecoveryReport) Changes() string {
 	return fmt.Sprintf("names removed because their files were lost: %d, nameless files and directories now at /%s*: %d, "+
-		"incomplete snapshots deleted: %d, rollbacks and clones stopped: %d",
+		"incomplete snapshots deleted: %d, rollbacks and clones that may be half done: %d",
 		r.RemovedNames, mend.FoundPrefix, r.FoundInodes, r.DeletedSnapshots, r.StoppedRestores)
 }
 
 func (s *survey) noteRecovery(status *pb.TimelineStatus) {
-	switch s.Recovery = reportRecovery(status.Recovery); {
+	switch s.Recovery = reportRecovery(status.Recovery, status.Stopped); {
 	case s.Recovery == nil:
 	case !s.Recovery.Over:
 		s.Ill(Trouble{
@@ -78,6 +84,13 @@ func (s *survey) noteRecovery(status *pb.TimelineStatus) {
 			Response: "clients are served, but the stores delete nothing, so no space is freed",
 			Advice:   "run 'realmfs fsck' and look at the latest work; then run 'realmfs accept-recovery'",
 		})
+		for _, job := range s.Recovery.Stopped {
+			s.Ill(Trouble{
+				What:     fmt.Sprintf("the %s of %q, begun at %s, may be half done", job.Kind, job.Path, job.Began.UTC().Format(time.RFC3339)),
+				Response: "the recovery could not finish it, so that place may have both old and new files",
+				Advice:   "repeat it, after removing what there is of a clone",
+			})
+		}
 	}
 }
 
@@ -98,5 +111,5 @@ func AcceptRecovery(ctx context.Context, network wire.Network, metas []string) (
 		return nil, errors.New("the recovery is not over yet; 'realmfs status' says what it awaits")
 	}
 	accepted, err := ask(ctx, router, wire.AcceptRecovery, realm.Timeline, &pb.AcceptRecoveryRequest{Era: status.Recovery.Era})
-	return reportRecovery(accepted), err
+	return reportRecovery(accepted, status.Stopped), err
 }

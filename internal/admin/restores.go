@@ -21,16 +21,21 @@ type RestoreReport struct {
 	Failure   string `json:"failure,omitempty"` // Why the last try to finish it failed.
 }
 
+func reportRestore(job *pb.TimelineStatus_Restore) RestoreReport {
+	report := RestoreReport{
+		Number: job.Number, Kind: "rollback", Path: string(job.Path), Began: time.Unix(0, job.Began), Switching: job.Switching, Failure: job.Failure,
+	}
+	if job.Aborted {
+		report.Kind = "aborted"
+	} else if job.Clone {
+		report.Kind = "clone"
+	}
+	return report
+}
+
 func (s *survey) noteRestores(restores []*pb.TimelineStatus_Restore) {
 	for _, job := range restores {
-		report := RestoreReport{
-			Number: job.Number, Kind: "rollback", Path: string(job.Path), Began: time.Unix(0, job.Began), Switching: job.Switching, Failure: job.Failure,
-		}
-		if job.Aborted {
-			report.Kind = "aborted"
-		} else if job.Clone {
-			report.Kind = "clone"
-		}
+		report := reportRestore(job)
 		s.Restores = append(s.Restores, report)
 		if job.Failure == "" {
 			continue

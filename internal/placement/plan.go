@@ -45,6 +45,7 @@ func Plan(m *Map, health map[uint32]Health) *pb.MapChange {
 	}
 	p := newPlanner(m, health)
 	p.retireFormer()
+	p.recallFormer()
 	p.repair()
 	p.drain()
 	// New groups are empty. Were they to fill a new store's share, no data would
@@ -121,6 +122,24 @@ func (p *planner) retireFormer() {
 	for _, g := range p.groups {
 		if len(g.Former) > 0 && p.whole(g) {
 			g.Group = &pb.Group{Id: g.Id, Members: g.Members, Since: g.Since}
+		}
+	}
+}
+
+// recallFormer looks for a source of what a group's members lack and cannot get. A store
+// that has left the group keeps such versions, but members copy only from listed stores.
+func (p *planner) recallFormer() {
+	for _, g := range p.groups {
+		sourceless := func(id uint32) bool {
+			return p.store(id).current(g.Group) && p.store(id).with(g.Id).GetSourceless() > 0
+		}
+		if !slices.ContainsFunc(g.Members, sourceless) || p.whole(g) {
+			continue
+		}
+		for _, s := range p.stores {
+			if !s.Down && s.with(g.Id).GetBytes() > 0 && !slices.Contains(Holders(g.Group), s.Id) {
+				g.Group = &pb.Group{Id: g.Id, Members: g.Members, Since: g.Since, Former: append(slices.Clone(g.Former), s.Id)}
+			}
 		}
 	}
 }

@@ -30,7 +30,17 @@ func NextEra(now time.Time, used uint64) uint64 {
 	return uint64(byClock)
 }
 
-// RestoresInEra returns the number above which an era's rollbacks and clones are
-// numbered. These numbers are too few to follow the clock, so they skip at least 16,384.
-// The gap varies, so that two eras which begin from the same state are likely to differ.
-func RestoresInEra(era, used uint64) uint64 { return used + 1<<14 + era%(1<<16) }
+// The numbers of rollbacks and clones are too few to follow the clock. So every store
+// notes on its disk about how high they have gone, and tells the timeline when it joins a
+// new era. No rollback or clone starts in an era before a store has joined it.
+const (
+	// RestoresPerNote is how far the numbers rise before a store notes them again.
+	RestoresPerNote = 1 << 12
+	// RestoreGap is how many numbers are skipped above the highest that is known to be used.
+	RestoreGap = 4 * RestoresPerNote
+)
+
+// RestoresInEra returns the number above which an era's rollbacks and clones are numbered,
+// unless a store knows of a higher one. The gap varies, so two eras that begin from the same
+// state are likely to differ even if the first store to join has missed the earlier one.
+func RestoresInEra(era, used uint64) uint64 { return used + RestoreGap + era%(1<<16) }

@@ -21,6 +21,7 @@
 //	x index ino                pb.Remains: an orphan since that Raft index
 //	q store releases index     pb.Notices that the store has not yet confirmed
 //	j number                   pb.Restore: a rollback or a clone that is under way
+//	J number                   pb.RestoreTrace: one of the latest
 //	W                          the cluster's secret (see package warrant)
 //	Q dir                      pb.Quota: its limits
 //	m ...                      the cluster map (see package saved)
@@ -53,7 +54,7 @@ const trimBudget = 32
 type keys struct {
 	records, totals, sessions, prepared, leases, marks, locks, lockers, orphans, queues, cluster, restores kv.Key
 
-	secret, quotas kv.Key
+	secret, quotas, traces kv.Key
 }
 
 // Machine is a shard's replicated state.
@@ -102,7 +103,7 @@ func NewMachine(id realm.Shard) *Machine {
 	return &Machine{id: id, maxHeld: maxHeld, keys: keys{
 		records: p.Byte('r'), totals: p.Byte('c'), sessions: p.Byte('s'), prepared: p.Byte('p'), leases: p.Byte('l'),
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
-		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'),
+		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'), traces: p.Byte('J'),
 	}}
 }
 

@@ -26,6 +26,9 @@ import (
 // surveyStride is how many records one page of a survey looks at.
 const surveyStride = 4096
 
+// maxTraces is how many of the latest rollbacks and clones a shard remembers.
+const maxTraces = 1024
+
 func (m *Machine) publishEra() {
 	m.era.Store(m.totals.Era)
 	m.lost.Store(m.totals.Lost)
@@ -71,6 +74,24 @@ func (l *leader) noteDiverged(request *pb.FollowRequest) {
 		_ = l.run(l.ctx, &pb.ShardCommand{What: &pb.ShardCommand_Diverged{Diverged: request.Applied}})
 	}
 	_ = wire.Sleep(l.ctx, tick)
+}
+
+// trace takes a restore's new stage, before the shard's own record of it changes. One that
+// ends before it has switched any name has changed nothing, and is forgotten.
+func (u *update) trace(job *pb.Restore) {
+	key, trace := u.keys.traces.Uint(job.Number), wire.TraceOf(job)
+	switch over := job.Stage == pb.Restore_OVER; {
+	case job.Aborted, over && u.restores[job.Number].GetStage() != pb.Restore_SWITCHING:
+		kv.Delete(u.state, key)
+	case over:
+		trace.Ended = u.totals.Position
+		kv.Put(u.state, key, trace)
+	default:
+		kv.Put(u.state, key, trace)
+	}
+	if job.Number > maxTraces {
+		kv.Delete(u.state, u.keys.traces.Uint(job.Number-maxTraces))
+	}
 }
 
 func (u *update) markLost() {
@@ -156,20 +177,26 @@ func (u *update) hasInodesOf(part *pb.Part) bool {
 func (u *update) recovered() {
 	if !u.totals.Lost {
 		u.totals.Mending, u.totals.Intact, u.totals.StoppedRestore = false, nil, false
+		kv.DeleteUnder(u.state, u.keys.traces)
 		u.publishEra()
 	}
 }
 
 func (l *leader) standing(ctx context.Context, _ *pb.StandingRequest) (standing *pb.ShardStanding, err error) {
-	_, err = l.read(ctx, 0, func(records.Reader) error {
+	if err := l.barrier(ctx); err != nil {
+		return nil, err
+	}
+	l.group.View(func(state pebble.Reader) {
 		totals := l.machine.totals
 		standing = &pb.ShardStanding{
 			Position: totals.Position, EventTime: totals.EventTime, Lost: totals.Lost, Intact: totals.Intact,
 			Serial: totals.Serial, LastRestore: totals.LastRestore, Map: l.machine.cluster.Since(0),
 		}
-		return nil
+		for _, value := range kv.Under(state, l.machine.keys.traces) {
+			standing.Traces = append(standing.Traces, kv.Decode[pb.RestoreTrace](value))
+		}
 	})
-	return standing, err
+	return standing, nil
 }
 
 // survey needs no frozen state: while a shard is being mended, only the timeline's

@@ -48,6 +48,7 @@ func (u *update) restoring(news *pb.Restoring) {
 	key := u.keys.restores.Uint(job.Number)
 	u.totals.LastRestore = max(u.totals.LastRestore, job.Number)
 	u.totals.StoppedRestore = u.totals.StoppedRestore || u.totals.Lost // Its edits do not come again.
+	u.trace(job)
 	if job.Stage == pb.Restore_OVER {
 		delete(u.restores, job.Number)
 		kv.Delete(u.state, key)

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/realmfs/realmfs/internal/durable"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -25,6 +26,10 @@ var errNewEra = errors.New("the cluster has recovered from a loss of metadata")
 // store only tells the timeline once more which groups it holds.
 const eraFile = stampFile + ".era"
 
+// restoresFile holds about the highest number that a rollback or a clone has had, in
+// decimal. A timeline that has gone back would otherwise use such numbers again.
+const restoresFile = stampFile + ".restores"
+
 func (s *store) heedRecovery(recovery *pb.Recovery) {
 	switch was := s.keeping.Swap(recovery.GetPending()); {
 	case !was && recovery.GetPending():
@@ -35,22 +40,42 @@ func (s *store) heedRecovery(recovery *pb.Recovery) {
 	}
 }
 
-func (d *directory) era() uint64 {
-	file, err := d.fs.Open(d.fs.PathJoin(d.path, eraFile))
-	if err != nil {
-		return 0
-	}
-	defer file.Close()
-	text, _ := io.ReadAll(io.LimitReader(file, 32))
-	era, _ := strconv.ParseUint(string(text), 10, 64)
-	return era
-}
+func (d *directory) era() uint64 { return d.readNumber(eraFile) }
 
 func (d *directory) setEra(era uint64) error {
 	if d.era() == era {
 		return nil
 	}
-	if err := durable.WriteFile(d.fs, d.path, eraFile, strconv.AppendUint(nil, era, 10)); err != nil {
+	return d.writeNumber(eraFile, era)
+}
+
+// noteRestores keeps restoresFile within realm.RestoresPerNote of the timeline's count.
+// A full disk does not stop the store for that, since the other stores have the number too.
+func (s *store) noteRestores(dir *directory, restores uint64) {
+	if restores < s.restores+realm.RestoresPerNote {
+		return
+	}
+	if err := dir.writeNumber(restoresFile, restores); err != nil {
+		s.log.Debug("could not note the count of rollbacks", "error", err)
+		return
+	}
+	s.restores = restores
+}
+
+// readNumber returns 0 if the file is missing or damaged.
+func (d *directory) readNumber(name string) uint64 {
+	file, err := d.fs.Open(d.fs.PathJoin(d.path, name))
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	text, _ := io.ReadAll(io.LimitReader(file, 32))
+	number, _ := strconv.ParseUint(string(text), 10, 64)
+	return number
+}
+
+func (d *directory) writeNumber(name string, number uint64) error {
+	if err := durable.WriteFile(d.fs, d.path, name, strconv.AppendUint(nil, number, 10)); err != nil {
 		return fmt.Errorf("stamping %s: %w", d.path, err)
 	}
 	return nil

@@ -117,6 +117,8 @@ func (l *ledger) regroup(old, group *pb.Group) {
 		// Even if it was a member before: it may have left and come back unawares.
 		l.restartReview(group.Id, true)
 		l.retry(group.Id)
+	case is == member && len(group.Former) > len(old.Former):
+		l.retry(group.Id)
 	case is != member && is != was:
 		for id := range l.backlogs[group.Id].versions() {
 			l.unwant(id)

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -9,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/store/engine"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -141,8 +144,8 @@ func (s *store) compare(ctx context.Context, after, last engine.ID, named []engi
 }
 
 // sweep has held versions of one group and shard judged. If the store has left
-// the group, it drops the committed ones too. Staged ones stay: were the store to
-// be a member again by the time of their commit, its acknowledgement would count.
+// the group, it drops the committed ones too, if the members have them. Staged ones stay:
+// were the store to be a member again by the time of their commit, its acknowledgement would count.
 //
 // Only reconcileLoop calls this. So if the store rejoins the group just as it
 // drops, the review that comes of that runs afterwards, and sees the gap.
@@ -163,7 +166,66 @@ func (s *store) sweep(ctx context.Context, ids []engine.ID) error {
 	if err := s.refresh(ctx, verdicts.position); err != nil || s.ledger.role(group) != stranger {
 		return err
 	}
-	return s.drop(verdicts.named)
+	safe, unanswered := s.heldByMembers(ctx, verdicts.named)
+	return errors.Join(s.drop(safe), unanswered)
+}
+
+// heldByMembers returns those of a group's versions that a quorum of its members has.
+// The members had all of them when this store left, but may have lost some since, or an
+// operator may have given some up. If they find no source for what they lack, the
+// timeline lists this store as a former member again.
+func (s *store) heldByMembers(ctx context.Context, ids []engine.ID) (safe []engine.ID, unanswered error) {
+	cluster, copies := s.ledger.currentMap(), map[engine.ID]int{}
+	for _, id := range cluster.Group(ids[0].Group).GetMembers() {
+		member := cluster.Store(id)
+		if !member.Down {
+			unanswered = errors.Join(unanswered, s.countCopies(ctx, member.Address, ids, copies))
+		}
+	}
+	safe = slices.DeleteFunc(slices.Clone(ids), func(id engine.ID) bool { return copies[id] < placement.Quorum })
+	if len(safe) == len(ids) {
+		return safe, nil
+	}
+	return safe, unanswered
+}
+
+// countCopies counts each of some versions, of one group and shard, of which a store has a sound copy.
+func (s *store) countCopies(ctx context.Context, address string, ids []engine.ID, copies map[engine.ID]int) error {
+	ids = slices.SortedFunc(slices.Values(ids), compareNumbers)
+	for len(ids) > 0 {
+		// Each page starts just before the next version that is sought.
+		before := ids[0]
+		before.Number--
+		before.Digest = realm.Digest{High: math.MaxUint64, Low: math.MaxUint64}
+		call, cancel := context.WithTimeout(ctx, askLimit)
+		page, err := wire.Inventory.Call(call, s.node, address, &pb.InventoryRequest{Group: before.Group, After: versionOf(before)})
+		cancel()
+		if err != nil {
+			return err
+		}
+		sound := map[engine.ID]bool{}
+		for _, version := range page.Versions {
+			sound[idOf(version)] = true
+		}
+		for _, version := range page.Damaged {
+			delete(sound, idOf(version))
+		}
+		covered := 1
+		for covered < len(ids) && (page.Resume == nil || compareNumbers(ids[covered], idOf(page.Resume)) <= 0) {
+			covered++
+		}
+		for _, id := range ids[:covered] {
+			if sound[id] {
+				copies[id]++
+			}
+		}
+		ids = ids[covered:]
+	}
+	return nil
+}
+
+func compareNumbers(a, b engine.ID) int {
+	return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Session, b.Session), cmp.Compare(a.Number, b.Number))
 }
 
 type verdicts struct {
@@ -202,8 +264,6 @@ func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
 				return verdicts{}, err
 			case !sound:
 				released = append(released, ids[i])
-			case s.ledger.role(ids[i].Group) == stranger: // Nobody would look for it here.
-				result.named = append(result.named, ids[i])
 			default:
 				found.Versions = append(found.Versions, request.Versions[i])
 			}

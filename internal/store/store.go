@@ -5,8 +5,8 @@
 //   - A write is acknowledged only once it is durable, under an incarnation that
 //     this run got by joining.
 //   - A version is given up only on its shard's word (R8): it is released, or it is
-//     committed and the store has left its group. So an acknowledgement stays true
-//     for as long as a commit can rely on it.
+//     committed, the store has left its group, and two members have it. So an
+//     acknowledgement stays true for as long as a commit can rely on it.
 //   - After a recovery of the metadata, nothing is given up until an operator agrees.
 //   - The store calls itself caught up with a group only while it has listed what the
 //     shards name of it, and lacks none of that, nor any that it was told to keep.
@@ -98,8 +98,9 @@ type store struct {
 	incarnation uint64
 	key         *warrant.Key
 
-	era     uint64      // In which it has joined.
-	keeping atomic.Bool // It deletes nothing: see era.go.
+	era      uint64      // In which it has joined.
+	keeping  atomic.Bool // It deletes nothing: see era.go.
+	restores uint64      // What restoresFile holds. Only the loop that joins and reports uses it.
 
 	reads   slots
 	fetches slots
@@ -168,7 +169,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory) (err err
 			loops.Go(func() error { s.repairLoop(ctx, in); return nil })
 		}
 		loops.Go(func() error { s.probeLoop(ctx, dir); return nil })
-		return s.reportLoop(ctx)
+		return s.reportLoop(ctx, dir)
 	})
 	return loops.Wait()
 }
@@ -186,9 +187,10 @@ func discover(ctx context.Context, node *wire.Node, config Config, cluster uint6
 }
 
 func (s *store) join(ctx context.Context, config Config, dir *directory) error {
+	s.restores = dir.readNumber(restoresFile)
 	reply, err := wire.Join.Ask(ctx, s.router, realm.Timeline, &pb.JoinRequest{
 		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: rand.Uint64(),
-		Capacity: uint64(s.engine.Stats().CapacityBytes), Era: dir.era(), Held: s.heldGroups(),
+		Capacity: uint64(s.engine.Stats().CapacityBytes), Era: dir.era(), Held: s.heldGroups(), Restores: s.restores,
 	})
 	if err != nil {
 		return fmt.Errorf("joining the cluster: %w", err)
@@ -199,6 +201,7 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	if err := dir.setEra(reply.Recovery.GetEra()); err != nil {
 		return err
 	}
+	s.noteRestores(dir, reply.Restores)
 	s.era = reply.Recovery.GetEra()
 	s.heedRecovery(reply.Recovery)
 	s.id, s.incarnation, s.key = reply.Id, reply.Incarnation, warrant.NewKey(reply.Secret)
@@ -224,7 +227,7 @@ func (s *store) awaitJoin(ctx context.Context) error {
 // minReportGap keeps a store whose state flaps from flooding the timeline.
 const minReportGap = 20 * time.Millisecond
 
-func (s *store) reportLoop(ctx context.Context) error {
+func (s *store) reportLoop(ctx context.Context, dir *directory) error {
 	var fencedAfter uint64
 	for {
 		for s.watchdog.hung() > 0 {
@@ -248,6 +251,7 @@ func (s *store) reportLoop(ctx context.Context) error {
 				return errNewEra
 			}
 			s.heedRecovery(reply.Recovery)
+			s.noteRestores(dir, reply.Restores)
 			fencedAfter = reply.Position
 			s.furthest.Store(max(s.furthest.Load(), fencedAfter))
 			s.router.Learn(reply.Roster) // First, so that a review asks every shard that the map's position has.

@@ -126,7 +126,8 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 		m := l.machine
 		cluster = m.cluster
 		status = &pb.TimelineStatus{Position: m.totals.Position, Snapshots: m.totals.Snapshots, Sessions: uint64(len(m.sessions))}
-		status.Restores, status.Recovery = l.describeRestores(state, wire.Caller(ctx)), m.totals.Recovery
+		status.Restores = l.describeRestores(state, wire.Caller(ctx))
+		m.describeRecovery(state, wire.Caller(ctx), status)
 	})
 	if awaits := l.recoveryAwaits.Load(); awaits != nil {
 		status.RecoveryAwaits = *awaits

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/mend"
 	"github.com/realmfs/realmfs/internal/placement"
@@ -88,11 +89,12 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 		recovery.Stage, recovery.Pending, u.totals.Forced = pb.Recovery_HALTED, true, what.Halt
 	case *pb.RecoveryStep_Begin_:
 		recovery.Stage, recovery.Era, recovery.Time = pb.Recovery_MENDING, what.Begin.Era, u.time
-		recovery.StoppedRestores += uint64(len(u.restores) - len(what.Begin.Resumed))
+		recovery.Stopped = mergeTraces(recovery.Stopped, what.Begin.Stopped...)
 		u.beginEra(what.Begin)
 	case *pb.RecoveryStep_Stop:
-		if recovery.Stage == pb.Recovery_MENDING && u.restores[what.Stop] != nil {
-			recovery.StoppedRestores++
+		job := u.restores[what.Stop]
+		if recovery.Stage == pb.Recovery_MENDING && job != nil {
+			recovery.Stopped = mergeTraces(recovery.Stopped, wire.TraceOf(job))
 			u.stepRestore(&pb.RestoreStep{Restore: what.Stop, Stage: pb.Restore_OVER})
 		}
 	case *pb.RecoveryStep_Mend:
@@ -298,6 +300,7 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 	var used, restores uint64
 	var known []*pb.MapChange
 	var resumed []uint64
+	var stopped []*pb.RestoreTrace
 	l.group.View(func(state pebble.Reader) {
 		m := l.machine
 		used, restores, known = m.totals.Position, m.totals.Restores, []*pb.MapChange{m.cluster.Since(0)}
@@ -309,6 +312,7 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 			used, restores, known = max(used, shard.Position, shard.Serial), max(restores, shard.LastRestore), append(known, shard.Map)
 		}
 		resumed = m.resumable(state, standings)
+		stopped = m.halfDone(standings, resumed)
 	})
 	if err != nil {
 		return err
@@ -320,7 +324,7 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 		cluster = cluster.With(change)
 	}
 	era := realm.NextEra(time.Now(), max(used, l.witnessed.Load()))
-	begin := &pb.RecoveryStep_Begin{Era: era, Restores: realm.RestoresInEra(era, restores), Map: cluster.Renewed(), Resumed: resumed}
+	begin := &pb.RecoveryStep_Begin{Era: era, Restores: realm.RestoresInEra(era, restores), Map: cluster.Renewed(), Resumed: resumed, Stopped: stopped}
 	if _, err = l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Begin_{Begin: begin}}); err == nil {
 		l.log.Warn("a new era begins", "era", era)
 		l.endSeeding()
@@ -343,6 +347,54 @@ func (m *Machine) resumable(state pebble.Reader, standings []*pb.ShardStanding) 
 		}
 	}
 	return numbers
+}
+
+// halfDone returns the rollbacks and clones that are not resumed, though some shard may
+// lack its part. Either they never ended, or a shard has gone back to before their end.
+func (m *Machine) halfDone(standings []*pb.ShardStanding, resumed []uint64) (traces []*pb.RestoreTrace) {
+	intact := uint64(realm.Forever)
+	for _, shard := range standings {
+		if shard.Intact != nil {
+			intact = min(intact, *shard.Intact)
+		}
+		traces = append(traces, shard.Traces...)
+	}
+	for _, job := range m.restores {
+		if !job.Aborted {
+			traces = append(traces, wire.TraceOf(job))
+		}
+	}
+	// A trace without an end may only be that of a shard which has yet to hear of it.
+	whole := map[uint64]bool{}
+	for _, trace := range traces {
+		whole[trace.Number] = whole[trace.Number] || trace.Ended != 0 && trace.Ended <= intact
+	}
+	return mergeTraces(slices.DeleteFunc(traces, func(trace *pb.RestoreTrace) bool {
+		return whole[trace.Number] || slices.Contains(resumed, trace.Number)
+	}))
+}
+
+// mergeTraces returns one trace for each number, in order.
+func mergeTraces(traces []*pb.RestoreTrace, more ...*pb.RestoreTrace) []*pb.RestoreTrace {
+	traces = slices.Concat(traces, more)
+	slices.SortStableFunc(traces, func(a, b *pb.RestoreTrace) int { return cmp.Compare(a.Number, b.Number) })
+	return slices.CompactFunc(traces, func(a, b *pb.RestoreTrace) bool { return a.Number == b.Number })
+}
+
+// describeRecovery moves the stopped restores out of the recovery, and gives them the paths that the caller may see.
+func (m *Machine) describeRecovery(state pebble.Reader, caller credential.Holder, status *pb.TimelineStatus) {
+	if m.totals.Recovery == nil {
+		return
+	}
+	status.Recovery = proto.CloneOf(m.totals.Recovery)
+	for _, trace := range status.Recovery.Stopped {
+		described := &pb.TimelineStatus_Restore{Number: trace.Number, Clone: trace.Clone, Began: trace.Began}
+		if inside(state, caller, trace.Target.GetDir()) {
+			described.Path = shortPath(state, trace.Target.GetDir(), trace.Target.GetName())
+		}
+		status.Stopped = append(status.Stopped, described)
+	}
+	status.Recovery.Stopped = nil
 }
 
 // stopInRecovery gives up a rollback or a clone that has met what a loss left behind.

@@ -48,9 +48,15 @@ func (u update) join(request *pb.JoinRequest) any {
 		if returning {
 			change.Groups = u.cluster.WithFormer(id, request.Held)
 		}
+		if returning && request.Restores > 0 && request.Restores <= realm.MaxRestores {
+			u.totals.Restores = max(u.totals.Restores, request.Restores+realm.RestoreGap)
+		}
 		u.changeMap(change)
 	}
-	return &pb.JoinReply{Id: id, Incarnation: u.cluster.Store(id).Incarnation, Map: u.cluster.Since(0), Roster: u.roster, Recovery: u.totals.Recovery}
+	return &pb.JoinReply{
+		Id: id, Incarnation: u.cluster.Store(id).Incarnation, Map: u.cluster.Since(0), Roster: u.roster,
+		Recovery: u.totals.Recovery, Restores: u.totals.Restores,
+	}
 }
 
 func (u update) changeMap(change *pb.MapChange) {
@@ -90,7 +96,7 @@ func (l *leader) report(ctx context.Context, request *pb.ReportRequest) (reply *
 	l.group.View(func(pebble.Reader) {
 		m := l.machine
 		reply = &pb.ReportReply{Position: m.totals.Position, Map: m.cluster.Since(realm.Position(request.MapPosition))}
-		reply.Roster, reply.Recovery = m.rosterAfter(request.RosterVersion), m.totals.Recovery
+		reply.Roster, reply.Recovery, reply.Restores = m.rosterAfter(request.RosterVersion), m.totals.Recovery, m.totals.Restores
 		for _, event := range slices.Backward(m.fenced) {
 			if event.Position <= request.FencedAfter {
 				break

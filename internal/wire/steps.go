@@ -85,3 +85,8 @@ func DecidedThrough(decision *pb.Decision) *pb.Attempt {
 func LastAttempt(number uint64) *pb.Attempt {
 	return &pb.Attempt{Number: number, Home: math.MaxUint32, Term: math.MaxUint64, Try: math.MaxUint64}
 }
+
+// TraceOf returns what is remembered of a rollback or a clone that is under way.
+func TraceOf(job *pb.Restore) *pb.RestoreTrace {
+	return &pb.RestoreTrace{Number: job.Number, Clone: job.Undo == nil, Target: job.Target, Began: job.Time}
+}

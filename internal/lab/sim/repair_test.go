@@ -406,3 +406,26 @@ func TestRepairListsEachNameAboutOnce(t *testing.T) {
 		}
 	})
 }
+
+// The group moves on without the store while that is switched off, so it returns as a stranger.
+func TestAStoreThatHasLeftItsGroupKeepsAndHandsOverTheLastCopy(t *testing.T) {
+	for _, givenUp := range []bool{false, true} {
+		inWarehouse(t, Options{Stores: 5}, func(w *warehouse) {
+			w.must(w.fs.WriteFile(w.ctx, "/frame", []byte("pixels")))
+			w.await(time.Minute, w.Tidy)
+			var away *Server
+			w.loseGroup("/frame", func(server *Server) { away = server })
+			away.Kill()
+			time.Sleep(placement.OutAfter + 30*time.Second)
+			w.loseGroup("/frame", w.replace)
+			time.Sleep(20 * time.Second)
+			if givenUp {
+				w.must(w.giveUp(w.fsck()))
+			}
+			away.Start()
+			time.Sleep(time.Minute)
+			w.must(holds(w.ctx, w.Connect("review").FS(), "/frame", "pixels"))
+			w.await(2*time.Minute, w.Tidy)
+		})
+	}
+}

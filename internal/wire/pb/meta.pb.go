@@ -2869,10 +2869,11 @@ type ShardStanding struct {
 	// serves nobody until a recovery is over.
 	Lost bool `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	// If set, the shard has lost commands: its part of any snapshot after this position is in doubt.
-	Intact        *uint64    `protobuf:"varint,4,opt,name=intact,proto3,oneof" json:"intact,omitempty"`
-	Serial        uint64     `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
-	LastRestore   uint64     `protobuf:"varint,6,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`
-	Map           *MapChange `protobuf:"bytes,7,opt,name=map,proto3" json:"map,omitempty"` // The whole map.
+	Intact        *uint64         `protobuf:"varint,4,opt,name=intact,proto3,oneof" json:"intact,omitempty"`
+	Serial        uint64          `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
+	LastRestore   uint64          `protobuf:"varint,6,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`
+	Map           *MapChange      `protobuf:"bytes,7,opt,name=map,proto3" json:"map,omitempty"` // The whole map.
+	Traces        []*RestoreTrace `protobuf:"bytes,240,rep,name=traces,proto3" json:"traces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2952,6 +2953,13 @@ func (x *ShardStanding) GetLastRestore() uint64 {
 func (x *ShardStanding) GetMap() *MapChange {
 	if x != nil {
 		return x.Map
+	}
+	return nil
+}
+
+func (x *ShardStanding) GetTraces() []*RestoreTrace {
+	if x != nil {
+		return x.Traces
 	}
 	return nil
 }
@@ -4201,6 +4209,7 @@ type RecoveryStep_Begin struct {
 	Restores      uint64                 `protobuf:"varint,2,opt,name=restores,proto3" json:"restores,omitempty"`      // Later rollbacks and clones are numbered above this.
 	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`                 // The whole of the newest that any group has.
 	Resumed       []uint64               `protobuf:"varint,4,rep,packed,name=resumed,proto3" json:"resumed,omitempty"` // The rollbacks and clones that go on.
+	Stopped       []*RestoreTrace        `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`       // Those that do not, and may be half done.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4259,6 +4268,13 @@ func (x *RecoveryStep_Begin) GetMap() *MapChange {
 func (x *RecoveryStep_Begin) GetResumed() []uint64 {
 	if x != nil {
 		return x.Resumed
+	}
+	return nil
+}
+
+func (x *RecoveryStep_Begin) GetStopped() []*RestoreTrace {
+	if x != nil {
+		return x.Stopped
 	}
 	return nil
 }
@@ -4494,19 +4510,20 @@ const file_meta_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
 	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
 	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\x12!\n" +
-	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\xd7\x02\n" +
+	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\x8a\x03\n" +
 	"\fRecoveryStep\x12\x14\n" +
 	"\x04halt\x18\x01 \x01(\x04H\x00R\x04halt\x123\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1b.realmfs.RecoveryStep.BeginH\x00R\x05begin\x12#\n" +
 	"\x04mend\x18\x03 \x01(\v2\r.realmfs.MendH\x00R\x04mend\x12\x14\n" +
 	"\x04stop\x18\x06 \x01(\x04H\x00R\x04stop\x12(\n" +
 	"\x06finish\x18\x04 \x01(\v2\x0e.realmfs.EmptyH\x00R\x06finish\x12\x18\n" +
-	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x1au\n" +
+	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x1a\xa7\x01\n" +
 	"\x05Begin\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brestores\x18\x02 \x01(\x04R\brestores\x12$\n" +
 	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x18\n" +
-	"\aresumed\x18\x04 \x03(\x04R\aresumedB\x06\n" +
+	"\aresumed\x18\x04 \x03(\x04R\aresumed\x120\n" +
+	"\astopped\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\astoppedB\x06\n" +
 	"\x04what\"\x98\x01\n" +
 	"\bEraStart\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x12\n" +
@@ -4527,7 +4544,7 @@ const file_meta_proto_rawDesc = "" +
 	"\adeleted\x18\x04 \x03(\x04R\adeleted\x12/\n" +
 	"\tsnapshots\x18\x05 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\":\n" +
 	"\x0fStandingRequest\x12'\n" +
-	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\xe7\x01\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\x97\x02\n" +
 	"\rShardStanding\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
@@ -4536,7 +4553,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06intact\x18\x04 \x01(\x04H\x00R\x06intact\x88\x01\x01\x12\x16\n" +
 	"\x06serial\x18\x05 \x01(\x04R\x06serial\x12!\n" +
 	"\flast_restore\x18\x06 \x01(\x04R\vlastRestore\x12$\n" +
-	"\x03map\x18\a \x01(\v2\x12.realmfs.MapChangeR\x03mapB\t\n" +
+	"\x03map\x18\a \x01(\v2\x12.realmfs.MapChangeR\x03map\x12.\n" +
+	"\x06traces\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06tracesB\t\n" +
 	"\a_intact\"\xbb\x01\n" +
 	"\rSurveyRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12/\n" +
@@ -4675,8 +4693,9 @@ var file_meta_proto_goTypes = []any{
 	(*Outcome)(nil),                        // 79: realmfs.Outcome
 	(*Claims)(nil),                         // 80: realmfs.Claims
 	(*TreeEdit)(nil),                       // 81: realmfs.TreeEdit
-	(*Lock)(nil),                           // 82: realmfs.Lock
-	(*Entry)(nil),                          // 83: realmfs.Entry
+	(*RestoreTrace)(nil),                   // 82: realmfs.RestoreTrace
+	(*Lock)(nil),                           // 83: realmfs.Lock
+	(*Entry)(nil),                          // 84: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
 	51,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
@@ -4765,28 +4784,30 @@ var file_meta_proto_depIdxs = []int32{
 	51,  // 83: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
 	58,  // 84: realmfs.StandingRequest.header:type_name -> realmfs.Header
 	53,  // 85: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	58,  // 86: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 87: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	39,  // 88: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	56,  // 89: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	37,  // 90: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	51,  // 91: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	82,  // 92: realmfs.Locks.locks:type_name -> realmfs.Lock
-	56,  // 93: realmfs.Remains.inode:type_name -> realmfs.Inode
-	59,  // 94: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	33,  // 95: realmfs.Batch.calls:type_name -> realmfs.Relayed
-	35,  // 96: realmfs.Answers.answers:type_name -> realmfs.Answer
-	83,  // 97: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	3,   // 98: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	53,  // 99: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	46,  // 100: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	49,  // 101: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	53,  // 102: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	103, // [103:103] is the sub-list for method output_type
-	103, // [103:103] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	82,  // 86: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	58,  // 87: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 88: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	39,  // 89: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	56,  // 90: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	37,  // 91: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	51,  // 92: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	83,  // 93: realmfs.Locks.locks:type_name -> realmfs.Lock
+	56,  // 94: realmfs.Remains.inode:type_name -> realmfs.Inode
+	59,  // 95: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	33,  // 96: realmfs.Batch.calls:type_name -> realmfs.Relayed
+	35,  // 97: realmfs.Answers.answers:type_name -> realmfs.Answer
+	84,  // 98: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	3,   // 99: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	53,  // 100: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	46,  // 101: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	49,  // 102: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	53,  // 103: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	82,  // 104: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

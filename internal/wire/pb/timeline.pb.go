@@ -864,8 +864,9 @@ type JoinRequest struct {
 	Domain        string                 `protobuf:"bytes,3,opt,name=domain,proto3" json:"domain,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,4,opt,name=nonce,proto3" json:"nonce,omitempty"` // Random, so that a repeat changes nothing.
 	Capacity      uint64                 `protobuf:"varint,20,opt,name=capacity,proto3" json:"capacity,omitempty"`
-	Era           uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`          // In which it last joined.
-	Held          []uint32               `protobuf:"varint,141,rep,packed,name=held,proto3" json:"held,omitempty"` // The groups of which it has versions.
+	Era           uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`           // In which it last joined.
+	Held          []uint32               `protobuf:"varint,141,rep,packed,name=held,proto3" json:"held,omitempty"`  // The groups of which it has versions.
+	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // About the highest number of a rollback or a clone that it has heard of.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -949,6 +950,13 @@ func (x *JoinRequest) GetHeld() []uint32 {
 	return nil
 }
 
+func (x *JoinRequest) GetRestores() uint64 {
+	if x != nil {
+		return x.Restores
+	}
+	return 0
+}
+
 type JoinReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -957,6 +965,7 @@ type JoinReply struct {
 	Roster        *Cluster               `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
 	Secret        []byte                 `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"` // The cluster's: see package warrant.
 	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // The highest number that a rollback or a clone has had.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1040,13 @@ func (x *JoinReply) GetRecovery() *Recovery {
 		return x.Recovery
 	}
 	return nil
+}
+
+func (x *JoinReply) GetRestores() uint64 {
+	if x != nil {
+		return x.Restores
+	}
+	return 0
 }
 
 // A store reports every wire.HeartbeatEvery, and at once when it has caught up,
@@ -1111,6 +1127,7 @@ type ReportReply struct {
 	Fenced        []uint64               `protobuf:"varint,3,rep,packed,name=fenced,proto3" json:"fenced,omitempty"` // Sessions fenced lately: refuse their writes.
 	Roster        *Cluster               `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"`        // If it is newer. It has every shard that `position` has.
 	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // As in JoinReply.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1180,6 +1197,13 @@ func (x *ReportReply) GetRecovery() *Recovery {
 	return nil
 }
 
+func (x *ReportReply) GetRestores() uint64 {
+	if x != nil {
+		return x.Restores
+	}
+	return 0
+}
+
 type TimelineStatus struct {
 	state          protoimpl.MessageState    `protogen:"open.v1"`
 	Position       uint64                    `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1190,6 +1214,7 @@ type TimelineStatus struct {
 	Restores       []*TimelineStatus_Restore `protobuf:"bytes,120,rep,name=restores,proto3" json:"restores,omitempty"` // Rollbacks and clones that are under way, oldest first.
 	Recovery       *Recovery                 `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	RecoveryAwaits string                    `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"` // While one is under way.
+	Stopped        []*TimelineStatus_Restore `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                     // Those of the recovery, which comes without them.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1278,6 +1303,13 @@ func (x *TimelineStatus) GetRecoveryAwaits() string {
 		return x.RecoveryAwaits
 	}
 	return ""
+}
+
+func (x *TimelineStatus) GetStopped() []*TimelineStatus_Restore {
+	if x != nil {
+		return x.Stopped
+	}
+	return nil
 }
 
 // AcceptRecoveryRequest lets the stores delete again, and is answered with the Recovery.
@@ -1920,7 +1952,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12\x18\n" +
 	"\apending\x18( \x01(\bR\apending\x12\x1a\n" +
-	"\brestored\x18) \x01(\x04R\brestored\"\xa9\x01\n" +
+	"\brestored\x18) \x01(\x04R\brestored\"\xc6\x01\n" +
 	"\vJoinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -1928,27 +1960,30 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05nonce\x18\x04 \x01(\x06R\x05nonce\x12\x1a\n" +
 	"\bcapacity\x18\x14 \x01(\x04R\bcapacity\x12\x11\n" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12\x13\n" +
-	"\x04held\x18\x8d\x01 \x03(\rR\x04held\"\xd5\x01\n" +
+	"\x04held\x18\x8d\x01 \x03(\rR\x04held\x12\x1b\n" +
+	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\"\xf2\x01\n" +
 	"\tJoinReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12$\n" +
 	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12(\n" +
 	"\x06roster\x18\x04 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
 	"\x06secret\x18F \x01(\fR\x06secret\x12.\n" +
-	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\"\xaa\x01\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x1b\n" +
+	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\"\xaa\x01\n" +
 	"\rReportRequest\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.realmfs.StoreStatusR\x06status\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12!\n" +
 	"\ffenced_after\x18\x03 \x01(\x04R\vfencedAfter\x12%\n" +
 	"\x0eroster_version\x18\n" +
-	" \x01(\x04R\rrosterVersion\"\xc1\x01\n" +
+	" \x01(\x04R\rrosterVersion\"\xde\x01\n" +
 	"\vReportReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x16\n" +
 	"\x06fenced\x18\x03 \x03(\x04R\x06fenced\x12(\n" +
 	"\x06roster\x18\n" +
 	" \x01(\v2\x10.realmfs.ClusterR\x06roster\x12.\n" +
-	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\"\xf3\x03\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x1b\n" +
+	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\"\xaf\x04\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
@@ -1957,7 +1992,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\asettled\x18\x05 \x01(\bR\asettled\x12;\n" +
 	"\brestores\x18x \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\brestores\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12(\n" +
-	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\x1a\xb3\x01\n" +
+	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\x12:\n" +
+	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x1a\xb3\x01\n" +
 	"\aRestore\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12\x12\n" +
@@ -2067,14 +2103,15 @@ var file_timeline_proto_depIdxs = []int32{
 	26, // 14: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
 	25, // 15: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
 	29, // 16: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	27, // 17: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	0,  // 18: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	31, // 19: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	25, // 17: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	27, // 18: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	0,  // 19: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	31, // 20: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }

@@ -1544,7 +1544,7 @@ type Recovery struct {
 	RemovedNames     uint64                 `protobuf:"varint,5,opt,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`             // Their inodes were lost.
 	FoundInodes      uint64                 `protobuf:"varint,6,opt,name=found_inodes,json=foundInodes,proto3" json:"found_inodes,omitempty"`                // Their names were lost, so they got new ones in the top directory.
 	DeletedSnapshots uint64                 `protobuf:"varint,7,opt,name=deleted_snapshots,json=deletedSnapshots,proto3" json:"deleted_snapshots,omitempty"` // Some shard had lost its part of them.
-	StoppedRestores  uint64                 `protobuf:"varint,8,opt,name=stopped_restores,json=stoppedRestores,proto3" json:"stopped_restores,omitempty"`    // Rollbacks and clones that were under way, and could not be finished.
+	Stopped          []*RestoreTrace        `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                          // Rollbacks and clones that may be half done, by number.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1628,11 +1628,11 @@ func (x *Recovery) GetDeletedSnapshots() uint64 {
 	return 0
 }
 
-func (x *Recovery) GetStoppedRestores() uint64 {
+func (x *Recovery) GetStopped() []*RestoreTrace {
 	if x != nil {
-		return x.StoppedRestores
+		return x.Stopped
 	}
-	return 0
+	return nil
 }
 
 // Crew is the meta nodes that host the same groups.
@@ -1834,6 +1834,84 @@ func (x *Quota) GetPath() []byte {
 	return nil
 }
 
+// RestoreTrace is what a shard remembers of a recent rollback or clone, so that a recovery
+// can name those of which some shard may have lost its part.
+type RestoreTrace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Clone         bool                   `protobuf:"varint,2,opt,name=clone,proto3" json:"clone,omitempty"`
+	Target        *Place                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	Began         int64                  `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
+	Ended         uint64                 `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"` // The position at which it was over, or 0.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreTrace) Reset() {
+	*x = RestoreTrace{}
+	mi := &file_types_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreTrace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreTrace) ProtoMessage() {}
+
+func (x *RestoreTrace) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreTrace.ProtoReflect.Descriptor instead.
+func (*RestoreTrace) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RestoreTrace) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RestoreTrace) GetClone() bool {
+	if x != nil {
+		return x.Clone
+	}
+	return false
+}
+
+func (x *RestoreTrace) GetTarget() *Place {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *RestoreTrace) GetBegan() int64 {
+	if x != nil {
+		return x.Began
+	}
+	return 0
+}
+
+func (x *RestoreTrace) GetEnded() uint64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
 var File_types_proto protoreflect.FileDescriptor
 
 const file_types_proto_rawDesc = "" +
@@ -1968,7 +2046,7 @@ const file_types_proto_rawDesc = "" +
 	"\bdraining\x18\x06 \x03(\tR\bdraining\x12\x12\n" +
 	"\x04open\x18\a \x01(\rR\x04open\x12\x18\n" +
 	"\atenures\x18\b \x01(\x04R\atenures\x12\x18\n" +
-	"\arevoked\x18< \x03(\x06R\arevoked\"\xc5\x02\n" +
+	"\arevoked\x18< \x03(\x06R\arevoked\"\xd2\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12-\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x17.realmfs.Recovery.StageR\x05stage\x12\x12\n" +
@@ -1976,13 +2054,13 @@ const file_types_proto_rawDesc = "" +
 	"\apending\x18\x04 \x01(\bR\apending\x12#\n" +
 	"\rremoved_names\x18\x05 \x01(\x04R\fremovedNames\x12!\n" +
 	"\ffound_inodes\x18\x06 \x01(\x04R\vfoundInodes\x12+\n" +
-	"\x11deleted_snapshots\x18\a \x01(\x04R\x10deletedSnapshots\x12)\n" +
-	"\x10stopped_restores\x18\b \x01(\x04R\x0fstoppedRestores\"*\n" +
+	"\x11deleted_snapshots\x18\a \x01(\x04R\x10deletedSnapshots\x120\n" +
+	"\astopped\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\astopped\"*\n" +
 	"\x05Stage\x12\b\n" +
 	"\x04OVER\x10\x00\x12\n" +
 	"\n" +
 	"\x06HALTED\x10\x01\x12\v\n" +
-	"\aMENDING\x10\x02\"]\n" +
+	"\aMENDING\x10\x02J\x04\b\b\x10\t\"]\n" +
 	"\x04Crew\x12#\n" +
 	"\x05seats\x18\x01 \x03(\v2\r.realmfs.SeatR\x05seats\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x18\n" +
@@ -1998,7 +2076,13 @@ const file_types_proto_rawDesc = "" +
 	"used_bytes\x18\x04 \x01(\x04R\tusedBytes\x12\x1d\n" +
 	"\n" +
 	"used_files\x18\x05 \x01(\x04R\tusedFiles\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\fR\x04pathB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x04path\x18\x06 \x01(\fR\x04path\"\x90\x01\n" +
+	"\fRestoreTrace\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05clone\x18\x02 \x01(\bR\x05clone\x12&\n" +
+	"\x06target\x18\x03 \x01(\v2\x0e.realmfs.PlaceR\x06target\x12\x14\n" +
+	"\x05began\x18\x04 \x01(\x03R\x05began\x12\x14\n" +
+	"\x05ended\x18\x05 \x01(\x04R\x05endedB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_types_proto_rawDescOnce sync.Once
@@ -2013,31 +2097,32 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_types_proto_goTypes = []any{
-	(Failure_Code)(0),   // 0: realmfs.Failure.Code
-	(Recovery_Stage)(0), // 1: realmfs.Recovery.Stage
-	(*Empty)(nil),       // 2: realmfs.Empty
-	(*Failure)(nil),     // 3: realmfs.Failure
-	(*Context)(nil),     // 4: realmfs.Context
-	(*Version)(nil),     // 5: realmfs.Version
-	(*Object)(nil),      // 6: realmfs.Object
-	(*Xattr)(nil),       // 7: realmfs.Xattr
-	(*Inode)(nil),       // 8: realmfs.Inode
-	(*Entry)(nil),       // 9: realmfs.Entry
-	(*Place)(nil),       // 10: realmfs.Place
-	(*Snapshot)(nil),    // 11: realmfs.Snapshot
-	(*Hold)(nil),        // 12: realmfs.Hold
-	(*Holder)(nil),      // 13: realmfs.Holder
-	(*Session)(nil),     // 14: realmfs.Session
-	(*Store)(nil),       // 15: realmfs.Store
-	(*Group)(nil),       // 16: realmfs.Group
-	(*MapChange)(nil),   // 17: realmfs.MapChange
-	(*Cluster)(nil),     // 18: realmfs.Cluster
-	(*Recovery)(nil),    // 19: realmfs.Recovery
-	(*Crew)(nil),        // 20: realmfs.Crew
-	(*Seat)(nil),        // 21: realmfs.Seat
-	(*Quota)(nil),       // 22: realmfs.Quota
+	(Failure_Code)(0),    // 0: realmfs.Failure.Code
+	(Recovery_Stage)(0),  // 1: realmfs.Recovery.Stage
+	(*Empty)(nil),        // 2: realmfs.Empty
+	(*Failure)(nil),      // 3: realmfs.Failure
+	(*Context)(nil),      // 4: realmfs.Context
+	(*Version)(nil),      // 5: realmfs.Version
+	(*Object)(nil),       // 6: realmfs.Object
+	(*Xattr)(nil),        // 7: realmfs.Xattr
+	(*Inode)(nil),        // 8: realmfs.Inode
+	(*Entry)(nil),        // 9: realmfs.Entry
+	(*Place)(nil),        // 10: realmfs.Place
+	(*Snapshot)(nil),     // 11: realmfs.Snapshot
+	(*Hold)(nil),         // 12: realmfs.Hold
+	(*Holder)(nil),       // 13: realmfs.Holder
+	(*Session)(nil),      // 14: realmfs.Session
+	(*Store)(nil),        // 15: realmfs.Store
+	(*Group)(nil),        // 16: realmfs.Group
+	(*MapChange)(nil),    // 17: realmfs.MapChange
+	(*Cluster)(nil),      // 18: realmfs.Cluster
+	(*Recovery)(nil),     // 19: realmfs.Recovery
+	(*Crew)(nil),         // 20: realmfs.Crew
+	(*Seat)(nil),         // 21: realmfs.Seat
+	(*Quota)(nil),        // 22: realmfs.Quota
+	(*RestoreTrace)(nil), // 23: realmfs.RestoreTrace
 }
 var file_types_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Failure.code:type_name -> realmfs.Failure.Code
@@ -2050,12 +2135,14 @@ var file_types_proto_depIdxs = []int32{
 	16, // 7: realmfs.MapChange.groups:type_name -> realmfs.Group
 	20, // 8: realmfs.Cluster.crews:type_name -> realmfs.Crew
 	1,  // 9: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
-	21, // 10: realmfs.Crew.seats:type_name -> realmfs.Seat
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	23, // 10: realmfs.Recovery.stopped:type_name -> realmfs.RestoreTrace
+	21, // 11: realmfs.Crew.seats:type_name -> realmfs.Seat
+	10, // 12: realmfs.RestoreTrace.target:type_name -> realmfs.Place
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -2069,7 +2156,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
