@@ -196,9 +196,9 @@ func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*Fi
 	}
 	var f *File
 	began := time.Now()
-	err := c.make(ctx, at, request, true, func(e *entry, n *inode, outcome *pb.Outcome) {
+	err := c.make(ctx, at, request, true, func(e *entry, n *inode, _ *pb.Outcome) {
 		// If the lease has been recalled already, its release is in the log.
-		if n.learnContext(outcome.Context); request.Lease && n.lease.state == unleased {
+		if request.Lease && n.lease.state == unleased {
 			n.lease.state = held
 		}
 		f = c.newFile(n, options)

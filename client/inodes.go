@@ -179,7 +179,7 @@ func (c *Client) attr(n *inode) Attr {
 	r := n.record
 	attr := Attr{
 		Node: n.node, Mode: r.Mode, UID: r.Uid, GID: r.Gid, Links: r.Links, Rdev: r.Rdev,
-		Size: r.Size, Allocated: r.Allocated, Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
+		Size: r.Size, Allocated: min(r.Allocated, r.Size), Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
 		Generation: n.era + r.Generation, Writing: r.Writer != 0 || len(r.OpenIn) > 0, Expires: n.expiry(),
 		version: c.versionOf(n),
 	}

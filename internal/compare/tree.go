@@ -196,7 +196,11 @@ func (t *Tree) sameObjects(ctx context.Context, file *pb.Inode, other *Tree, oth
 			&pb.StatRequest{Header: header, Snapshot: t.snapshot, Ino: ino, FirstObject: first, Objects: wire.MaxObjectsPerPage})
 		return reply.GetObjects(), err
 	}
-	for first, left := uint64(0), file.Allocated; left > 0 && first*realm.ObjectSize < file.Size; first += wire.MaxObjectsPerPage {
+	// Allocated is only an upper bound while a cut hides some objects.
+	if file.Allocated != otherFile.Allocated && len(file.Cuts)+len(otherFile.Cuts) == 0 {
+		return false, nil
+	}
+	for first, left := uint64(0), max(file.Allocated, otherFile.Allocated); left > 0 && first*realm.ObjectSize < file.Size; first += wire.MaxObjectsPerPage {
 		ours, err := page(t, file.Ino, first)
 		if err != nil {
 			return false, err
@@ -209,7 +213,7 @@ func (t *Tree) sameObjects(ctx context.Context, file *pb.Inode, other *Tree, oth
 			left -= uint64(object.Length)
 		}
 	}
-	return file.Allocated == otherFile.Allocated, nil
+	return true, nil
 }
 
 // name visits the edges in a directory that lead to some files, and maybe others.

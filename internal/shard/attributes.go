@@ -167,11 +167,17 @@ func (u *update) putLocks(session realm.Session, ino uint64, locks []*pb.Lock) {
 	}
 }
 
-func (u *update) dropLocks(session realm.Session) {
+// dropLocks reports whether it has dropped all of a session's locks before the command reached the limit.
+func (u *update) dropLocks(session realm.Session, limit int) bool {
 	for key := range kv.Under(u.state, u.keys.lockers.Uint(uint64(session))) {
+		if u.freed >= limit {
+			return false
+		}
 		held := kv.Get[pb.Locks](u.state, u.keys.locks.Uint(key.LastUint())).GetLocks()
+		u.freed += wire.RecordWeight + wire.ElementWeight*len(held)
 		u.putLocks(session, key.LastUint(), slices.DeleteFunc(held, heldBy(session)))
 	}
+	return true
 }
 
 func heldBy(session realm.Session) func(*pb.Lock) bool {

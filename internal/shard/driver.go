@@ -21,7 +21,7 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	if n := len(request.Steps); n == 0 || n > wire.MaxSteps || request.Number == 0 || wire.Home(request.Steps[0]) != l.machine.id {
 		return nil, wire.Malformed("a commit has a number and 1 to %d steps, and goes to the shard of the first", wire.MaxSteps)
 	}
-	if err := l.lighten(request); err != nil {
+	if err := l.lighten(ctx, request); err != nil {
 		return nil, err
 	}
 	if err := l.guardHolders(ctx, request); err != nil {

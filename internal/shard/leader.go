@@ -85,6 +85,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	l.tasks.Go(func() { l.everyTick(l.noteIndex, l.shareUsage, l.sendNotices) })
 	l.tasks.Go(func() { l.everyTick(l.abortStalled, l.tendGuests) })
 	l.tasks.Go(func() { l.everyTick(l.removeMarks, l.sweepReadLeases) })
+	l.tasks.Go(func() { l.everyTick(l.sweep) })
 	l.tasks.Go(l.keepCounting)
 	l.everyTick(l.reap)
 	l.tasks.Wait()

@@ -19,6 +19,8 @@
 //	k ino                      pb.Locks
 //	K session ino              empty: the session has locks on the file
 //	x index ino                pb.Remains: an orphan since that Raft index
+//	u ino                      empty: the file has cuts to sweep
+//	e session                  empty: the session has ended, and has files to sweep
 //	q store releases index     pb.Notices that the store has not yet confirmed
 //	j number                   pb.Restore: a rollback or a clone that is under way
 //	J number                   pb.RestoreTrace: one of the latest
@@ -28,7 +30,6 @@
 package shard
 
 import (
-	"maps"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -54,14 +55,15 @@ const trimBudget = 32
 type keys struct {
 	records, totals, sessions, prepared, leases, marks, locks, lockers, orphans, queues, cluster, restores kv.Key
 
-	secret, quotas, traces kv.Key
+	secret, quotas, traces, cut, ended kv.Key
 }
 
 // Machine is a shard's replicated state.
 type Machine struct {
-	id      realm.Shard
-	keys    keys
-	maxHeld int // Only tests change it from the constant.
+	id   realm.Shard
+	keys keys
+
+	maxHeld, dropsPerCommand int // Only tests change them from the constants.
 
 	// The node's other shards read these two, to pace their trimming.
 	commits  atomic.Uint64 // Applied since the process started.
@@ -78,6 +80,8 @@ type Machine struct {
 	leases   map[realm.Ino]lease
 	leased   map[realm.Session]map[realm.Ino]bool // The same leases, by their holders.
 	marks    map[realm.Session]map[realm.Ino]uint64
+	cut      map[realm.Ino]bool // These two wait for the sweep.
+	ended    map[realm.Session]bool
 	queues   map[queueID]queue
 	cluster  *placement.Map
 	restores map[uint64]*pb.Restore
@@ -100,10 +104,11 @@ func leaseOf(inode *pb.Inode) lease {
 // NewMachine returns the state machine of a shard.
 func NewMachine(id realm.Shard) *Machine {
 	p := kv.Key(replica.Prefix(id))
-	return &Machine{id: id, maxHeld: maxHeld, keys: keys{
+	return &Machine{id: id, maxHeld: maxHeld, dropsPerCommand: dropsPerCommand, keys: keys{
 		records: p.Byte('r'), totals: p.Byte('c'), sessions: p.Byte('s'), prepared: p.Byte('p'), leases: p.Byte('l'),
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
 		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'), traces: p.Byte('J'),
+		cut: p.Byte('u'), ended: p.Byte('e'),
 	}}
 }
 
@@ -127,6 +132,7 @@ func (m *Machine) load(state pebble.Reader) {
 		m.noteLease(inode)
 	}
 	kv.Read(state, m.keys.secret, func(secret []byte) { m.secret = slices.Clone(secret) })
+	m.cut, m.ended = loadSet[realm.Ino](state, m.keys.cut), loadSet[realm.Session](state, m.keys.ended)
 	m.loadMarks(state)
 	m.loadQueues(state)
 	m.loadRestores(state)
@@ -152,6 +158,8 @@ type update struct {
 	notices  map[queueID]*pb.Notices
 
 	overwrites []overwrite
+	drops      int // How many objects truncations have looked at.
+	freed      int // The weight of the records that ended sessions have had rewritten.
 }
 
 // Apply implements replica.Machine. It returns a reply or an error.
@@ -202,6 +210,10 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 		return u.discard(what.Discard)
 	case *pb.ShardCommand_Reap_:
 		u.reap(what.Reap.Orphans)
+	case *pb.ShardCommand_SweepFile:
+		u.sweepFile(realm.Ino(what.SweepFile))
+	case *pb.ShardCommand_SweepSession:
+		u.sweepSession(realm.Session(what.SweepSession), sweepWeight)
 	case *pb.ShardCommand_Trim:
 		u.Trim(int(what.Trim))
 	case *pb.ShardCommand_Delivered_:
@@ -276,14 +288,7 @@ func (u *update) endSession(id realm.Session) {
 	delete(u.sessions, id)
 	kv.Delete(u.state, u.keys.sessions.Uint(uint64(id)))
 	u.unprepare(id)
-	for _, ino := range slices.Sorted(maps.Keys(u.leased[id])) {
-		u.release(id, ino, nil)
-	}
-	delete(u.leased, id)
-	for _, ino := range slices.Sorted(maps.Keys(u.marks[id])) {
-		u.unmark(id, ino, u.marks[id][ino])
-	}
-	u.dropLocks(id)
+	u.sweepSession(id, maxCommandWeight)
 }
 
 func (u *update) acquire(session realm.Session, ino realm.Ino, claim uint64) any {
@@ -361,7 +366,7 @@ func (u *update) reap(orphans []*pb.ShardCommand_Orphan) {
 			u.totals.Inodes--
 			budget--
 		}
-		for object := range u.Objects(ino, remains.NextObject, objectCount(remains.Inode.Size), realm.Live) {
+		for object := range u.Objects(ino, remains.NextObject, maxObjects, realm.Live) {
 			if budget--; budget < 0 {
 				remains.NextObject = object.Index
 				kv.Put(u.state, key, remains)

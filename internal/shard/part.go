@@ -74,8 +74,12 @@ func (u *update) checkChanges(session realm.Session, changes *pb.Changes) error 
 	durable := true
 	for _, file := range changes.Files {
 		ino := realm.Ino(file.Ino)
-		if u.leases[ino].session != session || u.Inode(ino, realm.Live).Generation != file.Base {
+		inode := u.Inode(ino, realm.Live)
+		if u.leases[ino].session != session || inode.Generation != file.Base {
 			return syscall.ESTALE
+		}
+		if len(inode.Cuts) >= maxCuts && keptBy(file) < inode.Size {
+			return errManyCuts
 		}
 		if files[file.Ino] || file.Size > realm.MaxFileSize {
 			return syscall.EINVAL
@@ -202,29 +206,17 @@ func (u *update) noteOrphan(inode *pb.Inode) {
 
 func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) *pb.Inode {
 	file := u.Edit(realm.Ino(change.Ino))
+	file.Generation++
 	// Objects are put before the rest is cut, so that one that is replaced leaves
 	// no shortened record behind, and its clone is counted as what it is.
-	rewritten := make(map[uint64]bool, len(change.Objects))
 	for _, staged := range change.Objects {
 		u.putObject(file, staged.Object)
-		rewritten[staged.Object.Index] = true
 	}
-	cut := change.Size
-	if change.Cut != nil {
-		cut = min(cut, *change.Cut)
-	}
-	if cut < file.Size {
-		for object := range u.Objects(realm.Ino(file.Ino), cut/realm.ObjectSize, objectCount(file.Size), realm.Live) {
-			left := cut - min(cut, object.Index*realm.ObjectSize)
-			if !rewritten[object.Index] && left < uint64(object.Length) {
-				object.Length = uint32(left)
-				u.SetObject(file, object)
-			}
-		}
+	if kept := keptBy(change); kept < file.Size {
+		u.truncate(file, kept)
 	}
 	file.Size, file.Mtime, file.Ctime = change.Size, change.Mtime, time
 	file.Mode = wire.ModeAfter(change.Drop, file.Mode, file.Gid)
-	file.Generation++
 	if slices.Contains(all.Releases, file.Ino) {
 		u.endLease(file, all)
 	}

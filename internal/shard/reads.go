@@ -155,7 +155,14 @@ func objects(r records.Reader, file *pb.Inode, first uint64, count uint32, at re
 	if file.Allocated == 0 || first >= end {
 		return nil
 	}
-	return slices.Collect(r.Objects(realm.Ino(file.Ino), first, min(end, first+uint64(min(count, wire.MaxObjectsPerPage))), at))
+	var page []*pb.Object
+	for object := range r.Objects(realm.Ino(file.Ino), first, min(end, first+uint64(min(count, wire.MaxObjectsPerPage))), at) {
+		if !records.Hidden(file, object) {
+			object.Generation = 0
+			page = append(page, object)
+		}
+	}
+	return page
 }
 
 func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *pb.LookupReply, err error) {
@@ -389,6 +396,7 @@ func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *
 			NeedlessClones: m.totals.NeedlessClones, ExpiredClones: m.totals.ExpiredClones,
 			Leases: uint64(len(m.leases)), Undecided: uint64(len(m.prepared)), ReadLeases: uint64(l.readLeases.Held()),
 		}
+		status.TrimBacklog += uint64(len(m.cut) + len(m.ended))
 		for _, marked := range m.marks {
 			status.Leases += uint64(len(marked))
 		}

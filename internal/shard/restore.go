@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -226,16 +227,18 @@ func (u *update) applyEdits(request *pb.EditsRequest) any {
 // how many. The snapshot cannot be deleted meanwhile, so none has been released.
 func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (copied int) {
 	from, at, first := realm.Ino(edit.From), realm.Position(job.Snapshot.Sequence), job.NextObject
+	original := u.Inode(from, at)
+	if job.NextObject = 0; original == nil {
+		return 0
+	}
 	inode := u.Edit(realm.Ino(edit.To))
-	if job.NextObject = 0; inode == nil {
-		if inode = u.Inode(from, at); inode == nil {
-			return 0
-		}
+	if inode == nil {
+		inode = proto.CloneOf(original)
 		inode.Ino, inode.Ctime, inode.Parents, inode.Name = edit.To, job.Time, nil, nil
 		// The snapshot holds the copy's data, so the first write to each object must clone it.
 		inode.Context = &pb.Context{Realm: job.Snapshot.Dir, Sequence: job.Snapshot.Sequence}
 		inode.Writer, inode.Voided, inode.Revision, inode.Allocated, inode.OpenIn = 0, 0, 0, 0, nil
-		inode.LeaseVoid = false
+		inode.LeaseVoid, inode.Cuts = false, nil
 		u.totals.Inodes++
 	}
 	for object := range u.Objects(from, first, objectCount(inode.Size), at) {
@@ -243,7 +246,9 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (cop
 			job.NextObject = object.Index
 			break
 		}
-		u.SetObject(inode, object)
+		if !records.Hidden(original, object) {
+			u.SetObject(inode, object)
+		}
 		copied++
 	}
 	u.Put(inode)

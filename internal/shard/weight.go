@@ -1,6 +1,10 @@
 package shard
 
 import (
+	"cmp"
+	"context"
+	"time"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/realmfs/realmfs/internal/kv"
@@ -19,13 +23,15 @@ import (
 //     rest goes into later commands.
 //   - A step that changes several files cannot be cut. Above wire.MaxStepWeight it is refused.
 //   - What is left is an operation on one file or one name, or one event. The limits on
-//     depth, links, extended attributes, locks and open files bound those. The exception is
-//     a truncation, which takes work for each object that it drops.
+//     depth, links, extended attributes, locks and open files bound those. A truncation and
+//     the end of a session leave what is too much to the sweep (see sweep.go).
 
 const (
 	maxCommandWeight = 8 << 20
+	// ordinaryWeight is what a budget's estimate from the size of a commit is taken to cover.
+	ordinaryWeight = 256 << 10
 	// maxHeld bounds the files that a session has open for writing on one shard, and also
-	// those on which it has locks. The end of the session frees them all in one command.
+	// those on which it has locks.
 	maxHeld = 1 << 16
 	// lockBytes is the least that a lock takes in its record.
 	lockBytes = 8
@@ -39,16 +45,13 @@ type scale struct {
 	records.Reader
 	state  pebble.Reader
 	weight int
-	// dropped is the weight of the objects that truncations may drop. It is kept apart
-	// because no step is refused for it.
-	dropped int
 }
 
 func (m *Machine) newScale(state pebble.Reader) *scale {
 	return &scale{Machine: m, Reader: m.records.Read(state), state: state}
 }
 
-func (s *scale) full() bool { return s.weight+s.dropped > maxCommandWeight }
+func (s *scale) full() bool { return s.weight > maxCommandWeight }
 
 func (s *scale) addAncestors(dirs ...uint64) {
 	for range s.Above(realm.Live, dirs...) {
@@ -87,15 +90,8 @@ func (s *scale) addChanges(changes *pb.Changes) bool {
 	}
 	before := s.weight
 	for _, change := range changes.GetFiles() {
-		file := s.addInode(change.Ino)
+		s.addInode(change.Ino)
 		s.weight += wire.RecordWeight * len(change.Objects)
-		kept := change.Size
-		if change.Cut != nil {
-			kept = min(kept, *change.Cut)
-		}
-		if kept < file.GetSize() {
-			s.dropped += wire.RecordWeight * int(min(objectCount(file.Size-kept), file.Allocated))
-		}
 	}
 	for _, ino := range changes.GetReleases() {
 		s.addInode(ino)
@@ -149,10 +145,12 @@ func (s *scale) addEvent(event *pb.Event) {
 
 // lighten drops the steps of a commit that must wait for the next. It fails if the first
 // is too heavy, unless the commit has been carried out already and only wants its answer.
-func (l *leader) lighten(request *pb.CommitRequest) (err error) {
+// The caller's budget pays for a heavy commit, since a small request can name large inodes.
+func (l *leader) lighten(ctx context.Context, request *pb.CommitRequest) (err error) {
 	if len(request.Steps) == 1 && isOneFile(request.Steps[0].GetChanges()) {
 		return nil
 	}
+	var weight int
 	l.group.View(func(state pebble.Reader) {
 		s := l.machine.newScale(state)
 		for i, step := range request.Steps {
@@ -161,6 +159,7 @@ func (l *leader) lighten(request *pb.CommitRequest) (err error) {
 				request.Steps = request.Steps[:i]
 				return
 			}
+			weight = s.weight
 			if !fits {
 				if earlier, _ := l.machine.answered(realm.Session(request.Header.Session), request.Number); earlier == nil {
 					err = errTooHeavy
@@ -169,6 +168,9 @@ func (l *leader) lighten(request *pb.CommitRequest) (err error) {
 			}
 		}
 	})
+	if weight > ordinaryWeight {
+		return cmp.Or(wire.Charge(ctx, wire.Cost{Work: time.Duration(weight-ordinaryWeight) * wire.WeightWork}), err)
+	}
 	return err
 }
 

@@ -1,12 +1,18 @@
 package wire
 
-import "github.com/realmfs/realmfs/internal/wire/pb"
+import (
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
 
 // The weight of a step estimates what applying it costs a shard: a unit stands for at most
 // about 10 ns of work, and for a few bytes of memory. A shard's leader weighs steps before
 // it proposes them, and a client keeps its own well below the limits, since a refused step
 // loses its writes.
 const (
+	// WeightWork is what a unit costs a client's budget.
+	WeightWork = 10 * time.Nanosecond
 	// MaxStepWeight is the most for a step that changes several files.
 	MaxStepWeight = 64 << 20
 	// MaxStepFiles bounds each list of files in a step.

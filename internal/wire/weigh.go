@@ -71,7 +71,7 @@ type Meter interface {
 
 type meterKey struct{}
 
-// Charge lets the handler of a call in the Bulk lane bill its caller for work that the request did not show.
+// Charge lets the handler of a call that has Work, or is in the Bulk lane, bill its caller for work that the request did not show.
 func Charge(ctx context.Context, cost Cost) error {
 	meter, _ := ctx.Value(meterKey{}).(Meter)
 	return Request{Meter: meter}.charge(ctx, cost)

@@ -167,7 +167,7 @@ func (m Method[Q, R]) HandleBulk(n *Node, handle func(context.Context, *Q, []byt
 		if len(call.Bulk) > 0 {
 			in = call.Bulk[0]
 		}
-		if m.Lane == Bulk && call.Meter != nil {
+		if (m.Lane == Bulk || m.Work > 0) && call.Meter != nil {
 			ctx = context.WithValue(ctx, meterKey{}, call.Meter)
 		}
 		reply, out, err := handle(ctx, request, in)

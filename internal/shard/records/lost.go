@@ -65,7 +65,7 @@ func Locate(state pebble.Reader, prefix kv.Key, shard realm.Shard, request *pb.L
 			if kind(key[len(prefix)]) != objectKind {
 				_, _, life.Died = r.splitOld(key)
 			}
-			for _, use := range r.usesOf(realm.Ino(key.UintAt(len(keys))), life) {
+			for _, use := range r.usesOf(realm.Ino(key.UintAt(len(keys))), object, life) {
 				use.Offset, use.Length, use.GivenUp = object.Index*realm.ObjectSize, object.Length, lost
 				reply.Uses, size = append(reply.Uses, use), size+len(use.DirPath)+len(use.SnapshotName)+64
 			}
@@ -79,9 +79,9 @@ func Locate(state pebble.Reader, prefix kv.Key, shard realm.Shard, request *pb.L
 }
 
 // usesOf returns the places at which a file shows during the life of one of its objects.
-func (r Reader) usesOf(ino realm.Ino, life realm.Span) (uses []*pb.LocateReply_Use) {
+func (r Reader) usesOf(ino realm.Ino, object *pb.Object, life realm.Span) (uses []*pb.LocateReply_Use) {
 	inSnapshots := func(state value, span realm.Span) {
-		for _, dir := range parentsOf(state) {
+		for _, dir := range dirsShowing(state, object) {
 			for _, sequence := range r.table.Holders(r, dir, span) {
 				snapshot := r.snapshots[sequence]
 				uses = append(uses, &pb.LocateReply_Use{
@@ -95,7 +95,7 @@ func (r Reader) usesOf(ino realm.Ino, life realm.Span) (uses []*pb.LocateReply_U
 	}
 	if state := r.live(inodeKind, idOf(ino)); state != nil {
 		inSnapshots(state, life.Within(realm.Span{Born: state.born(), Died: realm.Forever}))
-		for _, dir := range parentsOf(state) {
+		for _, dir := range dirsShowing(state, object) {
 			if life.Died == realm.Forever {
 				uses = append(uses, &pb.LocateReply_Use{Dir: uint64(dir), DirPath: r.Path(dir), Ino: uint64(ino)})
 			}
@@ -104,9 +104,13 @@ func (r Reader) usesOf(ino realm.Ino, life realm.Span) (uses []*pb.LocateReply_U
 	return uses
 }
 
-// parentsOf returns each directory that links to an inode, once.
-func parentsOf(inode value) (dirs []realm.Ino) {
-	for _, dir := range slices.Compact(slices.Sorted(slices.Values(decode[pb.Inode](inode).Parents))) {
+// dirsShowing returns each directory that links to a state of a file, once, unless that state hides the object.
+func dirsShowing(state value, object *pb.Object) (dirs []realm.Ino) {
+	file := decode[pb.Inode](state)
+	if Hidden(file, object) {
+		return nil
+	}
+	for _, dir := range slices.Compact(slices.Sorted(slices.Values(file.Parents))) {
 		dirs = append(dirs, realm.Ino(dir))
 	}
 	return dirs

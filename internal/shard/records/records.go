@@ -29,6 +29,7 @@ import (
 	"bytes"
 	"iter"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -327,7 +328,14 @@ func (r Reader) Entries(dir realm.Ino, after []byte, at realm.Position) iter.Seq
 	}
 }
 
-// Objects yields the part of an object map with indexes in [first, end).
+// Hidden reports whether a truncation has removed an object from this state of its file,
+// though the record is still there. Until it is dropped, the record is counted and held
+// by snapshots like any other.
+func Hidden(file *pb.Inode, object *pb.Object) bool {
+	return slices.ContainsFunc(file.Cuts, func(cut *pb.Inode_Cut) bool { return object.Index >= cut.Index && object.Generation < cut.Generation })
+}
+
+// Objects yields the records of an object map with indexes in [first, end), hidden ones included.
 func (r Reader) Objects(ino realm.Ino, first, end uint64, at realm.Position) iter.Seq[*pb.Object] {
 	return func(yield func(*pb.Object) bool) {
 		if first >= end {

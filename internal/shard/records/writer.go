@@ -171,7 +171,9 @@ func (w *Writer) Replace(file *pb.Inode, object *pb.Object) (replaced *pb.Object
 	if object.Length == 0 {
 		w.remove(objectKind, id)
 	} else {
-		w.put(objectKind, id, object)
+		w.put(objectKind, id, &pb.Object{
+			Index: object.Index, Version: object.Version, Length: object.Length, Sequence: object.Sequence, Generation: file.Generation,
+		})
 		key := w.versionKey(object.Version)
 		kv.PutUint(w.batch, key, kv.GetUint(w.state, key)+1)
 		file.Allocated += uint64(object.Length)

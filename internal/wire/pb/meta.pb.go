@@ -1894,6 +1894,8 @@ type ShardCommand struct {
 	//	*ShardCommand_Discard
 	//	*ShardCommand_GiveUp
 	//	*ShardCommand_Found
+	//	*ShardCommand_SweepFile
+	//	*ShardCommand_SweepSession
 	What          isShardCommand_What `protobuf_oneof:"what"`
 	Finished      []*Mark             `protobuf:"bytes,70,rep,name=finished,proto3" json:"finished,omitempty"`        // These go first.
 	Recalled      []uint64            `protobuf:"varint,8,rep,packed,name=recalled,proto3" json:"recalled,omitempty"` // The read leases that the command may break.
@@ -2062,6 +2064,24 @@ func (x *ShardCommand) GetFound() *LossRequest {
 	return nil
 }
 
+func (x *ShardCommand) GetSweepFile() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_SweepFile); ok {
+			return x.SweepFile
+		}
+	}
+	return 0
+}
+
+func (x *ShardCommand) GetSweepSession() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_SweepSession); ok {
+			return x.SweepSession
+		}
+	}
+	return 0
+}
+
 func (x *ShardCommand) GetFinished() []*Mark {
 	if x != nil {
 		return x.Finished
@@ -2132,6 +2152,14 @@ type ShardCommand_Found struct {
 	Found *LossRequest `protobuf:"bytes,151,opt,name=found,proto3,oneof"`
 }
 
+type ShardCommand_SweepFile struct {
+	SweepFile uint64 `protobuf:"varint,240,opt,name=sweep_file,json=sweepFile,proto3,oneof"`
+}
+
+type ShardCommand_SweepSession struct {
+	SweepSession uint64 `protobuf:"varint,241,opt,name=sweep_session,json=sweepSession,proto3,oneof"`
+}
+
 func (*ShardCommand_Advance) isShardCommand_What() {}
 
 func (*ShardCommand_Commit) isShardCommand_What() {}
@@ -2157,6 +2185,10 @@ func (*ShardCommand_Discard) isShardCommand_What() {}
 func (*ShardCommand_GiveUp) isShardCommand_What() {}
 
 func (*ShardCommand_Found) isShardCommand_What() {}
+
+func (*ShardCommand_SweepFile) isShardCommand_What() {}
+
+func (*ShardCommand_SweepSession) isShardCommand_What() {}
 
 type ShardTotals struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -4444,7 +4476,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
-	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xf4\b\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xbe\t\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -4459,7 +4491,10 @@ const file_meta_proto_rawDesc = "" +
 	"\bdiverged\x18\x8d\x01 \x01(\x04H\x00R\bdiverged\x123\n" +
 	"\adiscard\x18x \x01(\v2\x17.realmfs.DiscardRequestH\x00R\adiscard\x120\n" +
 	"\agive_up\x18\x96\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x06giveUp\x12-\n" +
-	"\x05found\x18\x97\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x05found\x12)\n" +
+	"\x05found\x18\x97\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x05found\x12 \n" +
+	"\n" +
+	"sweep_file\x18\xf0\x01 \x01(\x04H\x00R\tsweepFile\x12&\n" +
+	"\rsweep_session\x18\xf1\x01 \x01(\x04H\x00R\fsweepSession\x12)\n" +
 	"\bfinished\x18F \x03(\v2\r.realmfs.MarkR\bfinished\x12\x1a\n" +
 	"\brecalled\x18\b \x03(\x04R\brecalled\x1ag\n" +
 	"\aAcquire\x12\x18\n" +
@@ -4868,6 +4903,8 @@ func file_meta_proto_init() {
 		(*ShardCommand_Discard)(nil),
 		(*ShardCommand_GiveUp)(nil),
 		(*ShardCommand_Found)(nil),
+		(*ShardCommand_SweepFile)(nil),
+		(*ShardCommand_SweepSession)(nil),
 	}
 	file_meta_proto_msgTypes[19].OneofWrappers = []any{}
 	file_meta_proto_msgTypes[21].OneofWrappers = []any{

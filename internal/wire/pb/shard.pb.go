@@ -1985,7 +1985,6 @@ type Outcome struct {
 	// The new state of the inodes of the answering shard that the step changed,
 	// directories included. For Make, the new inode is always here, and first.
 	Inodes   []*Inode `protobuf:"bytes,2,rep,name=inodes,proto3" json:"inodes,omitempty"`
-	Context  *Context `protobuf:"bytes,3,opt,name=context,proto3" json:"context,omitempty"`   // With the lease that a Make grants.
 	Conflict *Lock    `protobuf:"bytes,4,opt,name=conflict,proto3" json:"conflict,omitempty"` // With EAGAIN from SetLock.
 	// The files of a Changes, on any shard, whose lease was void. Their changes were
 	// applied, but the undo snapshot lacks them, so they must not be confirmed.
@@ -2034,13 +2033,6 @@ func (x *Outcome) GetErrno() uint32 {
 func (x *Outcome) GetInodes() []*Inode {
 	if x != nil {
 		return x.Inodes
-	}
-	return nil
-}
-
-func (x *Outcome) GetContext() *Context {
-	if x != nil {
-		return x.Context
 	}
 	return nil
 }
@@ -4286,13 +4278,12 @@ const file_shard_proto_rawDesc = "" +
 	"\bset_lock\x18\t \x01(\v2\x10.realmfs.SetLockH\x00R\asetLock\x12\x1d\n" +
 	"\n" +
 	"over_quota\x18P \x01(\bR\toverQuotaB\x04\n" +
-	"\x02op\"\xbc\x01\n" +
+	"\x02op\"\x96\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12&\n" +
-	"\x06inodes\x18\x02 \x03(\v2\x0e.realmfs.InodeR\x06inodes\x12*\n" +
-	"\acontext\x18\x03 \x01(\v2\x10.realmfs.ContextR\acontext\x12)\n" +
+	"\x06inodes\x18\x02 \x03(\v2\x0e.realmfs.InodeR\x06inodes\x12)\n" +
 	"\bconflict\x18\x04 \x01(\v2\r.realmfs.LockR\bconflict\x12\x1c\n" +
-	"\tovertaken\x18d \x03(\x04R\tovertaken\"\xe4\x01\n" +
+	"\tovertaken\x18d \x03(\x04R\tovertakenJ\x04\b\x03\x10\x04\"\xe4\x01\n" +
 	"\aChanges\x12)\n" +
 	"\x05files\x18\x01 \x03(\v2\x13.realmfs.FileChangeR\x05files\x12\x1a\n" +
 	"\breleases\x18\x02 \x03(\x04R\breleases\x12\x18\n" +
@@ -4592,47 +4583,46 @@ var file_shard_proto_depIdxs = []int32{
 	35, // 43: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
 	37, // 44: realmfs.Step.set_lock:type_name -> realmfs.SetLock
 	59, // 45: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	63, // 46: realmfs.Outcome.context:type_name -> realmfs.Context
-	36, // 47: realmfs.Outcome.conflict:type_name -> realmfs.Lock
-	27, // 48: realmfs.Changes.files:type_name -> realmfs.FileChange
-	16, // 49: realmfs.Changes.claims:type_name -> realmfs.Claims
-	29, // 50: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	28, // 51: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	60, // 52: realmfs.Staged.object:type_name -> realmfs.Object
-	54, // 53: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	57, // 54: realmfs.Make.place:type_name -> realmfs.Place
-	57, // 55: realmfs.Link.place:type_name -> realmfs.Place
-	57, // 56: realmfs.Remove.place:type_name -> realmfs.Place
-	57, // 57: realmfs.Rename.from:type_name -> realmfs.Place
-	57, // 58: realmfs.Rename.to:type_name -> realmfs.Place
-	28, // 59: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	65, // 60: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,  // 61: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	36, // 62: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,  // 63: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	66, // 64: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,  // 65: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	2,  // 66: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	66, // 67: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	66, // 68: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 69: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 70: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,  // 71: realmfs.LossRequest.header:type_name -> realmfs.Header
-	66, // 72: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,  // 73: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	66, // 74: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	55, // 75: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,  // 76: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	56, // 77: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	60, // 78: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	63, // 79: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	64, // 80: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	58, // 81: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	36, // 46: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	27, // 47: realmfs.Changes.files:type_name -> realmfs.FileChange
+	16, // 48: realmfs.Changes.claims:type_name -> realmfs.Claims
+	29, // 49: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	28, // 50: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
+	60, // 51: realmfs.Staged.object:type_name -> realmfs.Object
+	54, // 52: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	57, // 53: realmfs.Make.place:type_name -> realmfs.Place
+	57, // 54: realmfs.Link.place:type_name -> realmfs.Place
+	57, // 55: realmfs.Remove.place:type_name -> realmfs.Place
+	57, // 56: realmfs.Rename.from:type_name -> realmfs.Place
+	57, // 57: realmfs.Rename.to:type_name -> realmfs.Place
+	28, // 58: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
+	65, // 59: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,  // 60: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	36, // 61: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,  // 62: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	66, // 63: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,  // 64: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	2,  // 65: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	66, // 66: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	66, // 67: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	2,  // 68: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 69: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,  // 70: realmfs.LossRequest.header:type_name -> realmfs.Header
+	66, // 71: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,  // 72: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	66, // 73: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	55, // 74: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,  // 75: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	56, // 76: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	60, // 77: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	63, // 78: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	64, // 79: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	58, // 80: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }

@@ -397,8 +397,9 @@ type Object struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // It starts at index * realm.ObjectSize.
 	Version       *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
-	Length        uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`     // How much of the version counts: a truncate lowers it.
-	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"` // Of the context under which it was written.
+	Length        uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`           // How much of the version counts: a truncate lowers it.
+	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`       // Of the context under which it was written.
+	Generation    uint64                 `protobuf:"varint,240,opt,name=generation,proto3" json:"generation,omitempty"` // The file's, when the record was written. It stays inside the shard.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +458,13 @@ func (x *Object) GetLength() uint32 {
 func (x *Object) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Object) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -537,7 +545,7 @@ type Inode struct {
 	Writer uint64 `protobuf:"varint,16,opt,name=writer,proto3" json:"writer,omitempty"`
 	// The newest snapshot that held an earlier state of this inode. Never falls.
 	Context *Context `protobuf:"bytes,17,opt,name=context,proto3" json:"context,omitempty"`
-	// The sum of the objects' lengths.
+	// The sum of the objects' lengths, with those that a cut hides.
 	Allocated uint64 `protobuf:"varint,18,opt,name=allocated,proto3" json:"allocated,omitempty"`
 	// The name of its newest link, until one is removed. It spares a diff the search.
 	Name []byte `protobuf:"bytes,40,opt,name=name,proto3" json:"name,omitempty"`
@@ -550,7 +558,8 @@ type Inode struct {
 	// The sessions that have given up the lease, and still have the file open for writing.
 	OpenIn []uint64 `protobuf:"varint,70,rep,packed,name=open_in,json=openIn,proto3" json:"open_in,omitempty"`
 	// Of an orphan: the directories above its last link, which decide who may use it.
-	Ancestors     []uint64 `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Ancestors     []uint64     `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Cuts          []*Inode_Cut `protobuf:"bytes,240,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +751,13 @@ func (x *Inode) GetOpenIn() []uint64 {
 func (x *Inode) GetAncestors() []uint64 {
 	if x != nil {
 		return x.Ancestors
+	}
+	return nil
+}
+
+func (x *Inode) GetCuts() []*Inode_Cut {
+	if x != nil {
+		return x.Cuts
 	}
 	return nil
 }
@@ -1912,6 +1928,60 @@ func (x *RestoreTrace) GetEnded() uint64 {
 	return 0
 }
 
+// A cut hides the objects from its index on that are older than its generation. A
+// truncation has removed them from the file, and their records wait to be dropped.
+type Inode_Cut struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inode_Cut) Reset() {
+	*x = Inode_Cut{}
+	mi := &file_types_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inode_Cut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inode_Cut) ProtoMessage() {}
+
+func (x *Inode_Cut) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inode_Cut.ProtoReflect.Descriptor instead.
+func (*Inode_Cut) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *Inode_Cut) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Inode_Cut) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_types_proto protoreflect.FileDescriptor
 
 const file_types_proto_rawDesc = "" +
@@ -1946,15 +2016,18 @@ const file_types_proto_rawDesc = "" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
 	"digest_low\x18\x06 \x01(\x06R\tdigestLow\x12\x16\n" +
-	"\x06permit\x18\a \x01(\fR\x06permit\"~\n" +
+	"\x06permit\x18\a \x01(\fR\x06permit\"\x9f\x01\n" +
 	"\x06Object\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
 	"\aversion\x18\x02 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"1\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\n" +
+	"generation\x18\xf0\x01 \x01(\x04R\n" +
+	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xcb\x04\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xb1\x05\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1982,7 +2055,13 @@ const file_types_proto_rawDesc = "" +
 	"\n" +
 	"lease_void\x18d \x01(\bR\tleaseVoid\x12\x17\n" +
 	"\aopen_in\x18F \x03(\x04R\x06openIn\x12\x1c\n" +
-	"\tancestors\x18K \x03(\x04R\tancestors\"A\n" +
+	"\tancestors\x18K \x03(\x04R\tancestors\x12'\n" +
+	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x1a;\n" +
+	"\x03Cut\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"A\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +
@@ -2097,7 +2176,7 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_types_proto_goTypes = []any{
 	(Failure_Code)(0),    // 0: realmfs.Failure.Code
 	(Recovery_Stage)(0),  // 1: realmfs.Recovery.Stage
@@ -2123,26 +2202,28 @@ var file_types_proto_goTypes = []any{
 	(*Seat)(nil),         // 21: realmfs.Seat
 	(*Quota)(nil),        // 22: realmfs.Quota
 	(*RestoreTrace)(nil), // 23: realmfs.RestoreTrace
+	(*Inode_Cut)(nil),    // 24: realmfs.Inode.Cut
 }
 var file_types_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Failure.code:type_name -> realmfs.Failure.Code
 	5,  // 1: realmfs.Object.version:type_name -> realmfs.Version
 	7,  // 2: realmfs.Inode.xattrs:type_name -> realmfs.Xattr
 	4,  // 3: realmfs.Inode.context:type_name -> realmfs.Context
-	12, // 4: realmfs.Snapshot.hold:type_name -> realmfs.Hold
-	13, // 5: realmfs.Session.holder:type_name -> realmfs.Holder
-	15, // 6: realmfs.MapChange.stores:type_name -> realmfs.Store
-	16, // 7: realmfs.MapChange.groups:type_name -> realmfs.Group
-	20, // 8: realmfs.Cluster.crews:type_name -> realmfs.Crew
-	1,  // 9: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
-	23, // 10: realmfs.Recovery.stopped:type_name -> realmfs.RestoreTrace
-	21, // 11: realmfs.Crew.seats:type_name -> realmfs.Seat
-	10, // 12: realmfs.RestoreTrace.target:type_name -> realmfs.Place
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	24, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
+	12, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
+	13, // 6: realmfs.Session.holder:type_name -> realmfs.Holder
+	15, // 7: realmfs.MapChange.stores:type_name -> realmfs.Store
+	16, // 8: realmfs.MapChange.groups:type_name -> realmfs.Group
+	20, // 9: realmfs.Cluster.crews:type_name -> realmfs.Crew
+	1,  // 10: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
+	23, // 11: realmfs.Recovery.stopped:type_name -> realmfs.RestoreTrace
+	21, // 12: realmfs.Crew.seats:type_name -> realmfs.Seat
+	10, // 13: realmfs.RestoreTrace.target:type_name -> realmfs.Place
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -2156,7 +2237,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
