@@ -81,6 +81,11 @@ const (
 	frameWork       = 50 * time.Microsecond
 	connectionWork  = time.Millisecond
 	messageByteWork = 20 * time.Nanosecond
+	// A render node is quiet for minutes, and then saves a frame as fast as its link allows. So
+	// earnings that overflow a full bucket are saved up, as an allowance of up to burstBytes of
+	// file data that cost burstDiscount times less. That raises a client's average rate by an eighth at most.
+	burstBytes    = 128 << 20
+	burstDiscount = 8
 	// failureWork is added for a call that fails, which may have waited for seconds first.
 	failureWork = time.Millisecond
 )
@@ -126,6 +131,7 @@ type account struct {
 	// Each bucket is kept as the time at which it will be full. Heartbeats have their own,
 	// so that a busy client is slowed down and not fenced.
 	full, heartbeatsFull time.Time
+	burst                int // How much of burstBytes it has used, and not earned again.
 }
 
 func callsPool(holder credential.Holder) pool {
@@ -232,6 +238,8 @@ func (a *account) spend(p pool, work time.Duration, now time.Time) (wait time.Du
 	full := &a.full
 	if p == clientHeartbeats {
 		full = &a.heartbeatsFull
+	} else {
+		a.saveUp(now)
 	}
 	owed := max(full.Sub(now), 0)
 	if p < clientCalls || !a.othersSave(now) { // Work that is in nobody's way leaves no debt.
@@ -251,8 +259,22 @@ func (a *account) othersSave(now time.Time) bool {
 	return now.Sub(other.at) < savingFor
 }
 
-func byteWork(message, bulk int) time.Duration {
-	return time.Duration(message)*messageByteWork + time.Duration(bulk)*wire.BulkByteWork
+// saveUp turns the time for which the bucket has been full into allowance. It needs budget.mu held.
+func (a *account) saveUp(now time.Time) {
+	if now.After(a.full) {
+		earned := now.Sub(a.full) / (workShare * wire.BulkByteWork)
+		a.burst, a.full = a.burst-int(min(earned, time.Duration(a.burst))), now
+	}
+}
+
+// byteWork returns the work for some bytes, and uses the allowance for them. It needs budget.mu held.
+func (a *account) byteWork(message, bulk int, now time.Time) time.Duration {
+	a.saveUp(now)
+	cheap := min(bulk, burstBytes-a.burst)
+	if a.othersSave(now) {
+		a.burst += cheap
+	}
+	return time.Duration(message)*messageByteWork + time.Duration(bulk-cheap+cheap/burstDiscount)*wire.BulkByteWork
 }
 
 // pace waits until the account may send a frame whose header has been read.
@@ -268,7 +290,7 @@ func (a *account) pace(ctx context.Context, h header) error {
 		}
 		b.savers[0] = saver{a, now}
 	}
-	wait := a.spend(a.poolFor(h), frameWork+byteWork(h.message, h.bulk), now)
+	wait := a.spend(a.poolFor(h), frameWork+a.byteWork(h.message, h.bulk, now), now)
 	b.mu.Unlock()
 	if wait <= 0 {
 		return nil
@@ -333,7 +355,12 @@ func (b *bill) chargeReply(reply wire.Reply) wire.Reply {
 	if b.pool == clientBulk {
 		beyond -= bulkCallMemory
 	}
-	work := byteWork(len(reply.Message), len(reply.Bulk))
+	var work time.Duration
+	if b.pool >= clientCalls {
+		b.account.budget.mu.Lock()
+		work = b.account.byteWork(len(reply.Message), len(reply.Bulk), time.Now())
+		b.account.budget.mu.Unlock()
+	}
 	if reply.Failed {
 		work += failureWork
 	}

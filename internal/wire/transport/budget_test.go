@@ -190,3 +190,28 @@ func TestCallsThatStandForMuchWorkStartOneAfterAnother(t *testing.T) {
 		}
 	})
 }
+
+func TestAFrameGoesAtTheSpeedOfTheLinkAndAStreamIsPaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b budget
+		other, node := b.open(render(1), machine(0)), b.open(render(1), machine(1))
+		send := func(mebibytes int) time.Duration {
+			began := time.Now()
+			for range mebibytes {
+				_ = other.pace(t.Context(), header{method: wire.Commit.ID})
+				_ = node.pace(t.Context(), header{method: wire.Write.ID, lane: wire.Bulk, bulk: 1 << 20})
+			}
+			return time.Since(began)
+		}
+		for range 3 {
+			// In a cluster of three stores, each gets all of a frame. 10 Gbit/s carry that in 250 ms.
+			if took := send(100); took > 250*time.Millisecond {
+				t.Errorf("a frame of 100 MiB took %v", took)
+			}
+			time.Sleep(2 * time.Second)
+		}
+		if took := send(1000); took < 14*time.Second {
+			t.Errorf("a stream of 1,000 MiB took only %v", took)
+		}
+	})
+}
