@@ -78,7 +78,7 @@ func (u *update) truncate(file *pb.Inode, kept uint64) {
 // addCut replaces the cuts that the new one covers, so the list rises in both index and generation.
 func (u *update) addCut(file *pb.Inode, index uint64) {
 	file.Cuts = slices.DeleteFunc(file.Cuts, func(cut *pb.Inode_Cut) bool { return cut.Index >= index })
-	file.Cuts = append(file.Cuts, &pb.Inode_Cut{Index: index, Generation: file.Generation})
+	file.Cuts = append(file.Cuts, &pb.Inode_Cut{Index: index, Generation: file.Generation, Position: uint64(u.Now)})
 	u.cut[realm.Ino(file.Ino)] = true
 	kv.Set(u.state, u.keys.cut.Uint(file.Ino), nil)
 }

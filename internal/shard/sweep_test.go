@@ -72,6 +72,22 @@ func TestNoCommandOfATruncationDropsManyObjects(t *testing.T) {
 	}
 }
 
+func TestASnapshotDuringASweepHoldsNothingThatWasCutOff(t *testing.T) {
+	const count = 2 * dropsPerCommand
+	w := newWorld(t)
+	step := w.changing("/cache", 0, count*realm.ObjectSize, upTo(count)...)
+	w.do(step)
+	last := step.GetChanges().Files[0].Objects[count-1].Object.Version
+	before := w.snapshot("/")
+	w.do(w.changing("/cache", 0, 0))
+	w.snapshot("/")
+	for w.sweepOnce() {
+	}
+	w.judges(last, pb.JudgeReply_NAMED)
+	w.drop(before)
+	w.judges(last, pb.JudgeReply_RELEASED)
+}
+
 func TestAFileThatIsCutFasterThanItIsSweptWaits(t *testing.T) {
 	const count = 1000
 	w := newWorld(t)

@@ -29,7 +29,6 @@ import (
 	"bytes"
 	"iter"
 	"math"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -329,10 +328,17 @@ func (r Reader) Entries(dir realm.Ino, after []byte, at realm.Position) iter.Seq
 }
 
 // Hidden reports whether a truncation has removed an object from this state of its file,
-// though the record is still there. Until it is dropped, the record is counted and held
-// by snapshots like any other.
-func Hidden(file *pb.Inode, object *pb.Object) bool {
-	return slices.ContainsFunc(file.Cuts, func(cut *pb.Inode_Cut) bool { return object.Index >= cut.Index && object.Generation < cut.Generation })
+// though the record is still there.
+func Hidden(file *pb.Inode, object *pb.Object) bool { return cutHiding(file, object) != nil }
+
+// cutHiding returns the oldest cut that hides an object, or nil.
+func cutHiding(file *pb.Inode, object *pb.Object) *pb.Inode_Cut {
+	for _, cut := range file.Cuts {
+		if object.Index >= cut.Index && object.Generation < cut.Generation {
+			return cut
+		}
+	}
+	return nil
 }
 
 // Objects yields the records of an object map with indexes in [first, end), hidden ones included.

@@ -61,8 +61,12 @@ func (w *Writer) until(v value) realm.Span { return realm.Span{Born: v.born(), D
 
 // keep saves the live version of a record as an old one, if a snapshot holds it.
 func (w *Writer) keep(k kind, id kv.Key, v value, holder realm.Position) {
+	w.keepUntil(k, id, v, holder, w.Now)
+}
+
+func (w *Writer) keepUntil(k kind, id kv.Key, v value, holder, died realm.Position) {
 	if holder != 0 {
-		key := w.oldKey(k, id, w.Now)
+		key := w.oldKey(k, id, died)
 		kv.Set(w.batch, key, v)
 		w.file(key, holder)
 		w.kept++
@@ -183,15 +187,19 @@ func (w *Writer) Replace(file *pb.Inode, object *pb.Object) (replaced *pb.Object
 	}
 	replaced = decode[pb.Object](v)
 	file.Allocated -= uint64(replaced.Length)
-	// Edit has just found the newest snapshot that has held the file. Only if
-	// that one has been deleted is there any searching to do.
+	life := w.until(v)
+	if cut := cutHiding(file, replaced); cut != nil {
+		life.Died = realm.Position(cut.Position)
+	}
+	// Edit has just found the newest snapshot that has held the file. Only if that
+	// one has been deleted, or came after the cut, is there any searching to do.
 	holder := realm.Position(file.Context.GetSequence())
 	if holder <= v.born() {
 		holder = 0
-	} else if w.snapshots[holder] == nil {
-		holder = w.objectHolder(realm.Ino(file.Ino), w.until(v))
+	} else if w.snapshots[holder] == nil || holder > life.Died {
+		holder = w.objectHolder(realm.Ino(file.Ino), life)
 	}
-	w.keep(objectKind, id, v, holder)
+	w.keepUntil(objectKind, id, v, holder, life.Died)
 	return replaced, holder != 0 || w.unname(replaced.Version)
 }
 

@@ -1934,6 +1934,7 @@ type Inode_Cut struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"` // Of the truncation. No later snapshot holds what it hides.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1978,6 +1979,13 @@ func (x *Inode_Cut) GetIndex() uint64 {
 func (x *Inode_Cut) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Inode_Cut) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
 	}
 	return 0
 }
@@ -2027,7 +2035,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xb1\x05\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xcd\x05\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2056,12 +2064,13 @@ const file_types_proto_rawDesc = "" +
 	"lease_void\x18d \x01(\bR\tleaseVoid\x12\x17\n" +
 	"\aopen_in\x18F \x03(\x04R\x06openIn\x12\x1c\n" +
 	"\tancestors\x18K \x03(\x04R\tancestors\x12'\n" +
-	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x1a;\n" +
+	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x1aW\n" +
 	"\x03Cut\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"A\n" +
+	"generation\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"A\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +
