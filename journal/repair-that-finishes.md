@@ -39,7 +39,7 @@ already deals with a dead store applies. We chose that. It still answers `status
 
 It times the engine's appends, and writes one byte every three seconds when there are none, so the probe costs a busy store nothing.
 It counts ticks instead of reading a clock, so a paused process does not blame its disk. Under load on a frozen loop device, the store fell silent
-after 10 s, was out after 70 s, and no group relied on it 4 s later. A disk that hangs only on reads is not noticed.
+after 10 s, was out after 70 s, and no group relied on it 4 s later. A read of a segment that hangs counts in the same way.
 
 A drain now asks only the two members that stay to be whole, so a sick store can leave.
 

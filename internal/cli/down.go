@@ -20,7 +20,7 @@ remove its directory afterwards.`,
 		Example: "  realmfs down --dir /var/tmp/big",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			cluster, err := local.Open(dir)
+			cluster, err := local.OpenPrivate(dir)
 			if errors.Is(err, local.ErrNoCluster) {
 				cmd.Printf("Nothing to stop: %v.\n", err)
 				return nil

@@ -128,17 +128,26 @@ func Open(dir string) (*Cluster, error) {
 	return c, err
 }
 
+// OpenPrivate is Open for a caller that will write, unmount or send signals as the directory says.
+func OpenPrivate(dir string) (*Cluster, error) {
+	c, err := Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkPrivate(dir, false); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
 // Prepare returns the cluster in options.Dir, which it lays out if there is
 // none. It starts nothing.
 func Prepare(options Options) (*Cluster, error) {
-	c, err := Open(options.Dir)
+	c, err := OpenPrivate(options.Dir)
 	if errors.Is(err, ErrNoCluster) {
 		if err = create(options); err == nil {
-			c, err = Open(options.Dir)
+			c, err = OpenPrivate(options.Dir)
 		}
-	}
-	if err == nil {
-		err = checkPrivate(options.Dir, false)
 	}
 	if err != nil {
 		return nil, err

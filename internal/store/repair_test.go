@@ -76,6 +76,34 @@ func TestAStoreSaysWhenItsCopiesDoNotFit(t *testing.T) {
 	})
 }
 
+func TestAStoreWhoseDiskHangsOnlyOnReadsFallsSilent(t *testing.T) {
+	inRig(t, func(r *rig) {
+		version := r.commit(1, 1, 2, 3)[0]
+		r.stop(1)
+		var hanging atomic.Bool
+		thawed := make(chan struct{})
+		r.disks[1] = errorfs.Wrap(r.disks[1], errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".seg") && hanging.Load() {
+				<-thawed
+			}
+			return nil
+		}))
+		r.start(1)
+		time.Sleep(time.Second)
+		hanging.Store(true)
+		ctx, cancel := context.WithTimeout(r.t.Context(), time.Second)
+		defer cancel()
+		_, _, _ = wire.Read.CallBulk(ctx, r.client, address(1), &pb.ReadRequest{Version: version, Length: 1}, nil)
+		time.Sleep(hungAfter + 2*watchEvery)
+		hung := r.status(1).HungSeconds
+		close(thawed)
+		time.Sleep(2 * watchEvery)
+		if afterwards := r.status(1).HungSeconds; hung == 0 || afterwards > 0 {
+			t.Errorf("the store called its disk hung for %d s while it was, and for %d s afterwards", hung, afterwards)
+		}
+	})
+}
+
 func TestAStoreWhoseDiskHangsFallsSilent(t *testing.T) {
 	for name, file := range map[string]string{"idle": probeFile, "writing": ".seg"} {
 		t.Run(name, func(t *testing.T) {

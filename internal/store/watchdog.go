@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// hungAfter is how long a write may take before the disk counts as hung. The store
+	// hungAfter is how long a read or a write may take before the disk counts as hung. The store
 	// then stops reporting, so the cluster treats it as it does a dead one. It does not
 	// exit: a process that waits for a disk cannot, and the disk may yet come back.
 	hungAfter = 10 * time.Second
@@ -27,7 +27,7 @@ const (
 // watchdog notices a disk that has stopped answering.
 type watchdog struct {
 	probes atomic.Uint64 // Odd while a probe is under way, as with Engine.Appends.
-	waited atomic.Int64  // How long the oldest write has been under way.
+	waited atomic.Int64  // How long the oldest read or write has been under way.
 }
 
 // hung returns for how long the disk has not answered, or 0 if that is not too long.
@@ -55,9 +55,14 @@ func (w *stopwatch) tick(count uint64) time.Duration {
 
 func (s *store) watchLoop(ctx context.Context) {
 	var appends, probes stopwatch
+	var reads time.Duration
 	for wire.Sleep(ctx, watchEvery) == nil {
 		was := s.watchdog.hung()
-		s.watchdog.waited.Store(int64(max(appends.tick(s.engine.Appends()), probes.tick(s.watchdog.probes.Load()))))
+		reads += watchEvery
+		if !s.engine.ReadsLinger() {
+			reads = 0
+		}
+		s.watchdog.waited.Store(int64(max(reads, appends.tick(s.engine.Appends()), probes.tick(s.watchdog.probes.Load()))))
 		switch now := s.watchdog.hung(); {
 		case was == 0 && now > 0:
 			s.log.Error("the disk does not answer; the store will not report until it does", "for", now)

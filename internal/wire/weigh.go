@@ -53,13 +53,11 @@ const (
 	numberWork    = 500 * time.Nanosecond
 )
 
-// BulkByteWork estimates the work for one byte of file data that a server takes in or sends.
-const BulkByteWork = 4 * time.Nanosecond
-
 // Cost is what a call takes from a server.
 type Cost struct {
 	Memory int           // In bytes, until the call has been answered.
 	Work   time.Duration // An estimate of the processor time.
+	Bulk   int           // Bytes of file data that the server moves for the call, beyond those in it.
 }
 
 // Meter is how a Network learns what a call costs beyond its bytes.

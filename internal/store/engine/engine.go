@@ -76,6 +76,7 @@ type Engine struct {
 	newest       atomic.Uint32 // The highest segment number so far.
 	written      atomic.Int64
 	appends      atomic.Uint64
+	reading      pendingReads
 	lastWrite    atomic.Int64 // Unix nanoseconds; repair and compaction don't count.
 
 	// mu makes the index and the fields below change together.

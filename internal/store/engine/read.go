@@ -220,6 +220,7 @@ func (e *Engine) readAt(id segmentID, offset int64, length int, pass *Pass) ([]b
 			return buffer, nil
 		}
 	}
+	defer e.reading.begin().Add(-1)
 	file, err := e.config.FS.Open(e.segmentPath(id), vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err

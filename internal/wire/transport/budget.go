@@ -81,6 +81,7 @@ const (
 	frameWork       = 50 * time.Microsecond
 	connectionWork  = time.Millisecond
 	messageByteWork = 20 * time.Nanosecond
+	bulkByteWork    = 4 * time.Nanosecond
 	// A render node is quiet for minutes, and then saves a frame as fast as its link allows. So
 	// earnings that overflow a full bucket are saved up, as an allowance of up to burstBytes of
 	// file data that cost burstDiscount times less. That raises a client's average rate by an eighth at most.
@@ -166,7 +167,9 @@ func (b *budget) open(holder credential.Holder, remote net.Addr) *account {
 		return nil
 	}
 	a.connections++
-	a.spend(a.calls, connectionWork, time.Now())
+	now := time.Now()
+	a.saveUp(now)
+	a.spend(a.calls, connectionWork, now)
 	return a
 }
 
@@ -238,8 +241,6 @@ func (a *account) spend(p pool, work time.Duration, now time.Time) (wait time.Du
 	full := &a.full
 	if p == clientHeartbeats {
 		full = &a.heartbeatsFull
-	} else {
-		a.saveUp(now)
 	}
 	owed := max(full.Sub(now), 0)
 	if p < clientCalls || !a.othersSave(now) { // Work that is in nobody's way leaves no debt.
@@ -262,7 +263,7 @@ func (a *account) othersSave(now time.Time) bool {
 // saveUp turns the time for which the bucket has been full into allowance. It needs budget.mu held.
 func (a *account) saveUp(now time.Time) {
 	if now.After(a.full) {
-		earned := now.Sub(a.full) / (workShare * wire.BulkByteWork)
+		earned := now.Sub(a.full) / (workShare * bulkByteWork)
 		a.burst, a.full = a.burst-int(min(earned, time.Duration(a.burst))), now
 	}
 }
@@ -274,7 +275,7 @@ func (a *account) byteWork(message, bulk int, now time.Time) time.Duration {
 	if a.othersSave(now) {
 		a.burst += cheap
 	}
-	return time.Duration(message)*messageByteWork + time.Duration(bulk-cheap+cheap/burstDiscount)*wire.BulkByteWork
+	return time.Duration(message)*messageByteWork + time.Duration(bulk-cheap+cheap/burstDiscount)*bulkByteWork
 }
 
 // pace waits until the account may send a frame whose header has been read.
@@ -327,7 +328,8 @@ func (b *bill) Charge(ctx context.Context, cost wire.Cost) error {
 	wait, err := b.add(cost)
 	if err == nil && wait > 0 && wire.Sleep(ctx, wait) != nil {
 		// The caller will try again, and would never catch up if it paid for every try.
-		_, _ = b.add(wire.Cost{Work: -cost.Work})
+		// File data comes back at its lowest price, so cancelling earns nothing.
+		_, _ = b.add(wire.Cost{Work: -cost.Work - time.Duration(cost.Bulk)*bulkByteWork/burstDiscount})
 		return errOverloaded
 	}
 	return err
@@ -345,7 +347,8 @@ func (b *bill) add(cost wire.Cost) (wait time.Duration, err error) {
 		return 0, errOverloaded
 	}
 	b.held += cost.Memory
-	return a.spend(b.pool, cost.Work, time.Now()), nil
+	now := time.Now()
+	return a.spend(b.pool, cost.Work+a.byteWork(0, cost.Bulk, now), now), nil
 }
 
 // chargeReply returns the reply, or a failure if there is no room to keep it until the
@@ -355,16 +358,11 @@ func (b *bill) chargeReply(reply wire.Reply) wire.Reply {
 	if b.pool == clientBulk {
 		beyond -= bulkCallMemory
 	}
-	var work time.Duration
-	if b.pool >= clientCalls {
-		b.account.budget.mu.Lock()
-		work = b.account.byteWork(len(reply.Message), len(reply.Bulk), time.Now())
-		b.account.budget.mu.Unlock()
-	}
+	work := time.Duration(len(reply.Message)) * messageByteWork
 	if reply.Failed {
 		work += failureWork
 	}
-	_, _ = b.add(wire.Cost{Work: work}) // The account's next frame waits for this.
+	_, _ = b.add(wire.Cost{Work: work, Bulk: len(reply.Bulk)}) // The account's next frame waits for this.
 	if _, err := b.add(wire.Cost{Memory: max(beyond, 0)}); err != nil {
 		return wire.Failed(err)
 	}
