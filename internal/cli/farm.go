@@ -165,7 +165,8 @@ func newFarmLoad() *cobra.Command {
 		Use:   "load",
 		Short: "Run one machine's clients",
 		Long: `Run one machine's share of a farm's clients. Give every machine the same flags but for
---first and --count, and a --start that leaves them time to get ready.
+--first and --count, and a --start that leaves them time to get ready. If --credential
+is a directory, the clients take its files in turn, and so do not share one budget.
 
 ` + farm.PhaseHelp,
 		Example: `  realmfs farm load --dir run1 --metas meta1:7100 --clients 4000 --first 200 --count 200 \

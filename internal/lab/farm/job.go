@@ -53,7 +53,7 @@ func (p *player) runTasks() {
 	}
 }
 
-// checkFrames reads what the next client's tasks have saved.
+// checkFrames reads what the next client's tasks have saved. It also fails if they outlast the plan.
 func (p *player) checkFrames() {
 	for i, phase := range p.Phases {
 		if phase.Task {

@@ -36,9 +36,11 @@ const (
 
 // Machine is where a share of a farm runs. Its processes end with this one.
 type Machine struct {
-	Dir        string
-	Metas      []string
-	Credential string // The file for all its processes; empty without TLS.
+	Dir   string
+	Metas []string
+	// Credential is the file for all its processes, or empty without TLS. For clients it may be a
+	// directory, whose files they take in turn, so that each has a budget of its own at the servers.
+	Credential string
 	Insecure   bool   // Lets stores do without.
 	Binary     string // The realmfs program.
 }
@@ -116,7 +118,7 @@ func (m Machine) Load(ctx context.Context, plan *Plan, first, count int) error {
 	for k := range count {
 		clients.Go(func() {
 			defer func() { ended <- struct{}{} }()
-			if err := m.runClient(ctx, plan, first+k, log, faults); err != nil {
+			if err := m.asClient(k).runClient(ctx, plan, first+k, log, faults); err != nil {
 				failures[k] = fmt.Errorf("%s: %w (see %s)", clientName(first+k), err, log.Name())
 			}
 		})
@@ -129,6 +131,14 @@ func (m Machine) Load(ctx context.Context, plan *Plan, first, count int) error {
 	}
 	clients.Wait()
 	return errors.Join(cmp.Or(err, cmp.Or(failures...)), faults.Close())
+}
+
+// asClient returns the machine with the credential of its kth client.
+func (m Machine) asClient(k int) Machine {
+	if files, _ := os.ReadDir(m.Credential); len(files) > 0 { // Otherwise the client reports what is wrong with it.
+		m.Credential = filepath.Join(m.Credential, files[k%len(files)].Name())
+	}
+	return m
 }
 
 // startWhenReady waits until each client has made its file of times, or one has ended.
