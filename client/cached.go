@@ -217,6 +217,13 @@ func (c *Client) prefetch(ctx context.Context, at Place) {
 	_, _, _ = c.fetchPage(ctx, at.Dir, after, defaultListLimit, dir.Snapshot != 0) // The lookup meets any error itself.
 }
 
+// wantsListing takes Client.mu.
+func (c *Client) wantsListing(dir Node) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.meta.WantsListing(dir.cacheID())
+}
+
 // confirmPlace returns how fresh a directory's record must be for its mode and owner to be the
 // latest. Under a place lease only its times can be old. It takes Client.mu.
 func (c *Client) confirmPlace(ctx context.Context, dir Node) (Freshness, error) {

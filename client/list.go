@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -77,20 +76,10 @@ func (c *Client) fetchPage(ctx context.Context, dir Node, after string, limit in
 	if err != nil {
 		return nil, q, err
 	}
-	maps := make(map[uint64]*pb.ListReply_Map, len(reply.Maps))
-	for _, m := range reply.Maps {
-		maps[m.Ino] = m
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer c.finish(q)
-	answer := c.accept(q, reply.Leases)
-	answer.File(metacache.File{Inode: reply.Dir})
-	answer.Page(dir.Ino, after, reply.Entries, reply.More)
-	for _, inode := range reply.Inodes {
-		m := maps[inode.Ino]
-		answer.File(metacache.File{Inode: inode, Objects: m.GetObjects(), Mapped: m != nil})
-	}
+	c.accept(q, reply.Leases).Page(after, reply)
 	return reply, q, nil
 }
 

@@ -307,16 +307,16 @@ func TestACommitTakesEffectOnceThoughRepliesAreLostAndItsCallerLeaves(t *testing
 func TestPitfallRequestsCarryTheFurthestPositionHeardOf(t *testing.T) {
 	run(t, func(w *world) {
 		x, y := w.twoShards()
-		w.stat(w.a, y)
+		other := w.stat(w.a, y).Node
 		w.mkdir(w.a, x+"/.snap/s")
 		sequence := w.stat(w.a, x+"/.snap/s").Node.Snapshot
 		w.mkdir(w.a, x+"/later")
 		var position uint64
-		intercept(w, wire.Lookup, func(request *pb.LookupRequest, _ simnet.Call) simnet.Fate {
+		intercept(w, wire.Stat, func(request *pb.StatRequest, _ simnet.Call) simnet.Fate {
 			position = request.Header.Position
 			return simnet.Fate{}
 		})
-		w.fails(second(w.a.FS().Stat(w.ctx, y+"/nothing")), syscall.ENOENT)
+		w.a.Exists(w.ctx, other) // This always asks the shard.
 		if position <= sequence {
 			t.Errorf("a request carried position %d after a mkdir that followed snapshot %d", position, sequence)
 		}

@@ -27,8 +27,9 @@ func (c *Client) stat(ctx context.Context, node Node, want intent) error {
 	if done, err := c.statCached(ctx, node, want); done {
 		return err
 	}
+	listings := node.IsDir() && !want.uncached && c.wantsListing(node)
 	reply, q, err := inquire(ctx, c, wire.Stat, node, want.pin, func(h *pb.Header) *pb.StatRequest {
-		return &pb.StatRequest{Header: h, Snapshot: node.Snapshot, Ino: node.Ino, FirstObject: want.start, Objects: want.objects}
+		return &pb.StatRequest{Header: h, Snapshot: node.Snapshot, Ino: node.Ino, FirstObject: want.start, Objects: want.objects, Listings: listings}
 	})
 	if err != nil {
 		return err
@@ -40,7 +41,9 @@ func (c *Client) stat(ctx context.Context, node Node, want intent) error {
 	if want.objects == objectmap.PageObjects && want.start == 0 {
 		file.Objects, file.Mapped = reply.Objects, true
 	}
-	c.accept(q, reply.Leases).File(file)
+	answer := c.accept(q, reply.Leases)
+	answer.File(file)
+	answer.Listings(reply.Listings)
 	return c.deliver(ctx, node, reply.Inode, reply.Objects, q.stamp, want)
 }
 
@@ -91,8 +94,9 @@ func (c *Client) lookup(ctx context.Context, at Place, want intent) error {
 
 // lookupAtShard delivers the inode too, or else returns its number because it lives on another shard.
 func (c *Client) lookupAtShard(ctx context.Context, at Place, want intent) (elsewhere uint64, err error) {
+	listings := !want.uncached && c.wantsListing(at.Dir)
 	reply, q, err := inquire(ctx, c, wire.Lookup, at.Dir, want.pin, func(h *pb.Header) *pb.LookupRequest {
-		return &pb.LookupRequest{Header: h, Snapshot: at.Dir.Snapshot, Place: at.encode(), Objects: want.objects}
+		return &pb.LookupRequest{Header: h, Snapshot: at.Dir.Snapshot, Place: at.encode(), Objects: want.objects, Listings: listings}
 	})
 	if err != nil {
 		return 0, err
@@ -101,6 +105,7 @@ func (c *Client) lookupAtShard(ctx context.Context, at Place, want intent) (else
 	defer c.mu.Unlock()
 	defer c.finish(q)
 	answer := c.accept(q, reply.Leases)
+	answer.Listings(reply.Listings)
 	answer.Name(at.Dir.Ino, at.Name, reply.Entry)
 	answer.File(metacache.File{Inode: reply.Dir})
 	answer.File(metacache.File{Inode: reply.Inode, Objects: reply.Objects, Mapped: reply.Mapped})

@@ -52,6 +52,8 @@ type readPlan struct {
 	stream bool
 	// ahead is the objects to fetch: those of the parts, and then some.
 	ahead []*pb.Object
+	// siblings is the objects of the small files that are likely to be read next.
+	siblings []*pb.Object
 }
 
 // ReadAt reads as pread(2) does: it is short only at the end of the file, which is
@@ -111,6 +113,9 @@ func (f *File) plan(ctx context.Context, offset uint64, length int, retry bool) 
 			if plan.stream && len(plan.parts) > 0 {
 				plan.lookAhead(n, min(2*run, uint64(c.config.CacheBytes)/4)/realm.ObjectSize)
 			}
+			if offset == 0 {
+				plan.siblings = c.smallSiblings(n.node)
+			}
 			return plan, nil
 		}
 	}
@@ -148,11 +153,25 @@ func (plan *readPlan) lookAhead(n *inode, objects uint64) {
 	}
 }
 
+// smallSiblings takes no more than a quarter of the cache.
+func (c *Client) smallSiblings(file Node) (small []*pb.Object) {
+	room := c.config.CacheBytes / 4
+	for _, object := range c.meta.ReadAhead(file.cacheID()) {
+		if object.Length <= streamAfter && int64(object.Length) <= room {
+			small, room = append(small, object), room-int64(object.Length)
+		}
+	}
+	return small
+}
+
 // carryOut runs without Client.mu.
 func (c *Client) carryOut(ctx context.Context, plan *readPlan, p []byte) error {
 	// The pieces are kept here as well, in case the cache is too small for them.
 	pieces := make([]*cachedRange, len(plan.ahead))
 	asked := 0
+	for _, object := range plan.siblings {
+		c.fetch(object, 0, realm.ObjectSize)
+	}
 	for i, part := range plan.parts {
 		for ; plan.stream && asked < min(len(plan.ahead), i+1+maxAhead); asked++ {
 			if object := plan.ahead[asked]; object != nil {

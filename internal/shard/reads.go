@@ -185,6 +185,9 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 			g.dir(s, reply.Dir)
 		}
 		ino := realm.Ino(reply.Entry.GetIno())
+		if request.Listings {
+			reply.Listings = l.listingsFrom(s, g, at, realm.Ino(dir), ino)
+		}
 		if ino.Shard() != l.machine.id {
 			return nil
 		}
@@ -201,6 +204,7 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 	})
 	reply.Leases = g.answer.Finish()
 	l.permit(ctx, reply.Objects)
+	l.permitPages(ctx, reply.Listings...)
 	return reply, err
 }
 
@@ -224,11 +228,15 @@ func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.S
 		} else {
 			g.child(s, reply.Inode)
 		}
+		if request.Listings {
+			reply.Listings = l.listingsFrom(s, g, at, ino, 0)
+		}
 		reply.Objects = objects(r, reply.Inode, request.FirstObject, request.Objects, at)
 		return l.guests.pin(request.Header, ino, at)
 	})
 	reply.Leases = g.answer.Finish()
 	l.permit(ctx, reply.Objects)
+	l.permitPages(ctx, reply.Listings...)
 	return reply, err
 }
 
@@ -281,10 +289,16 @@ func (l *leader) addInodes(ctx context.Context, request *pb.ListRequest, g grant
 		})
 	}
 	page.Entries, page.More = page.Entries[:done], page.More || done < len(page.Entries)
-	for _, m := range page.Maps {
-		l.permit(ctx, m.Objects)
-	}
+	l.permitPages(ctx, page)
 	return err
+}
+
+func (l *leader) permitPages(ctx context.Context, pages ...*pb.ListReply) {
+	for _, page := range pages {
+		for _, m := range page.Maps {
+			l.permit(ctx, m.Objects)
+		}
+	}
 }
 
 // addInode returns how many bytes it has added. It leaves out an inode that has just gone.

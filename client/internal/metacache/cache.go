@@ -63,6 +63,8 @@ type holding struct {
 	misses   int      // Names learnt since the last page was added.
 	files    []uint64 // Their keys in Cache.files.
 
+	reading reading
+
 	placed *pb.Inode // Of a place lease: the directory, whose times may be old.
 }
 
@@ -204,6 +206,14 @@ func (c *Cache) NextPage(dir ID) (after string, worthIt bool) {
 		return "", false
 	}
 	return h.lastListed(), true
+}
+
+// WantsListing reports whether a read in a directory should ask for its listing too. It should
+// if it is the first, unless this client is changing the directory.
+func (c *Cache) WantsListing(dir ID) bool {
+	h := c.contents(dir)
+	untouched := h == nil || !h.complete && len(h.listed)+h.misses == 0
+	return untouched && (dir.Snapshot != 0 || !c.own.isRecent(wire.ContentsLease(dir.Ino)))
 }
 
 func (h *holding) lastListed() string {

@@ -69,8 +69,29 @@ func (a Answer) Name(dir uint64, name string, entry *pb.Entry) {
 	a.cache.charge(h, entryBytes+2*len(name))
 }
 
-// Page keeps a page of a listing, if it continues what is known.
-func (a Answer) Page(dir uint64, after string, entries []*pb.Entry, more bool) {
+// Page keeps a page of a listing that follows a name, with its directory and its inodes.
+func (a Answer) Page(after string, page *pb.ListReply) {
+	a.File(File{Inode: page.Dir})
+	a.entries(page.Dir.GetIno(), after, page.Entries, page.More)
+	maps := make(map[uint64]*pb.ListReply_Map, len(page.Maps))
+	for _, m := range page.Maps {
+		maps[m.Ino] = m
+	}
+	for _, inode := range page.Inodes {
+		m := maps[inode.Ino]
+		a.File(File{Inode: inode, Objects: m.GetObjects(), Mapped: m != nil})
+	}
+}
+
+// Listings keeps the whole listings that came with another read.
+func (a Answer) Listings(pages []*pb.ListReply) {
+	for _, page := range pages {
+		a.Page("", page)
+	}
+}
+
+// entries keeps them if they continue what is known.
+func (a Answer) entries(dir uint64, after string, entries []*pb.Entry, more bool) {
 	h := a.holding(wire.ContentsLease(dir))
 	if h == nil || h.complete || after != h.lastListed() {
 		return

@@ -494,7 +494,8 @@ type LookupRequest struct {
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Snapshot      uint64                 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Place         *Place                 `protobuf:"bytes,3,opt,name=place,proto3" json:"place,omitempty"`
-	Objects       uint32                 `protobuf:"varint,4,opt,name=objects,proto3" json:"objects,omitempty"` // Also send the object map for the indexes below this.
+	Objects       uint32                 `protobuf:"varint,4,opt,name=objects,proto3" json:"objects,omitempty"`     // Also send the object map for the indexes below this.
+	Listings      bool                   `protobuf:"varint,180,opt,name=listings,proto3" json:"listings,omitempty"` // The caller has cached nothing of the directory, and would keep listings.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,16 +558,26 @@ func (x *LookupRequest) GetObjects() uint32 {
 	return 0
 }
 
+func (x *LookupRequest) GetListings() bool {
+	if x != nil {
+		return x.Listings
+	}
+	return false
+}
+
 type LookupReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Entry         *Entry                 `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"` // Unset if there is no such name.
-	Inode         *Inode                 `protobuf:"bytes,3,opt,name=inode,proto3" json:"inode,omitempty"` // Unset if it lives on another shard.
-	Objects       []*Object              `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`
-	Crowded       bool                   `protobuf:"varint,5,opt,name=crowded,proto3" json:"crowded,omitempty"` // Readers wait in line: go through the rest of the crew for a while.
-	Leases        *Leases                `protobuf:"bytes,6,opt,name=leases,proto3" json:"leases,omitempty"`
-	Dir           *Inode                 `protobuf:"bytes,7,opt,name=dir,proto3" json:"dir,omitempty"`        // Only with leases.
-	Mapped        bool                   `protobuf:"varint,8,opt,name=mapped,proto3" json:"mapped,omitempty"` // The objects are the file's whole map, which a cache may keep.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Entry    *Entry                 `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"` // Unset if there is no such name.
+	Inode    *Inode                 `protobuf:"bytes,3,opt,name=inode,proto3" json:"inode,omitempty"` // Unset if it lives on another shard.
+	Objects  []*Object              `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`
+	Crowded  bool                   `protobuf:"varint,5,opt,name=crowded,proto3" json:"crowded,omitempty"` // Readers wait in line: go through the rest of the crew for a while.
+	Leases   *Leases                `protobuf:"bytes,6,opt,name=leases,proto3" json:"leases,omitempty"`
+	Dir      *Inode                 `protobuf:"bytes,7,opt,name=dir,proto3" json:"dir,omitempty"`        // Only with leases.
+	Mapped   bool                   `protobuf:"varint,8,opt,name=mapped,proto3" json:"mapped,omitempty"` // The objects are the file's whole map, which a cache may keep.
+	// The whole listings of small directories that a walk is likely to need next, if a cache
+	// may keep them. Their leases are among those of this reply.
+	Listings      []*ListReply `protobuf:"bytes,180,rep,name=listings,proto3" json:"listings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,6 +668,13 @@ func (x *LookupReply) GetMapped() bool {
 	return false
 }
 
+func (x *LookupReply) GetListings() []*ListReply {
+	if x != nil {
+		return x.Listings
+	}
+	return nil
+}
+
 // An inode that is gone is refused with ESTALE.
 type StatRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -665,6 +683,7 @@ type StatRequest struct {
 	Ino           uint64                 `protobuf:"varint,3,opt,name=ino,proto3" json:"ino,omitempty"`
 	FirstObject   uint64                 `protobuf:"varint,4,opt,name=first_object,json=firstObject,proto3" json:"first_object,omitempty"` // Send the map for [first_object, first_object+objects),
 	Objects       uint32                 `protobuf:"varint,5,opt,name=objects,proto3" json:"objects,omitempty"`                            // at most wire.MaxObjectsPerPage indexes.
+	Listings      bool                   `protobuf:"varint,180,opt,name=listings,proto3" json:"listings,omitempty"`                        // As in LookupRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +753,13 @@ func (x *StatRequest) GetObjects() uint32 {
 	return 0
 }
 
+func (x *StatRequest) GetListings() bool {
+	if x != nil {
+		return x.Listings
+	}
+	return false
+}
+
 type StatReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -741,6 +767,7 @@ type StatReply struct {
 	Objects       []*Object              `protobuf:"bytes,3,rep,name=objects,proto3" json:"objects,omitempty"`
 	Crowded       bool                   `protobuf:"varint,4,opt,name=crowded,proto3" json:"crowded,omitempty"` // As in LookupReply.
 	Leases        *Leases                `protobuf:"bytes,5,opt,name=leases,proto3" json:"leases,omitempty"`
+	Listings      []*ListReply           `protobuf:"bytes,180,rep,name=listings,proto3" json:"listings,omitempty"` // As in LookupReply.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,6 +833,13 @@ func (x *StatReply) GetCrowded() bool {
 func (x *StatReply) GetLeases() *Leases {
 	if x != nil {
 		return x.Leases
+	}
+	return nil
+}
+
+func (x *StatReply) GetListings() []*ListReply {
+	if x != nil {
+		return x.Listings
 	}
 	return nil
 }
@@ -4154,12 +4188,13 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"RenewReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12'\n" +
-	"\x06leases\x18\x02 \x01(\v2\x0f.realmfs.LeasesR\x06leases\"\x94\x01\n" +
+	"\x06leases\x18\x02 \x01(\v2\x0f.realmfs.LeasesR\x06leases\"\xb1\x01\n" +
 	"\rLookupRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12$\n" +
 	"\x05place\x18\x03 \x01(\v2\x0e.realmfs.PlaceR\x05place\x12\x18\n" +
-	"\aobjects\x18\x04 \x01(\rR\aobjects\"\x9d\x02\n" +
+	"\aobjects\x18\x04 \x01(\rR\aobjects\x12\x1b\n" +
+	"\blistings\x18\xb4\x01 \x01(\bR\blistings\"\xce\x02\n" +
 	"\vLookupReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x05entry\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x05entry\x12$\n" +
@@ -4168,19 +4203,22 @@ const file_shard_proto_rawDesc = "" +
 	"\acrowded\x18\x05 \x01(\bR\acrowded\x12'\n" +
 	"\x06leases\x18\x06 \x01(\v2\x0f.realmfs.LeasesR\x06leases\x12 \n" +
 	"\x03dir\x18\a \x01(\v2\x0e.realmfs.InodeR\x03dir\x12\x16\n" +
-	"\x06mapped\x18\b \x01(\bR\x06mapped\"\xa1\x01\n" +
+	"\x06mapped\x18\b \x01(\bR\x06mapped\x12/\n" +
+	"\blistings\x18\xb4\x01 \x03(\v2\x12.realmfs.ListReplyR\blistings\"\xbe\x01\n" +
 	"\vStatRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12!\n" +
 	"\ffirst_object\x18\x04 \x01(\x04R\vfirstObject\x12\x18\n" +
-	"\aobjects\x18\x05 \x01(\rR\aobjects\"\xbb\x01\n" +
+	"\aobjects\x18\x05 \x01(\rR\aobjects\x12\x1b\n" +
+	"\blistings\x18\xb4\x01 \x01(\bR\blistings\"\xec\x01\n" +
 	"\tStatReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12)\n" +
 	"\aobjects\x18\x03 \x03(\v2\x0f.realmfs.ObjectR\aobjects\x12\x18\n" +
 	"\acrowded\x18\x04 \x01(\bR\acrowded\x12'\n" +
-	"\x06leases\x18\x05 \x01(\v2\x0f.realmfs.LeasesR\x06leases\"\xa8\x01\n" +
+	"\x06leases\x18\x05 \x01(\v2\x0f.realmfs.LeasesR\x06leases\x12/\n" +
+	"\blistings\x18\xb4\x01 \x03(\v2\x12.realmfs.ListReplyR\blistings\"\xa8\x01\n" +
 	"\vListRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
@@ -4547,82 +4585,84 @@ var file_shard_proto_depIdxs = []int32{
 	60, // 7: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	4,  // 8: realmfs.LookupReply.leases:type_name -> realmfs.Leases
 	59, // 9: realmfs.LookupReply.dir:type_name -> realmfs.Inode
-	2,  // 10: realmfs.StatRequest.header:type_name -> realmfs.Header
-	59, // 11: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	60, // 12: realmfs.StatReply.objects:type_name -> realmfs.Object
-	4,  // 13: realmfs.StatReply.leases:type_name -> realmfs.Leases
-	2,  // 14: realmfs.ListRequest.header:type_name -> realmfs.Header
-	58, // 15: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	59, // 16: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	59, // 17: realmfs.ListReply.dir:type_name -> realmfs.Inode
-	4,  // 18: realmfs.ListReply.leases:type_name -> realmfs.Leases
-	51, // 19: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
-	2,  // 20: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	61, // 21: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	62, // 22: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
-	2,  // 23: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	59, // 24: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	60, // 25: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	63, // 26: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	64, // 27: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	2,  // 28: realmfs.AttendRequest.header:type_name -> realmfs.Header
-	2,  // 29: realmfs.FinishedRequest.header:type_name -> realmfs.Header
-	19, // 30: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
-	4,  // 31: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	52, // 32: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
-	2,  // 33: realmfs.CommitRequest.header:type_name -> realmfs.Header
-	24, // 34: realmfs.CommitRequest.steps:type_name -> realmfs.Step
-	25, // 35: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	53, // 36: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	26, // 37: realmfs.Step.changes:type_name -> realmfs.Changes
-	30, // 38: realmfs.Step.make:type_name -> realmfs.Make
-	31, // 39: realmfs.Step.link:type_name -> realmfs.Link
-	32, // 40: realmfs.Step.remove:type_name -> realmfs.Remove
-	33, // 41: realmfs.Step.rename:type_name -> realmfs.Rename
-	34, // 42: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	35, // 43: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	37, // 44: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	59, // 45: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	36, // 46: realmfs.Outcome.conflict:type_name -> realmfs.Lock
-	27, // 47: realmfs.Changes.files:type_name -> realmfs.FileChange
-	16, // 48: realmfs.Changes.claims:type_name -> realmfs.Claims
-	29, // 49: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	28, // 50: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	60, // 51: realmfs.Staged.object:type_name -> realmfs.Object
-	54, // 52: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	57, // 53: realmfs.Make.place:type_name -> realmfs.Place
-	57, // 54: realmfs.Link.place:type_name -> realmfs.Place
-	57, // 55: realmfs.Remove.place:type_name -> realmfs.Place
-	57, // 56: realmfs.Rename.from:type_name -> realmfs.Place
-	57, // 57: realmfs.Rename.to:type_name -> realmfs.Place
-	28, // 58: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	65, // 59: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,  // 60: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	36, // 61: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,  // 62: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	66, // 63: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,  // 64: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	2,  // 65: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	66, // 66: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	66, // 67: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 68: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 69: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,  // 70: realmfs.LossRequest.header:type_name -> realmfs.Header
-	66, // 71: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,  // 72: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	66, // 73: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	55, // 74: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,  // 75: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	56, // 76: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	60, // 77: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	63, // 78: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	64, // 79: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	58, // 80: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	12, // 10: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
+	2,  // 11: realmfs.StatRequest.header:type_name -> realmfs.Header
+	59, // 12: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	60, // 13: realmfs.StatReply.objects:type_name -> realmfs.Object
+	4,  // 14: realmfs.StatReply.leases:type_name -> realmfs.Leases
+	12, // 15: realmfs.StatReply.listings:type_name -> realmfs.ListReply
+	2,  // 16: realmfs.ListRequest.header:type_name -> realmfs.Header
+	58, // 17: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	59, // 18: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	59, // 19: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	4,  // 20: realmfs.ListReply.leases:type_name -> realmfs.Leases
+	51, // 21: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
+	2,  // 22: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
+	61, // 23: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	62, // 24: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	2,  // 25: realmfs.AcquireRequest.header:type_name -> realmfs.Header
+	59, // 26: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	60, // 27: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	63, // 28: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	64, // 29: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	2,  // 30: realmfs.AttendRequest.header:type_name -> realmfs.Header
+	2,  // 31: realmfs.FinishedRequest.header:type_name -> realmfs.Header
+	19, // 32: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
+	4,  // 33: realmfs.AttendReply.leases:type_name -> realmfs.Leases
+	52, // 34: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	2,  // 35: realmfs.CommitRequest.header:type_name -> realmfs.Header
+	24, // 36: realmfs.CommitRequest.steps:type_name -> realmfs.Step
+	25, // 37: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
+	53, // 38: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	26, // 39: realmfs.Step.changes:type_name -> realmfs.Changes
+	30, // 40: realmfs.Step.make:type_name -> realmfs.Make
+	31, // 41: realmfs.Step.link:type_name -> realmfs.Link
+	32, // 42: realmfs.Step.remove:type_name -> realmfs.Remove
+	33, // 43: realmfs.Step.rename:type_name -> realmfs.Rename
+	34, // 44: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	35, // 45: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	37, // 46: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	59, // 47: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	36, // 48: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	27, // 49: realmfs.Changes.files:type_name -> realmfs.FileChange
+	16, // 50: realmfs.Changes.claims:type_name -> realmfs.Claims
+	29, // 51: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	28, // 52: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
+	60, // 53: realmfs.Staged.object:type_name -> realmfs.Object
+	54, // 54: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	57, // 55: realmfs.Make.place:type_name -> realmfs.Place
+	57, // 56: realmfs.Link.place:type_name -> realmfs.Place
+	57, // 57: realmfs.Remove.place:type_name -> realmfs.Place
+	57, // 58: realmfs.Rename.from:type_name -> realmfs.Place
+	57, // 59: realmfs.Rename.to:type_name -> realmfs.Place
+	28, // 60: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
+	65, // 61: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,  // 62: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	36, // 63: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,  // 64: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	66, // 65: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,  // 66: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	2,  // 67: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	66, // 68: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	66, // 69: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	2,  // 70: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 71: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,  // 72: realmfs.LossRequest.header:type_name -> realmfs.Header
+	66, // 73: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,  // 74: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	66, // 75: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	55, // 76: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,  // 77: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	56, // 78: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	60, // 79: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	63, // 80: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	64, // 81: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	58, // 82: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
