@@ -191,3 +191,13 @@ the kernel writes it back, so that is the earliest call which can refuse it. `do
 is not told, so this excuses nothing. Without the option, a run is as it was.
 
 These changes only add demands. No second reader yet.
+The hostile suite's list of the methods that a writer may call gains `Ping`. No second reader yet.
+
+## Reads are no longer gathered
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| `TestTheCrewGathersALaunchAndItSeesTheLatestClose` is now `TestALaunchSeesTheLatestClose`. | It demanded that reads go through batches, which were [deleted](job-launch.md). It had begun to fail, on its count of calls, just before. | The answers, the paused members and the time limit are the same. The limit of 100 calls now applies to the next 1,600 opens. The first 800 after the change may each be a call, so in that respect it is looser. |
+| The hostile suite no longer calls `Gather`, and the test of budgets fills the pool with `Forward`. | The methods are gone. | A call under a false name is still tried through the relay. |
+
+No second reader yet.

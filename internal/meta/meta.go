@@ -160,7 +160,6 @@ func (n *node) serve(ctx context.Context, founding *pb.Cluster) (err error) {
 
 func (n *node) serveDiscovery(endpoint *wire.Node) {
 	n.router.ServeRelay()
-	n.router.ServeGathering()
 	wire.Hello.Handle(endpoint, func(ctx context.Context, _ *pb.Empty) (*pb.Cluster, error) {
 		_, err := n.host.Cluster(ctx)
 		return n.host.Roster(), err

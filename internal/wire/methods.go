@@ -52,10 +52,6 @@ var (
 	// fails with NOT_LEADER unless that is the node itself.
 	Leader = Method[pb.Header, pb.Empty]{ID: 2, Who: Everyone}
 	// Method 3 passes another call on: see Router.ServeRelay.
-
-	// Gather puts a read into a batch for a crowded leader, and Gathered is that batch.
-	Gather   = Method[pb.Relayed, pb.Answer]{ID: 4, Who: Everyone}
-	Gathered = Method[pb.Batch, pb.Answers]{ID: 5, Who: Servers}
 )
 
 // Served by the timeline's leader.

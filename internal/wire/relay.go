@@ -25,7 +25,7 @@ const (
 
 // Forwards reports whether a method carries the calls or the data of clients from server to server.
 func Forwards(method uint16) bool {
-	return method == relayMethod || method == Gathered.ID || method == Forward.ID
+	return method == relayMethod || method == Forward.ID
 }
 
 // ServeRelay makes the router's node pass calls on to the other meta nodes.

@@ -34,15 +34,15 @@ type Router struct {
 
 	mu       sync.Mutex
 	troubles map[realm.Shard]trouble
-	crowd    time.Duration             // The least gap between probes.
-	crowded  map[realm.Shard]time.Time // Until when reads are gathered,
-	seed     uint                      // and by which member.
-	routes   map[realm.Shard]*route
-	contacts map[string]contact
-	attempts map[uint64]*attempt // By number: the order of addresses would differ when a simulation is replayed.
-	begun    uint64
-	watching bool // A call of watch is due.
-	gossiped time.Time
+	crowd    time.Duration // The least gap between probes.
+	// crowdedUntil is how long the latest word of a crowded leader counts.
+	crowdedUntil time.Time
+	routes       map[realm.Shard]*route
+	contacts     map[string]contact
+	attempts     map[uint64]*attempt // By number: the order of addresses would differ when a simulation is replayed.
+	begun        uint64
+	watching     bool // A call of watch is due.
+	gossiped     time.Time
 }
 
 // route is a guess at a group's leader. It is replaced, never changed.
@@ -61,7 +61,7 @@ func (r *route) hop() string { return cmp.Or(r.via, r.address) }
 func NewRouter(node *Node, seeds []string, known *pb.Cluster) *Router {
 	r := &Router{
 		Node: node, seeds: seeds, troubles: map[realm.Shard]trouble{}, routes: map[realm.Shard]*route{},
-		contacts: map[string]contact{}, attempts: map[uint64]*attempt{}, crowded: map[realm.Shard]time.Time{}, seed: rand.Uint(),
+		contacts: map[string]contact{}, attempts: map[uint64]*attempt{},
 	}
 	r.roster.Store(known)
 	r.revoke(known)
@@ -159,11 +159,6 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 	if err := r.Find(ctx, group); err != nil {
 		return nil, err
 	}
-	if gatherable(m.ID) {
-		if reply, final, err := m.askGathered(ctx, r, group, build()); final {
-			return reply, err
-		}
-	}
 	ctx, cancel := context.WithCancel(ctx) // Ends the searches.
 	defer cancel()
 	for backoff, tries := (Backoff{}), 0; ; tries++ {
@@ -171,7 +166,7 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 		reply, err := m.Call(a.ctx, r.through(a.route.via), a.route.address, build())
 		final := err == nil || !Passing(err)
 		if r.end(a, final); final {
-			r.noteCrowd(group, reply)
+			r.noteCrowd(reply)
 			return reply, err
 		}
 		// The first failure is most often a wrong guess at the leader.

@@ -7,14 +7,14 @@ import (
 
 // methodNames has the methods that clients call. The rest are counted together, as "other".
 var methodNames = map[uint16]string{
-	Hello.ID: "hello", Leader.ID: "leader", Gather.ID: "gather", OpenSession.ID: "open_session",
+	Hello.ID: "hello", Leader.ID: "leader", ConfirmSnapshot.ID: "confirm_snapshot", OpenSession.ID: "open_session",
 	EndSession.ID: "end_session", Heartbeat.ID: "heartbeat", CreateSnapshot.ID: "create_snapshot", DeleteSnapshot.ID: "delete_snapshot",
 	TimelineStatus.ID: "timeline_status", Keep.ID: "keep", Schedules.ID: "schedules", Spread.ID: "spread",
 	Restore.ID: "restore", Roster.ID: "roster", Lookup.ID: "lookup", Stat.ID: "stat",
 	List.ID: "list", Renew.ID: "renew", Snapshots.ID: "snapshots", Acquire.ID: "acquire",
 	Attend.ID: "attend", Commit.ID: "commit", ShardStatus.ID: "shard_status", Finished.ID: "finished",
 	Quotas.ID: "quotas", ChangedInodes.ID: "changed_inodes", ChangedEntries.ID: "changed_entries", Exclusive.ID: "exclusive",
-	Write.ID: "write", Read.ID: "read", StoreStatus.ID: "store_status", Ping.ID: "ping",
+	Write.ID: "write", Read.ID: "read", Ping.ID: "ping", StoreStatus.ID: "store_status", Ping.ID: "ping",
 }
 
 // Tally counts calls by method. It is safe for concurrent use.

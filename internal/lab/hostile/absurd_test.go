@@ -186,7 +186,6 @@ func TestAbsurdRequestsTakeLittleTimeAndMemory(t *testing.T) {
 		exaggerate(b, wire.DeleteSnapshot, "")
 		exaggerate(b, wire.Keep, "")
 		exaggerate(b, wire.Restore, "")
-		exaggerate(b, wire.Gather, s.Metas[0].Name)
 		exaggerate(b, wire.Write, b.cluster.Store(1).Address)
 		exaggerate(b, wire.Read, b.cluster.Store(1).Address)
 		if t.Logf("accepted, by method: %v", b.accepted); b.accepted[wire.Commit.ID] < 20 {

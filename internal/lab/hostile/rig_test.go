@@ -11,8 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/lab/sim"
@@ -211,20 +209,6 @@ func (a *attacker) ticket() *pb.Ticket {
 
 func (a *attacker) stat(snapshot, ino uint64) (*pb.StatReply, error) {
 	return askShard(a, wire.Stat, &pb.StatRequest{Header: a.header(ino), Snapshot: snapshot, Ino: ino, Objects: 1})
-}
-
-// gather has a read put into a batch, under a false name.
-func (a *attacker) gather(method uint16, request proto.Message, shard realm.Shard) *pb.Failure {
-	message, err := proto.Marshal(request)
-	a.ok(err)
-	call := &pb.Relayed{Address: a.router.Leader(shard), Method: uint32(method), Message: message, Caller: wire.EncodeHolder(credential.Anyone())}
-	answer, err := wire.Gather.Call(a.ctx, a.router.Node, a.Metas[0].Name, call)
-	a.ok(err)
-	failure := &pb.Failure{}
-	if answer.Failed {
-		a.ok(proto.Unmarshal(answer.Message, failure))
-	}
-	return failure
 }
 
 // commit turns an outcome's errno into an error.

@@ -48,7 +48,7 @@ func (a *attacker) admitted(node string, relayed bool) (methods []uint16) {
 func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
 	const metaStatus, forceRecovery, scrub = 10, 11, 15
 	reading := []uint16{
-		wire.Hello.ID, wire.Leader.ID, wire.Gather.ID, wire.Roster.ID, metaStatus, wire.TimelineStatus.ID, wire.ShardStatus.ID, wire.StoreStatus.ID,
+		wire.Hello.ID, wire.Leader.ID, wire.Roster.ID, metaStatus, wire.TimelineStatus.ID, wire.ShardStatus.ID, wire.StoreStatus.ID,
 		wire.OpenSession.ID, wire.EndSession.ID, wire.Heartbeat.ID, wire.Attend.ID, wire.Commit.ID,
 		wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Renew.ID, wire.ConfirmSnapshot.ID, wire.Read.ID, wire.Quotas.ID,
 		wire.Snapshots.ID, wire.Schedules.ID, wire.Exclusive.ID, wire.Spread.ID, wire.ChangedInodes.ID, wire.ChangedEntries.ID,

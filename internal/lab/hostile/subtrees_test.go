@@ -97,9 +97,6 @@ func TestNothingOutsideCanBeReachedByNumber(t *testing.T) {
 			for _, at := range []uint64{0, s.all.Sequence} {
 				s.refused("stat", second(a.stat(at, file)), syscall.ESTALE)
 				s.refused("lookup", second(askShard(a, wire.Lookup, &pb.LookupRequest{Header: a.header(dir), Snapshot: at, Place: there})), syscall.ESTALE)
-				if failure := a.gather(wire.Stat.ID, &pb.StatRequest{Header: a.header(file), Snapshot: at, Ino: file}, s.shardOf(outside)); failure.Errno != uint32(syscall.ESTALE) {
-					t.Errorf("a stat in a batch, which claims every right, gave %v", failure)
-				}
 				s.refused("list", second(askShard(a, wire.List, &pb.ListRequest{Header: a.header(dir), Snapshot: at, Dir: dir})), syscall.ESTALE)
 			}
 			s.refused("lease", second(askShard(a, wire.Acquire, &pb.AcquireRequest{Header: a.header(file), Ino: file})), syscall.ESTALE)

@@ -187,7 +187,7 @@ func launch(ctx context.Context, readers []*client.Client, between func()) (read
 	return slices.Compact(read)
 }
 
-func TestTheCrewGathersALaunchAndItSeesTheLatestClose(t *testing.T) {
+func TestALaunchSeesTheLatestClose(t *testing.T) {
 	directed(t, Options{Shards: 1}, func(ctx context.Context, c *Cluster, must func(error)) {
 		writer := c.Connect("artist").FS()
 		must(writer.WriteFile(ctx, "asset", []byte("old")))
@@ -195,21 +195,17 @@ func TestTheCrewGathersALaunchAndItSeesTheLatestClose(t *testing.T) {
 		for i := range 2 {
 			readers = append(readers, c.Connect(fmt.Sprint("render", i)))
 		}
-		var direct, batches atomic.Int32
-		read := launch(ctx, readers, func() {
-			must(writer.WriteFile(ctx, "asset", []byte("newer")))
-			c.Net.SetHook(func(call simnet.Call) simnet.Fate {
-				switch call.Request.Method {
-				case wire.Lookup.ID, wire.Stat.ID:
-					direct.Add(1)
-				case wire.Gathered.ID:
-					batches.Add(1)
-				}
-				return simnet.Fate{}
-			})
+		read := launch(ctx, readers, func() { must(writer.WriteFile(ctx, "asset", []byte("newer"))) })
+		var calls atomic.Int32
+		c.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			if call.Request.Method == wire.Lookup.ID || call.Request.Method == wire.Stat.ID {
+				calls.Add(1)
+			}
+			return simnet.Fate{}
 		})
-		if !slices.Equal(read, []string{"newer <nil>"}) || direct.Load() > 0 || batches.Load() > 100 {
-			t.Errorf("800 opens took %d calls and %d batches, and read %q", direct.Load(), batches.Load(), read)
+		read = slices.Compact(append(read, launch(ctx, readers, func() {})...))
+		if !slices.Equal(read, []string{"newer <nil>"}) || calls.Load() > 100 {
+			t.Errorf("1,600 more opens took %d calls, and they read %q", calls.Load(), read)
 		}
 		// Whichever member stops, readers go round it.
 		for _, meta := range c.Metas {

@@ -3297,8 +3297,7 @@ type Relayed struct {
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Method        uint32                 `protobuf:"varint,2,opt,name=method,proto3" json:"method,omitempty"`
 	Message       []byte                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	Caller        *Holder                `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"`    // Set on the second leg, and believed only from a server.
-	Subject       uint64                 `protobuf:"varint,5,opt,name=subject,proto3" json:"subject,omitempty"` // Of a read that is gathered: the inode. It only picks the line to wait in.
+	Caller        *Holder                `protobuf:"bytes,4,opt,name=caller,proto3" json:"caller,omitempty"` // Set on the second leg, and believed only from a server.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3361,154 +3360,6 @@ func (x *Relayed) GetCaller() *Holder {
 	return nil
 }
 
-func (x *Relayed) GetSubject() uint64 {
-	if x != nil {
-		return x.Subject
-	}
-	return 0
-}
-
-// Batch is reads that a member of a crew has gathered for a crowded leader.
-type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Calls         []*Relayed             `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Batch) Reset() {
-	*x = Batch{}
-	mi := &file_meta_proto_msgTypes[33]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Batch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Batch) ProtoMessage() {}
-
-func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
-func (*Batch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
-}
-
-func (x *Batch) GetCalls() []*Relayed {
-	if x != nil {
-		return x.Calls
-	}
-	return nil
-}
-
-type Answer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Failed        bool                   `protobuf:"varint,1,opt,name=failed,proto3" json:"failed,omitempty"` // The message is a Failure.
-	Message       []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Answer) Reset() {
-	*x = Answer{}
-	mi := &file_meta_proto_msgTypes[34]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Answer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Answer) ProtoMessage() {}
-
-func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Answer.ProtoReflect.Descriptor instead.
-func (*Answer) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
-}
-
-func (x *Answer) GetFailed() bool {
-	if x != nil {
-		return x.Failed
-	}
-	return false
-}
-
-func (x *Answer) GetMessage() []byte {
-	if x != nil {
-		return x.Message
-	}
-	return nil
-}
-
-type Answers struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Answers       []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"` // To the first calls of a Batch, in their order.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Answers) Reset() {
-	*x = Answers{}
-	mi := &file_meta_proto_msgTypes[35]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Answers) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Answers) ProtoMessage() {}
-
-func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Answers.ProtoReflect.Descriptor instead.
-func (*Answers) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
-}
-
-func (x *Answers) GetAnswers() []*Answer {
-	if x != nil {
-		return x.Answers
-	}
-	return nil
-}
-
 type Decision_Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
@@ -3520,7 +3371,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3383,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3579,7 +3430,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3591,7 +3442,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3632,7 +3483,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3495,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3544,7 @@ type Part_LinkEdit struct {
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3705,7 +3556,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3759,7 +3610,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3622,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3811,7 +3662,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3823,7 +3674,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +3714,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3875,7 +3726,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +3768,7 @@ type TimelineDir_Branches struct {
 
 func (x *TimelineDir_Branches) Reset() {
 	*x = TimelineDir_Branches{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3929,7 +3780,7 @@ func (x *TimelineDir_Branches) String() string {
 func (*TimelineDir_Branches) ProtoMessage() {}
 
 func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +3822,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3983,7 +3834,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +3888,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4049,7 +3900,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +3939,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4100,7 +3951,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4132,7 +3983,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4144,7 +3995,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4179,7 +4030,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4191,7 +4042,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4248,7 +4099,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4260,7 +4111,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4616,20 +4467,12 @@ const file_meta_proto_rawDesc = "" +
 	"\aRemains\x12$\n" +
 	"\x05inode\x18\x01 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12\x1f\n" +
 	"\vnext_object\x18\x02 \x01(\x04R\n" +
-	"nextObject\"\x98\x01\n" +
+	"nextObject\"\x84\x01\n" +
 	"\aRelayed\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\rR\x06method\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessage\x12'\n" +
-	"\x06caller\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06caller\x12\x18\n" +
-	"\asubject\x18\x05 \x01(\x04R\asubject\"/\n" +
-	"\x05Batch\x12&\n" +
-	"\x05calls\x18\x01 \x03(\v2\x10.realmfs.RelayedR\x05calls\":\n" +
-	"\x06Answer\x12\x16\n" +
-	"\x06failed\x18\x01 \x01(\bR\x06failed\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\fR\amessage\"4\n" +
-	"\aAnswers\x12)\n" +
-	"\aanswers\x18\x01 \x03(\v2\x0f.realmfs.AnswerR\aanswersB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x06caller\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06callerJ\x04\b\x05\x10\x06B-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_meta_proto_rawDescOnce sync.Once
@@ -4644,7 +4487,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -4680,169 +4523,164 @@ var file_meta_proto_goTypes = []any{
 	(*Locks)(nil),                          // 31: realmfs.Locks
 	(*Remains)(nil),                        // 32: realmfs.Remains
 	(*Relayed)(nil),                        // 33: realmfs.Relayed
-	(*Batch)(nil),                          // 34: realmfs.Batch
-	(*Answer)(nil),                         // 35: realmfs.Answer
-	(*Answers)(nil),                        // 36: realmfs.Answers
-	(*Decision_Move)(nil),                  // 37: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 38: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 39: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 40: realmfs.Part.LinkEdit
-	(*Seed_Mark)(nil),                      // 41: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 42: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 43: realmfs.TimelineCommand.Replan
-	(*TimelineDir_Branches)(nil),           // 44: realmfs.TimelineDir.Branches
-	(*ShardCommand_Acquire)(nil),           // 45: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 46: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 47: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 48: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Delivered_Stretch)(nil), // 49: realmfs.ShardCommand.Delivered.Stretch
-	(*RecoveryStep_Begin)(nil),             // 50: realmfs.RecoveryStep.Begin
-	(*Snapshot)(nil),                       // 51: realmfs.Snapshot
-	(*Empty)(nil),                          // 52: realmfs.Empty
-	(*MapChange)(nil),                      // 53: realmfs.MapChange
-	(*Quota)(nil),                          // 54: realmfs.Quota
-	(*Restore)(nil),                        // 55: realmfs.Restore
-	(*Inode)(nil),                          // 56: realmfs.Inode
-	(*Changes)(nil),                        // 57: realmfs.Changes
-	(*Header)(nil),                         // 58: realmfs.Header
-	(*Holder)(nil),                         // 59: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 60: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 61: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 62: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 63: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 64: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 65: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 66: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 67: realmfs.KeepRequest
-	(*Chore)(nil),                          // 68: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 69: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 70: realmfs.Cluster
-	(*Recovery)(nil),                       // 71: realmfs.Recovery
-	(*Session)(nil),                        // 72: realmfs.Session
-	(*Schedule)(nil),                       // 73: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 74: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 75: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 76: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 77: realmfs.LossRequest
-	(*Mark)(nil),                           // 78: realmfs.Mark
-	(*Outcome)(nil),                        // 79: realmfs.Outcome
-	(*Claims)(nil),                         // 80: realmfs.Claims
-	(*TreeEdit)(nil),                       // 81: realmfs.TreeEdit
-	(*RestoreTrace)(nil),                   // 82: realmfs.RestoreTrace
-	(*Lock)(nil),                           // 83: realmfs.Lock
-	(*Entry)(nil),                          // 84: realmfs.Entry
+	(*Decision_Move)(nil),                  // 34: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 35: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 36: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 37: realmfs.Part.LinkEdit
+	(*Seed_Mark)(nil),                      // 38: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 39: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 40: realmfs.TimelineCommand.Replan
+	(*TimelineDir_Branches)(nil),           // 41: realmfs.TimelineDir.Branches
+	(*ShardCommand_Acquire)(nil),           // 42: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 43: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 44: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 45: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Delivered_Stretch)(nil), // 46: realmfs.ShardCommand.Delivered.Stretch
+	(*RecoveryStep_Begin)(nil),             // 47: realmfs.RecoveryStep.Begin
+	(*Snapshot)(nil),                       // 48: realmfs.Snapshot
+	(*Empty)(nil),                          // 49: realmfs.Empty
+	(*MapChange)(nil),                      // 50: realmfs.MapChange
+	(*Quota)(nil),                          // 51: realmfs.Quota
+	(*Restore)(nil),                        // 52: realmfs.Restore
+	(*Inode)(nil),                          // 53: realmfs.Inode
+	(*Changes)(nil),                        // 54: realmfs.Changes
+	(*Header)(nil),                         // 55: realmfs.Header
+	(*Holder)(nil),                         // 56: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 57: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 58: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 59: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 60: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 61: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 62: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 63: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 64: realmfs.KeepRequest
+	(*Chore)(nil),                          // 65: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 66: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 67: realmfs.Cluster
+	(*Recovery)(nil),                       // 68: realmfs.Recovery
+	(*Session)(nil),                        // 69: realmfs.Session
+	(*Schedule)(nil),                       // 70: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 71: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 72: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 73: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 74: realmfs.LossRequest
+	(*Mark)(nil),                           // 75: realmfs.Mark
+	(*Outcome)(nil),                        // 76: realmfs.Outcome
+	(*Claims)(nil),                         // 77: realmfs.Claims
+	(*TreeEdit)(nil),                       // 78: realmfs.TreeEdit
+	(*RestoreTrace)(nil),                   // 79: realmfs.RestoreTrace
+	(*Lock)(nil),                           // 80: realmfs.Lock
+	(*Entry)(nil),                          // 81: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	51,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	52,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	48,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	49,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
 	4,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	53,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	50,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	2,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	54,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	51,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
 	25,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
-	52,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
-	51,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	55,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	37,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	49,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
+	48,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	52,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	34,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
 	3,   // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	37,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	56,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
-	38,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	39,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	40,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	57,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
+	34,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	53,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
+	35,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	36,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	37,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	54,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
 	3,   // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	5,   // 19: realmfs.Prepared.part:type_name -> realmfs.Part
-	58,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	55,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	6,   // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	41,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	38,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
 	1,   // 23: realmfs.Events.events:type_name -> realmfs.Event
 	11,  // 24: realmfs.Events.seed:type_name -> realmfs.Seed
 	23,  // 25: realmfs.Events.era:type_name -> realmfs.EraStart
-	41,  // 26: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	41,  // 27: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	37,  // 28: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	51,  // 29: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	42,  // 30: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	53,  // 31: realmfs.Seed.map:type_name -> realmfs.MapChange
-	54,  // 32: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	58,  // 33: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	59,  // 34: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	60,  // 35: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	61,  // 36: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	62,  // 37: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	63,  // 38: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	38,  // 26: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	38,  // 27: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	34,  // 28: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	48,  // 29: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	39,  // 30: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	50,  // 31: realmfs.Seed.map:type_name -> realmfs.MapChange
+	51,  // 32: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	55,  // 33: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	56,  // 34: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	57,  // 35: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	58,  // 36: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	59,  // 37: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	60,  // 38: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	4,   // 39: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	64,  // 40: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	43,  // 41: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	65,  // 42: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	66,  // 43: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	67,  // 44: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	68,  // 45: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	69,  // 46: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	61,  // 40: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	40,  // 41: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	62,  // 42: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	63,  // 43: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	64,  // 44: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	65,  // 45: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	66,  // 46: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
 	22,  // 47: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	70,  // 48: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	71,  // 49: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	72,  // 50: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	67,  // 48: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	68,  // 49: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	69,  // 50: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	3,   // 51: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	44,  // 52: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	51,  // 53: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	41,  // 52: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	48,  // 53: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	12,  // 54: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	73,  // 55: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	59,  // 56: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	70,  // 55: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	56,  // 56: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
 	10,  // 57: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	74,  // 58: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	71,  // 58: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	6,   // 59: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	45,  // 60: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	47,  // 61: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	48,  // 62: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	75,  // 63: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	76,  // 64: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	77,  // 65: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	77,  // 66: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	78,  // 67: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	41,  // 68: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	79,  // 69: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	42,  // 60: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	44,  // 61: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	45,  // 62: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	72,  // 63: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	73,  // 64: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	74,  // 65: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	74,  // 66: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	75,  // 67: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	38,  // 68: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	76,  // 69: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
 	12,  // 70: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
 	3,   // 71: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	80,  // 72: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	50,  // 73: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	77,  // 72: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	47,  // 73: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
 	24,  // 74: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	52,  // 75: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	53,  // 76: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	54,  // 77: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	81,  // 78: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	51,  // 79: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	49,  // 75: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	50,  // 76: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	51,  // 77: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	78,  // 78: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	48,  // 79: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
 	25,  // 80: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	37,  // 81: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	34,  // 81: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
 	5,   // 82: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	51,  // 83: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	58,  // 84: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	53,  // 85: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	82,  // 86: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	58,  // 87: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	48,  // 83: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	55,  // 84: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	50,  // 85: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	79,  // 86: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	55,  // 87: realmfs.SurveyRequest.header:type_name -> realmfs.Header
 	0,   // 88: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	39,  // 89: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	56,  // 90: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	37,  // 91: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	51,  // 92: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	83,  // 93: realmfs.Locks.locks:type_name -> realmfs.Lock
-	56,  // 94: realmfs.Remains.inode:type_name -> realmfs.Inode
-	59,  // 95: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	33,  // 96: realmfs.Batch.calls:type_name -> realmfs.Relayed
-	35,  // 97: realmfs.Answers.answers:type_name -> realmfs.Answer
-	84,  // 98: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	3,   // 99: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	53,  // 100: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	46,  // 101: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	49,  // 102: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	53,  // 103: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	82,  // 104: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
-	105, // [105:105] is the sub-list for method output_type
-	105, // [105:105] is the sub-list for method input_type
-	105, // [105:105] is the sub-list for extension type_name
-	105, // [105:105] is the sub-list for extension extendee
-	0,   // [0:105] is the sub-list for field type_name
+	36,  // 89: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	53,  // 90: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	34,  // 91: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	48,  // 92: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	80,  // 93: realmfs.Locks.locks:type_name -> realmfs.Lock
+	53,  // 94: realmfs.Remains.inode:type_name -> realmfs.Inode
+	56,  // 95: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	81,  // 96: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	3,   // 97: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	50,  // 98: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	43,  // 99: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	46,  // 100: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	50,  // 101: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	79,  // 102: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -4922,7 +4760,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -103,7 +103,7 @@ func TestACredentialOnManyMachinesLeavesHalfOfEachPool(t *testing.T) {
 func TestWhatServersPassOnCannotCrowdOutTheirOwnCalls(t *testing.T) {
 	var b budget
 	a := b.open(credential.Anyone(), machine(0))
-	fill(a, header{method: wire.Gathered.ID})
+	fill(a, header{method: wire.Forward.ID})
 	if a.admit(header{method: wire.Follow.ID}) == nil {
 		t.Error("forwarded calls kept a shard from following the timeline")
 	}
