@@ -42,3 +42,37 @@ func TestSmallFilesAreReadAheadOnlyInTheOrderOfTheListing(t *testing.T) {
 		w.holds(w.a, name(7), []byte("newer"))
 	})
 }
+
+func TestARepublishedDirectoryCostsItsReaderFewCalls(t *testing.T) {
+	run(t, func(w *world) {
+		task := w.assets("scene", 100)
+		task()
+		w.save(w.b, "scene/new", []byte("new"))
+		w.ok(w.b.FS().Rename(w.ctx, "scene/new", "scene/camera", 0))
+		w.atMost("reads", w.cost(task).MetaReads, 12)
+		w.holds(w.a, "scene/camera", []byte("new"))
+	})
+}
+
+func TestADirectoryThatIsBeingRenderedIntoIsNotLeased(t *testing.T) {
+	run(t, func(w *world) {
+		task := w.assets("shot", 5)
+		for i := range 20 {
+			w.save(w.b, fmt.Sprint("shot/frame", i), []byte("new"))
+		}
+		task()
+		if reads := w.cost(task).MetaReads; reads < 10 {
+			t.Errorf("ten lookups took %d reads, so a save would have to wait for this reader", reads)
+		}
+	})
+}
+
+func TestAListingHasTheLatestMaps(t *testing.T) {
+	run(t, func(w *world) {
+		w.assets("textures", 3)()
+		w.save(w.b, "textures/1", []byte("new"))
+		time.Sleep(quiet)
+		w.holds(w.a, "textures/0", []byte("old"))
+		w.holds(w.a, "textures/1", []byte("new"))
+	})
+}

@@ -36,7 +36,7 @@ var mayImport = map[string][]string{
 	"internal/restore":         {"internal/compare"},
 	"internal/mend":            nil,
 	"internal/timeline":        {"internal/mend", "internal/restore", "internal/compare", "internal/schedule", "internal/replica", "internal/kv", "internal/placement/saved"},
-	"internal/shard":           {"internal/replica", "internal/kv", "internal/placement/saved"},
+	"internal/shard":           {"internal/cache", "internal/replica", "internal/kv", "internal/placement/saved"},
 	"internal/meta":            {"internal/replica", "internal/timeline", "internal/shard"},
 	"internal/store":           {"internal/cache", "internal/durable"},
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/cache"
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/shard/quota"
@@ -44,6 +45,8 @@ type leader struct {
 	drivers    turns[realm.Session]
 	writers    turns[realm.Ino]
 	readers    turns[uint64] // By inode.
+	listers    turns[uint64] // By directory.
+	briefMaps  *cache.Cache[mapKey, *pb.ListReply_Map]
 	guests     *guests
 	readLeases *readlease.Table
 	courier    courier
@@ -63,6 +66,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	}
 	l := &leader{
 		Service: s, ctx: ctx, term: term, firstOrphan: s.machine.keys.orphans, readers: turns[uint64]{width: maxReaders},
+		listers: turns[uint64]{width: maxListers}, briefMaps: cache.New[mapKey, *pb.ListReply_Map](briefMapBytes),
 		courier: courier{sent: map[queueID]uint64{}, removed: map[queueID]uint64{}, busy: map[queueID]bool{}},
 	}
 	l.readLeases = readlease.New(term)

@@ -1,9 +1,40 @@
 package shard
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/shard/records"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
+
+const (
+	// maxListers is how many may add inodes to one directory's pages at once. That takes only CPU,
+	// so any more would wait in the scheduler, ahead of the saves.
+	maxListers = 2
+	// briefMapBytes holds the maps of about 5,000 small files, at objectBytes of memory for each object.
+	briefMapBytes = 4 << 20
+	objectBytes   = 250
+)
+
+// mapKey names one state of an object map. Every command that changes a map raises the inode's revision.
+type mapKey struct {
+	ino, revision uint64
+	at            realm.Position
+}
+
+// briefMap returns a file's whole map, which the caller may change. Reading maps is most of the
+// cost of a listing, and in a launch all clients list the same files, so the maps are kept.
+func (l *leader) briefMap(r records.Reader, file *pb.Inode, at realm.Position) *pb.ListReply_Map {
+	piece, isNew := l.briefMaps.Claim(mapKey{file.Ino, file.Revision, at})
+	if isNew {
+		found := &pb.ListReply_Map{Ino: file.Ino, Objects: objects(r, file, 0, wire.MaxBriefMap, at)}
+		l.briefMaps.Fill(piece, found, objectBytes*len(found.Objects), nil)
+	}
+	<-piece.Done
+	return proto.CloneOf(piece.Data)
+}
 
 // Most directories on the way to an asset are small, and many hold only the next one. So a
 // client's first read in a directory also brings whole listings, and saves it a call for each name.

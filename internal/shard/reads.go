@@ -278,6 +278,11 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 
 // addInodes gives a page the inodes that live here, and shortens it if they are too large.
 func (l *leader) addInodes(ctx context.Context, request *pb.ListRequest, g grants, page *pb.ListReply) (err error) {
+	leave, err := l.listers.enter(ctx, request.Dir)
+	if err != nil {
+		return err
+	}
+	defer leave()
 	at, done, size := realm.Position(request.Snapshot), 0, 0
 	for done < len(page.Entries) && size < maxListBytes && err == nil {
 		l.group.View(func(state pebble.Reader) {
@@ -315,7 +320,7 @@ func (l *leader) addInode(s scope, g grants, ino realm.Ino, at realm.Position, p
 	if !cacheable || !wire.HasBriefMap(inode) || inode.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return proto.Size(inode)
 	}
-	objectMap := &pb.ListReply_Map{Ino: inode.Ino, Objects: objects(s.Reader, inode, 0, wire.MaxBriefMap, at)}
+	objectMap := l.briefMap(s.Reader, inode, at)
 	page.Maps = append(page.Maps, objectMap)
 	return proto.Size(inode) + proto.Size(objectMap)
 }

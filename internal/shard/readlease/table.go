@@ -25,6 +25,11 @@ const (
 	// quietTime is how long nothing is granted after another session's change. Directories
 	// that are being rendered into thus have no holders for a save to wait for.
 	quietTime = time.Second
+	// A burst of up to maxBurst changes looks more like a publish than like rendering. After it, a
+	// session that has been refused maxRefusals times gets the lease without waiting for quietTime.
+	// A save makes fewer reads than that between two changes.
+	maxBurst    = 8
+	maxRefusals = 4
 	// A session may take promptTime to acknowledge a recall. If what it takes beyond that adds
 	// up to more than a term within slowWindow, it gets no term for banTime.
 	promptTime = wire.LeaseTerm / 5
@@ -92,6 +97,9 @@ type activity struct {
 	// changer only for the change before its own.
 	changer                 realm.Session
 	quietAt, quietToChanger time.Time
+
+	burst    int                   // Changes since the last quiet time.
+	refusals map[realm.Session]int // Since the latest change.
 }
 
 // New returns the table of a leader that has just been elected in a Raft term.
@@ -174,7 +182,11 @@ func (a *Answer) add(lease wire.ReadLease) bool {
 	t, h := a.table, a.holder
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.holders[h.session] != h || !t.changing[lease].isQuietFor(h.session) {
+	if t.holders[h.session] != h {
+		return false
+	}
+	recent := t.changing[lease]
+	if !recent.isQuietFor(h.session) && !recent.relents(h.session) {
 		return false
 	}
 	if _, has := h.leases[lease]; !has {
@@ -202,6 +214,21 @@ func (a *activity) isQuietFor(session realm.Session) bool {
 		return !time.Now().Before(a.quietToChanger)
 	}
 	return !time.Now().Before(a.quietAt)
+}
+
+// relents reports whether a session has been refused often enough, and otherwise counts one more refusal.
+func (a *activity) relents(session realm.Session) bool {
+	if a.changes > 0 || a.burst > maxBurst {
+		return false
+	}
+	if a.refusals[session] == maxRefusals {
+		return true
+	}
+	if a.refusals == nil {
+		a.refusals = map[realm.Session]int{}
+	}
+	a.refusals[session]++
+	return false
 }
 
 // Finish returns what the reply carries.
@@ -454,7 +481,11 @@ func (c *Change) End() {
 		if a.changer != c.session {
 			a.changer, a.quietToChanger = c.session, a.quietAt
 		}
-		a.quietAt = time.Now().Add(quietTime)
+		now := time.Now()
+		if now.After(a.quietAt) {
+			a.burst = 0
+		}
+		a.quietAt, a.burst, a.refusals = now.Add(quietTime), a.burst+1, nil
 	}
 }
 
