@@ -101,6 +101,17 @@ func deletedBy(command *pb.TimelineCommand) (names []snapshotName) {
 	return names
 }
 
+// isUndoUnderWay reports whether a snapshot is that of a rollback which has not ended. If the
+// rollback is refused or aborted, it deletes that snapshot and waits for no promise.
+func (m *Machine) isUndoUnderWay(snapshot *pb.Snapshot) bool {
+	for _, job := range m.restores {
+		if job.Undo.GetSequence() == snapshot.Sequence {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *leader) confirmSnapshot(ctx context.Context, asked *pb.Snapshot) (*pb.ConfirmSnapshotReply, error) {
 	if err := l.group.Barrier(ctx); err != nil {
 		return nil, err
@@ -108,7 +119,7 @@ func (l *leader) confirmSnapshot(ctx context.Context, asked *pb.Snapshot) (*pb.C
 	reply := &pb.ConfirmSnapshotReply{}
 	l.group.View(func(state pebble.Reader) {
 		snapshot := kv.Get[pb.Snapshot](state, snapshotKeys.Uint(asked.Dir).Bytes(asked.Name))
-		reply.Promised = snapshot != nil && snapshot.Sequence == asked.Sequence && l.ctx.Err() == nil &&
+		reply.Promised = snapshot != nil && snapshot.Sequence == asked.Sequence && l.ctx.Err() == nil && !l.machine.isUndoUnderWay(snapshot) &&
 			inside(state, wire.Caller(ctx), asked.Dir) && l.snapshotTerms.promise(snapshotName{asked.Dir, string(asked.Name)})
 	})
 	return reply, nil

@@ -233,3 +233,20 @@ func TestNobodyAcknowledgesInAnothersName(t *testing.T) {
 		s.between("the save", <-saved, wire.LeaseTerm-slack, wire.LeaseTerm+slack)
 	})
 }
+
+// An aborted rollback deletes its undo snapshot, and does not wait for promises to do so.
+func TestTheUndoSnapshotOfAnAbortedRollbackIsGoneAtOnce(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		taken, reader := s.snapshot(shot, "s"), s.Connect("reader").FS()
+		s.ok(s.fs.WriteFile(s.ctx, shot+"/new", nil))
+		defer holdCalls(s, wire.RecallAhead, func(*pb.EditsRequest) bool { return true })()
+		wait := s.startRollback(taken)
+		for range 10 {
+			s.ok(second(reader.Stat(s.ctx, shot+"/.snap/undo")))
+			time.Sleep(10 * time.Millisecond)
+		}
+		s.ok(s.abort(1))
+		s.refused("the rollback", wait(), syscall.ECANCELED)
+		s.refused("the undo snapshot", second(reader.Stat(s.ctx, shot+"/.snap/undo")), syscall.ENOENT)
+	})
+}

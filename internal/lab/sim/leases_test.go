@@ -155,9 +155,10 @@ func (l *library) work(ctx context.Context) error {
 }
 
 func (s *shelf) keepChanging(ctx context.Context) error {
+	const quiet = 1200 * time.Millisecond
 	for range changesPerShelf {
 		// Most changes come once the tree has been quiet for long enough to be leased.
-		if err := wire.Sleep(ctx, pick[time.Duration](s.random, 0, 1200, 1200, 1200)*time.Millisecond+upTo(s.random, time.Second)); err != nil {
+		if err := wire.Sleep(ctx, pick(s.random, 0, quiet, quiet, quiet)+upTo(s.random, time.Second)); err != nil {
 			return err
 		}
 		changer := s.readers[s.random.IntN(changingReaders)]
