@@ -757,3 +757,8 @@ fenced every client. The test that sends malformed messages found it. The leader
 
 Once clients cached a snapshot's metadata for good, an open descriptor went on reading a deleted snapshot, and its test had been
 changed to allow that. A read now asks the shard again once the file's record is a second old (`TestSnapDirectories`).
+
+## Gaps in the read leases
+
+A second reading found nine, among them a stale listing, an open file that was removed, and snapshots that waited for readers.
+[Checking the read leases](checking-read-leases.md) lists each with its fix and its test.

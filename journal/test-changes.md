@@ -201,3 +201,13 @@ The hostile suite's list of the methods that a writer may call gains `Ping`. No 
 | The hostile suite no longer calls `Gather`, and the test of budgets fills the pool with `Forward`. | The methods are gone. | A call under a false name is still tried through the relay. |
 
 No second reader yet.
+
+## Changes that came with checking the read leases
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| The simulation has a new test, `TestLeases`, and its cluster can stop a meta gracefully and configure a client. | See [checking the read leases](checking-read-leases.md). | No existing seeded test uses these. |
+| `TestR17EveryKindOfChangeIsSeenAtOnce` loses the answers to the holder's polls from the start. | The poll under way brought the recall, so a change that did not wait passed. | It is stricter, and its time limits are unchanged. |
+| `TestR17AFileOpenedUnderALeaseOutlivesItsName` first lets an earlier pin end. | That pin kept the file, whatever the leases did. | It is stricter. |
+
+No second reader yet.
