@@ -177,3 +177,25 @@ func TestR17ABusyReaderOfASnapshotAsksNoShardAndSeesItReplaced(t *testing.T) {
 		w.holds(w.a, "shot/.snap/s/0", []byte("new"))
 	})
 }
+
+func TestR17AReaderThatDeletesASnapshotWaitsOnlyForOtherReaders(t *testing.T) {
+	run(t, func(w *world) {
+		w.assets("shot", 1)
+		read := func(c *client.Client) {
+			for range 10 {
+				w.holds(c, "shot/.snap/s/0", []byte("old"))
+				time.Sleep(5 * time.Millisecond)
+			}
+		}
+		w.mkdir(w.a, "shot/.snap/s")
+		read(w.a)
+		w.within(50*time.Millisecond, func() { w.ok(w.a.FS().Rmdir(w.ctx, "shot/.snap/s")) })
+		w.fails(second(w.a.FS().Stat(w.ctx, "shot/.snap/s")), syscall.ENOENT)
+
+		w.mkdir(w.a, "shot/.snap/s")
+		read(w.b)
+		read(w.a)
+		w.ok(w.a.FS().Rmdir(w.ctx, "shot/.snap/s"))
+		w.fails(second(w.b.FS().Stat(w.ctx, "shot/.snap/s")), syscall.ENOENT)
+	})
+}

@@ -90,9 +90,12 @@ func (c *Client) DeleteSnapshot(ctx context.Context, dir Node, name string) erro
 		}
 		return syscall.EPERM // It is an ancestor's.
 	}
+	c.mu.Lock()
+	token := c.meta.SurrenderSnapshotName(dir.Ino, name)
+	c.mu.Unlock()
 	reply, err := c.withTicket(ctx, dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		return ask(ctx, c, wire.DeleteSnapshot, realm.Timeline,
-			&pb.DeleteSnapshotRequest{Ticket: ticket, Dir: dir.Ino, Name: []byte(name)})
+			&pb.DeleteSnapshotRequest{Ticket: ticket, Dir: dir.Ino, Name: []byte(name), Surrendered: token})
 	})
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -238,7 +241,8 @@ func (c *Client) SnapshotAt(ctx context.Context, at Place) (sequence, dir uint64
 func (c *Client) confirmSnapshot(name *metacache.SnapshotName, began time.Time) {
 	ctx, cancel := context.WithTimeout(c.ctx, wire.ClientTerm)
 	defer cancel()
-	reply, _ := ask(ctx, c, wire.ConfirmSnapshot, realm.Timeline, &pb.Snapshot{Sequence: name.Sequence, Dir: name.Dir, Name: []byte(name.Own)})
+	reply, _ := ask(ctx, c, wire.ConfirmSnapshot, realm.Timeline,
+		&pb.ConfirmSnapshotRequest{Sequence: name.Sequence, Dir: name.Dir, Name: []byte(name.Own), Token: name.Token})
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if reply.GetPromised() {

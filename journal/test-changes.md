@@ -211,3 +211,5 @@ No second reader yet.
 | `TestR17AFileOpenedUnderALeaseOutlivesItsName` first lets an earlier pin end. | That pin kept the file, whatever the leases did. | It is stricter. |
 
 No second reader yet.
+
+The planted bugs `snapshot-goes-while-promised` and `undo-snapshot-is-promised` were refreshed when promises got tokens. They plant the same mistakes.

@@ -141,6 +141,10 @@ func (l *leader) createSnapshot(ctx context.Context, request *pb.CreateSnapshotR
 }
 
 func (l *leader) deleteSnapshot(ctx context.Context, request *pb.DeleteSnapshotRequest) (*pb.SnapshotReply, error) {
+	if request.Surrendered != 0 {
+		l.snapshotTerms.surrender(snapshotName{request.Dir, string(request.Name)}, request.Surrendered)
+		request.Surrendered = 0 // The log has no use for it.
+	}
 	return l.snapshotRequest(ctx, &pb.TimelineCommand{What: &pb.TimelineCommand_Delete{Delete: request}})
 }
 

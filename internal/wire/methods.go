@@ -73,7 +73,7 @@ var (
 	Deeds          = Method[pb.DeedsRequest, pb.DeedsReply]{ID: 34, Who: Observers}
 	SetQuota       = Method[pb.SetQuotaRequest, pb.KeepReply]{ID: 35, Who: Administrators}
 	// ConfirmSnapshot spares a busy reader the lookups of .snap/NAME.
-	ConfirmSnapshot = Method[pb.Snapshot, pb.ConfirmSnapshotReply]{ID: 36, Who: Everyone}
+	ConfirmSnapshot = Method[pb.ConfirmSnapshotRequest, pb.ConfirmSnapshotReply]{ID: 36, Who: Everyone}
 	// Spread asks the timeline which shards may hold something below a directory,
 	// now or in a snapshot.
 	Spread = Method[pb.Place, pb.Milestone]{ID: 55, Who: Everyone}

@@ -1,6 +1,7 @@
 package metacache
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/wire"
@@ -21,6 +22,7 @@ type SnapshotName struct {
 	Sequence uint64
 	Dir      uint64 // On which it was taken,
 	Own      string // and its name there.
+	Token    uint64 // Names this reader's promises. The cache draws it.
 
 	promised time.Time // When the latest request that the timeline granted was sent.
 	asked    time.Time // When the latest request was sent.
@@ -42,7 +44,19 @@ func (c *Cache) NoteSnapshotName(dir uint64, name string, found SnapshotName) {
 	if len(c.snapshotNames) >= maxSnapshotNames {
 		clear(c.snapshotNames)
 	}
+	found.Token = rand.Uint64()
 	c.snapshotNames[place{dir, name}] = &found
+}
+
+// SurrenderSnapshotName forgets a name, and returns the token of its promises or 0. No promise
+// under that token is used afterwards, even if it is still on its way.
+func (c *Cache) SurrenderSnapshotName(dir uint64, name string) (token uint64) {
+	known := c.SnapshotName(dir, name)
+	if known == nil {
+		return 0
+	}
+	delete(c.snapshotNames, place{dir, name})
+	return known.Token
 }
 
 // UseSnapshotName notes a lookup that begins now. It reports whether the timeline's promise covers that

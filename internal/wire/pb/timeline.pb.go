@@ -732,6 +732,7 @@ type DeleteSnapshotRequest struct {
 	Ticket        *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
 	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Surrendered   uint64                 `protobuf:"fixed64,180,opt,name=surrendered,proto3" json:"surrendered,omitempty"` // A token under which the caller no longer relies on any promise.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +786,13 @@ func (x *DeleteSnapshotRequest) GetName() []byte {
 		return x.Name
 	}
 	return nil
+}
+
+func (x *DeleteSnapshotRequest) GetSurrendered() uint64 {
+	if x != nil {
+		return x.Surrendered
+	}
+	return 0
 }
 
 type SnapshotReply struct {
@@ -1689,6 +1697,74 @@ func (x *ArrangeStoresRequest) GetEmptyGroups() []uint32 {
 }
 
 // The answer to a Snapshot that has its sequence, directory and name.
+type ConfirmSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
+	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Token         uint64                 `protobuf:"fixed64,4,opt,name=token,proto3" json:"token,omitempty"` // A secret of the reader's, with which it can give the promise up.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmSnapshotRequest) Reset() {
+	*x = ConfirmSnapshotRequest{}
+	mi := &file_timeline_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmSnapshotRequest) ProtoMessage() {}
+
+func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ConfirmSnapshotRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ConfirmSnapshotRequest) GetDir() uint64 {
+	if x != nil {
+		return x.Dir
+	}
+	return 0
+}
+
+func (x *ConfirmSnapshotRequest) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *ConfirmSnapshotRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
 type ConfirmSnapshotReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Promised      bool                   `protobuf:"varint,1,opt,name=promised,proto3" json:"promised,omitempty"` // It exists, and is not deleted within wire.LeaseTerm.
@@ -1698,7 +1774,7 @@ type ConfirmSnapshotReply struct {
 
 func (x *ConfirmSnapshotReply) Reset() {
 	*x = ConfirmSnapshotReply{}
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1786,7 @@ func (x *ConfirmSnapshotReply) String() string {
 func (*ConfirmSnapshotReply) ProtoMessage() {}
 
 func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1799,7 @@ func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotReply.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{22}
+	return file_timeline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ConfirmSnapshotReply) GetPromised() bool {
@@ -1744,7 +1820,7 @@ type SessionsReply_State struct {
 
 func (x *SessionsReply_State) Reset() {
 	*x = SessionsReply_State{}
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1832,7 @@ func (x *SessionsReply_State) String() string {
 func (*SessionsReply_State) ProtoMessage() {}
 
 func (x *SessionsReply_State) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1884,7 @@ type TimelineStatus_Restore struct {
 
 func (x *TimelineStatus_Restore) Reset() {
 	*x = TimelineStatus_Restore{}
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1896,7 @@ func (x *TimelineStatus_Restore) String() string {
 func (*TimelineStatus_Restore) ProtoMessage() {}
 
 func (x *TimelineStatus_Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,11 +2019,12 @@ const file_timeline_proto_rawDesc = "" +
 	"\x15CreateSnapshotRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12+\n" +
-	"\x11flush_nanoseconds\x18\x03 \x01(\x03R\x10flushNanoseconds\"f\n" +
+	"\x11flush_nanoseconds\x18\x03 \x01(\x03R\x10flushNanoseconds\"\x89\x01\n" +
 	"\x15DeleteSnapshotRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\fR\x04name\"\x90\x01\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\x12!\n" +
+	"\vsurrendered\x18\xb4\x01 \x01(\x06R\vsurrendered\"\x90\x01\n" +
 	"\rSnapshotReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12\x18\n" +
@@ -2033,7 +2110,12 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05DRAIN\x10\x00\x12\v\n" +
 	"\aUNDRAIN\x10\x01\x12\n" +
 	"\n" +
-	"\x06REMOVE\x10\x02\"2\n" +
+	"\x06REMOVE\x10\x02\"p\n" +
+	"\x16ConfirmSnapshotRequest\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\fR\x04name\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\x06R\x05token\"2\n" +
 	"\x14ConfirmSnapshotReply\x12\x1a\n" +
 	"\bpromised\x18\x01 \x01(\bR\bpromisedB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
@@ -2050,7 +2132,7 @@ func file_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_timeline_proto_goTypes = []any{
 	(ArrangeStoresRequest_What)(0), // 0: realmfs.ArrangeStoresRequest.What
 	(*OpenSessionRequest)(nil),     // 1: realmfs.OpenSessionRequest
@@ -2075,38 +2157,39 @@ var file_timeline_proto_goTypes = []any{
 	(*MetaReportReply)(nil),        // 20: realmfs.MetaReportReply
 	(*ArrangeRequest)(nil),         // 21: realmfs.ArrangeRequest
 	(*ArrangeStoresRequest)(nil),   // 22: realmfs.ArrangeStoresRequest
-	(*ConfirmSnapshotReply)(nil),   // 23: realmfs.ConfirmSnapshotReply
-	(*SessionsReply_State)(nil),    // 24: realmfs.SessionsReply.State
-	(*TimelineStatus_Restore)(nil), // 25: realmfs.TimelineStatus.Restore
-	(*MapChange)(nil),              // 26: realmfs.MapChange
-	(*Cluster)(nil),                // 27: realmfs.Cluster
-	(*Snapshot)(nil),               // 28: realmfs.Snapshot
-	(*Recovery)(nil),               // 29: realmfs.Recovery
-	(*StoreStatus)(nil),            // 30: realmfs.StoreStatus
-	(*Session)(nil),                // 31: realmfs.Session
+	(*ConfirmSnapshotRequest)(nil), // 23: realmfs.ConfirmSnapshotRequest
+	(*ConfirmSnapshotReply)(nil),   // 24: realmfs.ConfirmSnapshotReply
+	(*SessionsReply_State)(nil),    // 25: realmfs.SessionsReply.State
+	(*TimelineStatus_Restore)(nil), // 26: realmfs.TimelineStatus.Restore
+	(*MapChange)(nil),              // 27: realmfs.MapChange
+	(*Cluster)(nil),                // 28: realmfs.Cluster
+	(*Snapshot)(nil),               // 29: realmfs.Snapshot
+	(*Recovery)(nil),               // 30: realmfs.Recovery
+	(*StoreStatus)(nil),            // 31: realmfs.StoreStatus
+	(*Session)(nil),                // 32: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	26, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	27, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	24, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	27, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	28, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	25, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
 	9,  // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	28, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	29, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
 	9,  // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	28, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	26, // 7: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	27, // 8: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	29, // 9: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	30, // 10: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	26, // 11: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	27, // 12: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	29, // 13: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	26, // 14: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	25, // 15: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	29, // 16: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	25, // 17: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	27, // 18: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	29, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	27, // 7: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	28, // 8: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	30, // 9: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	31, // 10: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	27, // 11: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	28, // 12: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	30, // 13: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	27, // 14: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	26, // 15: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	30, // 16: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	26, // 17: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	28, // 18: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
 	0,  // 19: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	31, // 20: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	32, // 20: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
@@ -2134,7 +2217,7 @@ func file_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timeline_proto_rawDesc), len(file_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
