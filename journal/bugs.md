@@ -762,3 +762,9 @@ changed to allow that. A read now asks the shard again once the file's record is
 
 A second reading found nine, among them a stale listing, an open file that was removed, and snapshots that waited for readers.
 [Checking the read leases](checking-read-leases.md) lists each with its fix and its test.
+
+## A recovery took a directory out of its snapshots
+
+A shard had applied the removal of a directory, and the recovery then put that directory back into the tree. Its new link said that it
+had no older ones, so no snapshot seemed to hold it, and the next change did not keep its inode for them (P3). A seed of `TestRecoveries`
+found it. A new link now looks for older ones (`TestPitfallADirectoryThatIsPutBackForgetsItsSnapshots`).

@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -295,4 +296,22 @@ func TestLocksSplitJoinAndEndWithTheirSession(t *testing.T) {
 	if got, want := fmt.Sprintf("%d", errnos), fmt.Sprintf("[0 0 0 0 0 0 %d %[1]d 0]", syscall.EAGAIN); got != want {
 		t.Errorf("errnos %s, want %s", got, want)
 	}
+}
+
+// A recovery puts back a directory whose removal the other shards have lost.
+func TestPitfallADirectoryThatIsPutBackForgetsItsSnapshots(t *testing.T) {
+	w := newWorld(t)
+	w.mkdir("a", "a/d")
+	dir, s := w.ino("a/d"), w.snapshot("a")
+	removal := w.removing("a/d")
+	removal.GetRemove().Dir = true
+	w.do(removal)
+	w.advance()
+	m, state := w.shards[dir.Shard()], kv.NewState(w.db)
+	writer := m.records.Write(state, realm.Position(m.totals.Position+1))
+	writer.Move(&pb.Decision_Move{Dir: uint64(dir), Parent: uint64(realm.Root), Name: []byte("found")})
+	if holder := writer.DirHolder(dir, realm.Span{Died: realm.Forever}); holder != realm.Position(s.Sequence) {
+		t.Errorf("its newest snapshot is %d, not %d", holder, s.Sequence)
+	}
+	w.restart() // The move was never written.
 }

@@ -150,9 +150,17 @@ func (w *Writer) Move(move *pb.Decision_Move) {
 	if move.Parent == 0 {
 		w.remove(linkKind, id)
 	} else {
-		w.put(linkKind, id, &pb.TreeLink{Parent: move.Parent, Name: move.Name, Moved: v != nil})
+		w.put(linkKind, id, &pb.TreeLink{Parent: move.Parent, Name: move.Name, Moved: v != nil || w.hasOldLinks(id)})
 	}
 	delete(w.links, realm.Ino(move.Dir))
+}
+
+// hasOldLinks is true of a directory that was removed from a snapshot's tree, and that a recovery now puts back.
+func (w *Writer) hasOldLinks(id kv.Key) bool {
+	for range w.older(linkKind, id, realm.Span{Died: realm.Forever}) {
+		return true
+	}
+	return false
 }
 
 // SetObject makes an object the one at its index in a file, or leaves a hole there
