@@ -164,8 +164,7 @@ The reader also found these changes, which had not been recorded. None is in a f
 | `TestARequestThatWaitsHoldsUpNeitherOthersNorTheEnd` (device) has its file system call `Relieve` before it waits. | Looser. The device used to cope with any wait, and now relies on the mount to announce each. No test shows that the mount always does, but the judge's limit of 5 s would notice a wait for a paused client. |
 | `TestCachedAnswersLagBoundedlyAndNeverHideAName` checks the lag through `Stat`, and no longer through `Lookup`. | As strict. A lookup may no longer lag at all. |
 | The tests of a stream that gives way, of saves that take turns, of commits that wait for a create, and of counting clones are gone. | They tested mechanisms that were removed. `client/stream_test.go` and `store/clones_test.go` test what replaced them. |
-| `TestR17EveryKindOfChangeIsSeenAtOnce` hides recalls before the leases are granted, and `TestR17AFileOpenedUnderALeaseOutlivesItsName` lets an earlier pin end. | Stricter, with the same limits. |
-| The simulated network can replace a request's bytes, and a simulated server can be stopped gently. | Only new tests use these. |
+| The simulated network can replace a request's bytes. | Only new tests use that. |
 
 ## Forwarding
 
@@ -191,7 +190,6 @@ the kernel writes it back, so that is the earliest call which can refuse it. `do
 is not told, so this excuses nothing. Without the option, a run is as it was.
 
 These changes only add demands. No second reader yet.
-The hostile suite's list of the methods that a writer may call gains `Ping`. No second reader yet.
 
 ## Reads are no longer gathered
 
@@ -200,7 +198,9 @@ The hostile suite's list of the methods that a writer may call gains `Ping`. No 
 | `TestTheCrewGathersALaunchAndItSeesTheLatestClose` is now `TestALaunchSeesTheLatestClose`. | It demanded that reads go through batches, which were [deleted](job-launch.md). It had begun to fail, on its count of calls, just before. | The answers, the paused members and the time limit are the same. The limit of 100 calls now applies to the next 1,600 opens. The first 800 after the change may each be a call, so in that respect it is looser. |
 | The hostile suite no longer calls `Gather`, and the test of budgets fills the pool with `Forward`. | The methods are gone. | A call under a false name is still tried through the relay. |
 
-No second reader yet.
+A second reader compared these. The test of a launch is as strict in its answers and its time limit, and **looser in its count of calls**, which
+no promise names. `TestPitfallRequestsCarryTheFurthestPositionHeardOf` also changed, which this entry had left out. It now looks at a `Stat`, since a
+lookup may be answered from the cache, and demands the same position.
 
 ## Changes that came with checking the read leases
 
@@ -210,6 +210,6 @@ No second reader yet.
 | `TestR17EveryKindOfChangeIsSeenAtOnce` loses the answers to the holder's polls from the start. | The poll under way brought the recall, so a change that did not wait passed. | It is stricter, and its time limits are unchanged. |
 | `TestR17AFileOpenedUnderALeaseOutlivesItsName` first lets an earlier pin end. | That pin kept the file, whatever the leases did. | It is stricter. |
 
-No second reader yet.
+A second reader compared these, and agrees.
 
 The planted bugs `snapshot-goes-while-promised` and `undo-snapshot-is-promised` were refreshed when promises got tokens. They plant the same mistakes.
