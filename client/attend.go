@@ -105,7 +105,7 @@ func (c *Client) report(s *session, shard realm.Shard, flushed uint64) *pb.Atten
 	request := &pb.AttendRequest{
 		Header: c.header(shard, s), Flushed: flushed, UnpinBelow: c.stamp().tick,
 		Leaving: !interest.active && len(interest.inodes)+len(interest.pins) == 0,
-		Marked:  s.commits, Voided: interest.voided,
+		Marked:  s.log.Commits(), Voided: interest.voided,
 	}
 	request.Header.Leases = c.claim(shard, request.UnpinBelow)
 	// A client whose term is running must be polling, or a writer would wait for the whole term.
@@ -133,8 +133,8 @@ func (c *Client) heed(s *session, reply *pb.AttendReply) {
 		// Whatever has not been sent yet takes the new context, and is flushed. What has
 		// been sent keeps the old one, and the shard corrects the stores if it must.
 		n := c.inode(Node{Ino: push.Ino})
-		if n.learnContext(push.Context) && len(n.changes) > 0 && !n.changes[len(n.changes)-1].sealed {
-			c.cut(s)
+		if n.learnContext(push.Context) && n.changes.Open() {
+			s.log.Cut()
 		}
 	}
 	for _, ino := range reply.Recalls {

@@ -84,9 +84,10 @@ type Client struct {
 	position atomic.Uint64 // The furthest that any server has told of (R3).
 	era      atomic.Uint64 // The cluster's, as far as the client knows (era.go). It changes under mu.
 	limited  atomic.Bool   // The cluster has had a quota.
-	tied     atomic.Int32  // len(ties), for Returned.
+	// splitWrites is how many the session's log has, so that Returned need not take mu. It changes under mu.
+	splitWrites atomic.Int64
 
-	// mu guards the fields below, and every session, inode, change and File. The
+	// mu guards the fields below, and every session with its log, every inode and every File. The
 	// unexported methods that take no context expect it held.
 	mu       sync.Mutex
 	closed   bool
@@ -96,11 +97,9 @@ type Client struct {
 	space    Space
 	saves    []byte // For the next heartbeat.
 	counters Counters
-	changed  signal // The session, the backlog or the ties have changed.
+	changed  signal // The session, or the room in its log, has changed.
 	ticks    uint64 // See stamp.
-	backlog  backlog
 	waiters  waiters
-	ties     map[*File]*tie
 	silent   map[*File]bool // Handles that lost a write and have yet to say so.
 
 	inodes    map[Node]*inode
@@ -121,8 +120,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
 		config: config, cache: cache.New[rangeKey, []byte](config.CacheBytes),
 		poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
-		backlog: backlog{window: initialWindow},
-		ties:    map[*File]*tie{}, silent: map[*File]bool{},
+		silent: map[*File]bool{},
 		inodes: map[Node]*inode{}, names: map[name]named{}, meta: newMetaCache(config),
 		interests: map[realm.Shard]*interest{},
 	}
@@ -172,9 +170,7 @@ func (c *Client) Close(ctx context.Context) error {
 	}
 	c.closed = true
 	c.changed.raise()
-	for f := range c.ties {
-		c.endTie(f)
-	}
+	c.session.log.EndSplitWrites()
 	err := interrupted(ctx)
 	if err == nil {
 		err = c.barrier(ctx)
@@ -293,7 +289,7 @@ func (c *Client) Counters() Counters {
 	if c.disk != nil {
 		counters.DiskCache = c.disk.Counters()
 	}
-	counters.DirtyBytes, counters.Stuck = c.backlog.dirty, c.stuck()
+	counters.DirtyBytes, counters.Stuck = c.session.log.DirtyBytes(), c.stuck()
 	counters.Calls = c.router.Node.Sent.ByName()
 	return counters
 }

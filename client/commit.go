@@ -3,215 +3,113 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
-	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/realmfs/realmfs/client/internal/oplog"
+	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// dispatch starts the commits that can start. Each is repeated unchanged until it
-// has a final answer.
-func (c *Client) dispatch(s *session) {
-	for !s.ended {
-		batch := oplog.Pick(s.queue)
-		if len(batch) == 0 {
-			return
+// Send adds to a commit what the log does not know of: marks, pins and read leases.
+func (h logHost) Send(commit *writelog.Commit) {
+	c, s := h.client, h.session
+	c.counters.Commits++
+	sent := c.stamp()
+	request := &pb.CommitRequest{Header: c.header(commit.Shard, s), Number: commit.Number, Steps: commit.Steps, Local: commit.Local}
+	for i, e := range commit.Entries {
+		if len(e.Releases) > 0 {
+			markUnfinished(commit.Steps[i].GetChanges(), e.Releases, commit.Number)
+			commit.Steps[i].GetChanges().Claims = &pb.Claims{Next: s.nextClaim, Pending: slices.Clone(s.claims)}
 		}
-		s.commits++
-		c.counters.Commits++
-		shard, sent := batch[0].shard, c.stamp()
-		request := &pb.CommitRequest{
-			Header: c.header(shard, s), Number: s.commits, Steps: s.offer(batch), Local: !batch[0].crosses,
-		}
-		if slices.ContainsFunc(batch, func(e *entry) bool { return e.pins }) {
+		if e.Operation != nil && e.Operation.(*operation).pins {
 			request.Header.Pin = sent.tick
-			c.interest(shard).pins[sent.tick] = true
+			c.interest(commit.Shard).pins[sent.tick] = true
 		}
-		resume := c.surrender(request.Header, c.leasesBrokenBy(request.Steps))
-		c.spawn(func() {
-			reply, err := ask(s.ctx, c, wire.Commit, shard, request)
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			resume()
-			if request.Header.Pin != 0 {
-				defer c.unpin(shard, sent.tick)
+	}
+	resume := c.surrender(request.Header, c.leasesBrokenBy(request.Steps))
+	c.spawn(func() { c.runCommit(s, commit, request, sent, resume) })
+}
+
+// runCommit repeats a commit until it has a final answer, and gives that to the log.
+// It calls resume, under Client.mu, when the answer has come. It takes Client.mu.
+func (c *Client) runCommit(s *session, commit *writelog.Commit, request *pb.CommitRequest, sent stamp, resume func()) {
+	reply, err := ask(s.ctx, c, wire.Commit, commit.Shard, request)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	resume()
+	if err == nil && !s.ended {
+		c.counters.Steps += uint64(len(reply.Outcomes))
+		err = s.log.Answered(commit, reply.Outcomes, func(e *writelog.Entry, step *pb.Step, outcome *pb.Outcome) error {
+			if e.Operation != nil {
+				return e.Operation.(*operation).apply(outcome, sent)
 			}
-			if err == nil && !s.ended {
-				err = c.answered(s, batch, request, reply.Outcomes, sent)
-			}
-			if err != nil {
-				c.lose(s, err)
-			} else if !s.ended {
-				c.learnLimits(s, batch, reply)
-			}
-			c.dispatch(s)
+			c.committed(e, step.GetChanges(), outcome, sent)
+			return nil
 		})
 	}
+	if refusals := commit.Refusals(); err == nil && refusals > 0 {
+		c.mu.Unlock()
+		durable := c.judgeHolders(s.ctx, refusals)
+		c.mu.Lock()
+		c.counters.Restaged += uint64(s.log.Restage(commit, durable))
+	}
+	if err != nil {
+		c.lose(s, err)
+	} else if !s.ended {
+		c.learnLimits(s, commit, reply)
+	}
+	s.log.Dispatch()
+	if request.Header.Pin != 0 {
+		c.unpin(commit.Shard, sent.tick)
+	}
 }
 
-// answered takes in the outcomes of a commit. An error means that writes are lost.
-func (c *Client) answered(s *session, batch []*entry, request *pb.CommitRequest, outcomes []*pb.Outcome, sent stamp) (err error) {
-	shard := batch[0].shard
-	if count := len(outcomes); count == 0 && !request.Local || count > len(batch) {
-		return fmt.Errorf("shard %d gave %d outcomes for %d steps", shard, count, len(batch))
-	} else if count == 0 {
-		batch[0].crosses = true
+// judgeHolders follows a shard's refusal of a step whose holders have restarted or left their
+// group. It fetches the map, pauses for longer after each refusal, and returns a test for
+// the versions that need not be staged again. It runs without Client.mu.
+func (c *Client) judgeHolders(ctx context.Context, refusals int) (durable func(*pb.Staged) bool) {
+	pause := min(time.Duration(refusals-1)*beatGap, time.Second)
+	fetching, cancel := context.WithTimeout(ctx, pause+beatGap)
+	_, err := c.heartbeat(fetching, &pb.HeartbeatRequest{})
+	cancel()
+	if err := errors.Join(err, wire.Sleep(ctx, pause)); err != nil || refusals > 1 {
+		// The map cannot tell which holders the shard rejects, so all are replaced.
+		return func(*pb.Staged) bool { return false }
 	}
-	var unheld *entry
-	for i, outcome := range outcomes {
-		switch e, errno := batch[i], syscall.Errno(outcome.Errno); {
-		case e.op != nil:
-			e.complete(e.apply(outcome, sent))
-		case errno == 0:
-			c.committed(s, e, request.Steps[i].GetChanges(), outcome, sent)
-		case errno == syscall.EAGAIN:
-			unheld = e
-		default:
-			err = fmt.Errorf("shard %d refused writes: %w", shard, errno)
-		}
-	}
-	c.counters.Steps += uint64(len(outcomes))
-	s.queue = slices.DeleteFunc(s.queue, func(e *entry) bool { return e.over })
-	if err == nil {
-		s.passWaypoints()
-		c.changed.raise()
-	}
-	// The rest stay offered meanwhile, which keeps them from being sent again.
-	if err == nil && unheld != nil {
-		c.restage(s, unheld)
-	}
-	for _, e := range batch {
-		e.offered = false
-	}
-	return err
-}
-
-// offer turns entries into steps.
-func (s *session) offer(batch []*entry) []*pb.Step {
-	for _, e := range batch {
-		e.offered = true
-	}
-	steps := make([]*pb.Step, len(batch))
-	settled, now := s.floor(batch), time.Now().UnixNano()
-	for i, e := range slices.Backward(batch) {
-		if steps[i] = e.op; e.op != nil {
-			continue
-		}
-		changes := &pb.Changes{Settled: settled}
-		for _, ch := range e.changes {
-			changes.Files = append(changes.Files, ch.encode())
-			settled = min(settled, ch.floor())
-		}
-		for _, n := range e.releases {
-			changes.Releases = append(changes.Releases, n.node.Ino)
-			if n.mark = 0; n.unfinished {
-				changes.Unfinished = append(changes.Unfinished, n.node.Ino)
-				changes.Mark, n.mark = s.commits, s.commits
-			}
-		}
-		if len(e.releases) > 0 {
-			changes.Claims = &pb.Claims{Next: s.nextClaim, Pending: slices.Clone(s.claims)}
-		}
-		if e.settles {
-			changes.SettleOn = []uint32{uint32(e.shard)}
-		}
-		steps[i] = &pb.Step{Time: now, Op: &pb.Step_Changes{Changes: changes}}
-	}
-	return steps
-}
-
-// floor returns a number below which no version is needed by the log, apart from
-// a batch. Commits in flight count, since they may have to be offered again.
-func (s *session) floor(batch []*entry) uint64 {
-	floor := s.versions.Last() + 1
-	for _, ch := range s.open.changes {
-		floor = min(floor, ch.floor())
-	}
-	for _, e := range s.queue {
-		if len(batch) > 0 && e == batch[0] {
-			batch = batch[1:]
-			continue
-		}
-		for _, ch := range e.changes {
-			floor = min(floor, ch.floor())
-		}
-	}
-	return floor
-}
-
-// encode relies on the file's earlier changes being in the same commit.
-func (ch *change) encode() *pb.FileChange {
-	n := ch.inode
-	file := &pb.FileChange{
-		Ino: n.node.Ino, Base: n.record.Generation + uint64(slices.Index(n.changes, ch)), Size: ch.Size, Mtime: ch.mtime,
-		Drop: ch.drop,
-	}
-	if ch.Cuts() {
-		file.Cut = new(ch.Kept)
-	}
-	for _, index := range slices.Sorted(maps.Keys(ch.jobs)) {
-		file.Objects = append(file.Objects, ch.jobs[index].staged.Record())
-	}
-	return file
+	return c.stores.Map().Durable
 }
 
 // committed moves the inodes on as a Changes step moved their records.
-func (c *Client) committed(s *session, e *entry, step *pb.Changes, outcome *pb.Outcome, sent stamp) {
-	told := func(n *inode) {
-		if shard := n.node.shard(); s.abandoned[shard] < step.Settled {
-			delete(s.abandoned, shard)
-		}
-		n.changed.raise()
-	}
-	for i, ch := range e.changes {
-		n := ch.inode
-		n.changes = slices.Delete(n.changes, 0, 1)
+func (c *Client) committed(e *writelog.Entry, step *pb.Changes, outcome *pb.Outcome, sent stamp) {
+	for i, ch := range e.Changes {
+		n := ch.Inode.(*inode)
 		n.objects.Apply(step.Files[i])
-		c.backlog.dirty -= ch.Cost
 		c.advance(n, ch, outcome)
 		if slices.Contains(outcome.Overtaken, n.node.Ino) {
 			c.overtake(ch)
 		}
-		for _, later := range n.changes {
-			if later.deferred {
-				c.stageRest(s, later)
-			}
-		}
-		for _, staged := range step.Files[i].Objects {
-			// Once released, such a version would look as if it could still be committed.
-			if staged.Object.Version.Number >= step.Settled {
-				c.noteAbandoned(s, ch.span.Shard)
-			}
-		}
-		told(n)
+		n.changed.raise()
 	}
 	for _, record := range outcome.Inodes {
 		c.absorb(c.inode(Node{Ino: record.Ino}), record, sent)
 	}
-	for _, n := range e.releases {
+	for _, released := range e.Releases {
+		n := released.(*inode)
 		n.lease = lease{waiters: n.lease.waiters}
 		c.track(n)
-		told(n)
+		n.changed.raise()
 	}
-	if e.settles && s.abandoned[e.shard] < step.Settled {
-		delete(s.abandoned, e.shard)
-	}
-	if e.crosses {
+	if e.Crosses() {
 		c.counters.CrossShardSteps++
 	}
-	e.complete(nil)
 }
 
 // advance gives an inode the record of its next generation: the shard's, or else
 // a stand-in, since an outcome lacks the inodes of other shards.
-func (c *Client) advance(n *inode, ch *change, outcome *pb.Outcome) {
+func (c *Client) advance(n *inode, ch *writelog.Change, outcome *pb.Outcome) {
 	generation := n.record.Generation + 1
 	for _, record := range outcome.Inodes {
 		if record.Ino == n.node.Ino && record.Generation == generation && record.Revision >= n.record.Revision {
@@ -220,36 +118,9 @@ func (c *Client) advance(n *inode, ch *change, outcome *pb.Outcome) {
 		}
 	}
 	next := proto.CloneOf(n.record)
-	next.Generation, next.Size, next.Mtime = generation, ch.Size, ch.mtime
-	next.Allocated = min(next.Allocated+ch.written, ch.Size)
-	next.Mode = wire.ModeAfter(ch.drop, next.Mode, next.Gid)
+	next.Generation, next.Size, next.Mtime = generation, ch.Size, ch.Mtime
+	next.Allocated = min(next.Allocated+ch.Written, ch.Size)
+	next.Mode = wire.ModeAfter(ch.Drop, next.Mode, next.Gid)
 	n.record = next
 	c.doubt(n)
-}
-
-// restage answers EAGAIN: some holders have restarted or left their group.
-func (c *Client) restage(s *session, e *entry) {
-	e.refusals++
-	pause := min(time.Duration(e.refusals-1)*beatGap, time.Second)
-	c.mu.Unlock()
-	ctx, cancel := context.WithTimeout(s.ctx, pause+beatGap)
-	_, err := c.heartbeat(ctx, &pb.HeartbeatRequest{})
-	cancel()
-	err = errors.Join(err, wire.Sleep(s.ctx, pause))
-	c.mu.Lock()
-	if s.ended {
-		return
-	}
-	// If the map cannot tell which holders the shard rejects, all are replaced.
-	all := err != nil || e.refusals > 1
-	for _, ch := range e.changes {
-		for index, j := range ch.jobs {
-			if all || !c.stores.Map().Durable(j.staged.Record()) {
-				c.counters.Restaged++
-				c.dropJob(s, ch, index)
-				*ch.Patches[index] = oplog.Patch{All: ch.Patches[index].All}
-			}
-		}
-		c.stageRest(s, ch)
-	}
 }

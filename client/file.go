@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/objectmap"
+	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -196,14 +197,14 @@ func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*Fi
 	}
 	var f *File
 	began := time.Now()
-	err := c.make(ctx, at, request, true, func(e *entry, n *inode, _ *pb.Outcome) {
+	err := c.make(ctx, at, request, true, func(op *operation, n *inode, _ *pb.Outcome) {
 		// If the lease has been recalled already, its release is in the log.
 		if request.Lease && n.lease.state == unleased {
 			n.lease.state = held
 		}
 		f = c.newFile(n, options)
 		f.waited = time.Since(began)
-		if f.created, n.unfinished = true, request.Lease; e.orphaned {
+		if f.created, n.unfinished = true, request.Lease; op.entry.Orphaned() {
 			f.drop()
 		}
 	})
@@ -243,7 +244,7 @@ func (f *File) checkSurely(ctx context.Context) error {
 func (f *File) Sync(ctx context.Context) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
-	f.client.endTies(f.inode)
+	f.client.session.log.EndSplitWritesTo(f.inode)
 	err := f.checkSurely(ctx)
 	if err == nil {
 		err = f.confirm(ctx, f.flushed == 0 && f.writes > 0 && !f.synchronous)
@@ -290,7 +291,7 @@ func (f *File) flush(ctx context.Context) error {
 }
 
 func (n *inode) hasMappedChanges() bool {
-	return slices.ContainsFunc(n.changes, func(ch *change) bool { return ch.mapped })
+	return slices.ContainsFunc(n.changes, func(ch *writelog.Change) bool { return ch.Mapped })
 }
 
 // Close is Flush, and then ends the handle and its locks, whatever the error.
@@ -304,7 +305,7 @@ func (f *File) Close(ctx context.Context) error {
 	if f.writable && !f.fenced() && f.inode.writers == 1 && f.flushed < f.writes {
 		f.inode.unfinished = false // This close is known to be the last, so it needs no mark.
 	}
-	c.endTie(f)
+	c.session.log.EndSplitWrite(f)
 	err := f.flush(ctx)
 	if unlocking := f.dropLocks(ctx); err == nil {
 		err = unlocking
@@ -327,7 +328,7 @@ func (f *File) drop() {
 		n.writers--
 	}
 	n.unfinished = n.unfinished && n.writers > 0
-	c.endTie(f)
+	c.session.log.EndSplitWrite(f)
 	c.reported(f)
 	c.review(n)
 	c.track(n)

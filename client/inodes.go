@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/objectmap"
+	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -57,7 +58,7 @@ type inode struct {
 	asking     bool     // For those.
 	lease      lease
 	context    atomic.Pointer[pb.Context] // The newest heard of. Staging reads it without Client.mu.
-	changes    []*change                  // Uncommitted, oldest first. Only while the lease is ours.
+	changes    writelog.Changes           // Uncommitted, oldest first. Only while the lease is ours.
 	locks      map[lockHolder]span
 	changed    signal // The lease or the changes have moved on.
 }
@@ -73,12 +74,7 @@ type named struct{ node Node }
 
 func (n *inode) inUse() bool { return n.handles > 0 || n.lease.state != unleased }
 
-func (n *inode) size() uint64 {
-	if len(n.changes) > 0 {
-		return n.changes[len(n.changes)-1].Size
-	}
-	return n.record.Size
-}
+func (n *inode) size() uint64 { return writelog.Size(n) }
 
 // inode returns the entry for a node. Unless it is in use, it is good only until
 // the next call, or until Client.mu is given up.
@@ -184,10 +180,10 @@ func (c *Client) attr(n *inode) Attr {
 		version: c.versionOf(n),
 	}
 	for _, ch := range n.changes {
-		attr.Mode = wire.ModeAfter(ch.drop, attr.Mode, attr.GID)
-		attr.Size, attr.Mtime, attr.Ctime, attr.Dirty = ch.Size, ch.mtime, max(attr.Ctime, ch.mtime), true
+		attr.Mode = wire.ModeAfter(ch.Drop, attr.Mode, attr.GID)
+		attr.Size, attr.Mtime, attr.Ctime, attr.Dirty = ch.Size, ch.Mtime, max(attr.Ctime, ch.Mtime), true
 		// An estimate, but never 0 for a file with data, which tools take for a hole.
-		attr.Allocated = min(attr.Allocated+ch.written, ch.Size)
+		attr.Allocated = min(attr.Allocated+ch.Written, ch.Size)
 	}
 	return attr
 }

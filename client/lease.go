@@ -142,20 +142,15 @@ func (c *Client) review(n *inode) {
 	if l.state != held || !l.used && l.waiters > 0 || !l.yield && !n.record.LeaseVoid && n.writers > 0 {
 		return
 	}
-	for f := range c.ties {
-		if f.inode == n {
-			return
-		}
+	if !c.session.log.HasSplitWrite(n) {
+		c.release(n)
 	}
-	c.release(n)
 }
 
 func (c *Client) release(n *inode) {
-	s := c.session
 	n.lease.state = releasing
 	c.track(n)
-	s.open.releases = append(s.open.releases, n)
-	c.cut(s)
+	c.session.log.Release(n)
 }
 
 func (c *Client) recall(n *inode) {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"syscall"
 
+	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -39,14 +40,14 @@ type lockHolder struct {
 
 type span struct{ start, end uint64 }
 
-// lockEntry returns the entry for a request. It calls granted under Client.mu, and
+// lockOperation returns the operation for a request. It calls granted under Client.mu, and
 // leaves a conflict in *conflict.
-func (f *File) lockEntry(lock Lock, test bool, conflict *Lock, granted func()) *entry {
+func (f *File) lockOperation(lock Lock, test bool, conflict *Lock, granted func()) *operation {
 	request := &pb.SetLock{Ino: f.Node().Ino, Test: test, Lock: &pb.Lock{
 		Kind: pb.Lock_Kind(lock.Kind), Start: lock.Start, End: lock.End, Flock: lock.Flock, Owner: lock.Owner, Pid: lock.PID,
 	}}
 	step := &pb.Step{Op: &pb.Step_SetLock{SetLock: request}}
-	return &entry{op: step, shard: f.Node().shard(), apply: func(outcome *pb.Outcome, _ stamp) error {
+	return &operation{step: step, apply: func(outcome *pb.Outcome, _ stamp) error {
 		if l := outcome.Conflict; l != nil {
 			*conflict = Lock{LockKind(l.Kind), l.Start, l.End, l.Flock, l.Owner, l.Pid}
 		}
@@ -89,11 +90,11 @@ func (f *File) SetLock(ctx context.Context, lock Lock) error {
 		// An owner that is being killed must get its unlock into the log, though it will not wait.
 		return f.unlock(ctx, lock)
 	}
-	e := f.lockEntry(lock, false, new(Lock), func() { f.noteLock(lock) })
-	err = c.submit(ctx, e)
+	op := f.lockOperation(lock, false, new(Lock), func() { f.noteLock(lock) })
+	err = c.submit(ctx, op)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if e.orphaned && !e.over {
+	if op.entry != nil && op.entry.Orphaned() && !op.entry.Over() {
 		f.noteLock(lock) // So that the owner's unlock is not taken for needless.
 	}
 	return err
@@ -107,7 +108,7 @@ func (f *File) unlock(ctx context.Context, lock Lock) error {
 	if c.session.ended {
 		return nil
 	}
-	err := c.follow(ctx, c.session, f.lockEntry(lock, false, new(Lock), func() { f.noteLock(lock) }))
+	err := c.follow(ctx, c.session, f.lockOperation(lock, false, new(Lock), func() { f.noteLock(lock) }).newEntry())
 	if errors.Is(err, errAgain) {
 		return nil
 	}
@@ -139,7 +140,7 @@ func (f *File) TestLock(ctx context.Context, lock Lock) (Lock, error) {
 		return Lock{}, err
 	}
 	var conflict Lock
-	if err := f.client.submit(ctx, f.lockEntry(lock, true, &conflict, func() {})); err != nil && !errors.Is(err, syscall.EAGAIN) {
+	if err := f.client.submit(ctx, f.lockOperation(lock, true, &conflict, func() {})); err != nil && !errors.Is(err, syscall.EAGAIN) {
 		return Lock{}, err
 	}
 	return conflict, nil
@@ -187,7 +188,7 @@ func (f *File) noteLock(lock Lock) {
 // dropLocks ends the locks that were taken through a handle, with Client.mu held.
 func (f *File) dropLocks(ctx context.Context) error {
 	for _, e := range f.logUnlocks() {
-		if err := f.client.await(ctx, e.done); err != nil {
+		if err := f.client.await(ctx, e.Done()); err != nil {
 			return err
 		}
 	}
@@ -195,19 +196,18 @@ func (f *File) dropLocks(ctx context.Context) error {
 }
 
 // logUnlocks needs no outcome: if the session ends first, so do the locks.
-func (f *File) logUnlocks() (entries []*entry) {
+func (f *File) logUnlocks() (entries []*writelog.Entry) {
 	c := f.client
 	for holder := range f.inode.locks {
 		if holder.file == f {
 			lock := Lock{End: math.MaxUint64, Flock: holder.flock, Owner: holder.owner}
-			e := f.lockEntry(lock, false, new(Lock), func() { f.noteLock(lock) })
-			e.orphaned, e.done = true, make(chan struct{})
+			e := f.lockOperation(lock, false, new(Lock), func() { f.noteLock(lock) }).newEntry()
+			e.Orphan()
 			entries = append(entries, e)
 		}
 	}
 	if len(entries) > 0 {
-		c.session.open.blocked = append(c.session.open.blocked, entries...)
-		c.cut(c.session)
+		c.session.log.Append(entries...)
 	}
 	return entries
 }

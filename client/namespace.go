@@ -9,10 +9,10 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// operation returns the entry for a step. Under Client.mu, touched is called when
+// operation returns the operation for a step. Under Client.mu, touched is called when
 // there is an outcome, to drop what is outdated, and then succeeded, if it did.
-func (c *Client) operation(step *pb.Step, touched func(), succeeded func(*pb.Outcome, stamp) error) *entry {
-	return &entry{op: step, apply: func(outcome *pb.Outcome, sent stamp) error {
+func (c *Client) operation(step *pb.Step, touched func(), succeeded func(*pb.Outcome, stamp) error) *operation {
+	return &operation{step: step, apply: func(outcome *pb.Outcome, sent stamp) error {
 		touched()
 		if outcome.Errno != 0 {
 			return syscall.Errno(outcome.Errno)
@@ -88,19 +88,19 @@ func (c *Client) Make(ctx context.Context, at Place, spec Spec) (Attr, error) {
 		request.Target = []byte(spec.Target)
 	}
 	var made Attr
-	if err := c.make(ctx, at, request, false, func(_ *entry, n *inode, _ *pb.Outcome) { made = c.attr(n) }); err != nil {
+	if err := c.make(ctx, at, request, false, func(_ *operation, n *inode, _ *pb.Outcome) { made = c.attr(n) }); err != nil {
 		return Attr{}, err
 	}
 	return made, nil
 }
 
-func (c *Client) make(ctx context.Context, at Place, request *pb.Make, pin bool, made func(*entry, *inode, *pb.Outcome)) error {
+func (c *Client) make(ctx context.Context, at Place, request *pb.Make, pin bool, made func(*operation, *inode, *pb.Outcome)) error {
 	if err := c.checkChange(at, syscall.EEXIST); err != nil {
 		return err
 	}
 	request.Place = at.encode()
-	var e *entry
-	e = c.operation(&pb.Step{Op: &pb.Step_Make{Make: request}}, func() { c.forget(at.key()) },
+	var op *operation
+	op = c.operation(&pb.Step{Op: &pb.Step_Make{Make: request}}, func() { c.forget(at.key()) },
 		func(outcome *pb.Outcome, sent stamp) error {
 			if len(outcome.Inodes) == 0 {
 				return syscall.EIO
@@ -108,11 +108,11 @@ func (c *Client) make(ctx context.Context, at Place, request *pb.Make, pin bool,
 			n := c.inode(Node{Ino: outcome.Inodes[0].Ino})
 			c.absorb(n, outcome.Inodes[0], sent)
 			c.remember(at.key(), n.node, sent)
-			made(e, n, outcome)
+			made(op, n, outcome)
 			return nil
 		})
-	e.pins = pin
-	return c.submit(ctx, e)
+	op.pins = pin
+	return c.submit(ctx, op)
 }
 
 // Link gives a node, which is no directory, another name.
@@ -162,9 +162,9 @@ func (c *Client) Remove(ctx context.Context, at Place, dir bool) error {
 		return err
 	}
 	step := &pb.Step{Op: &pb.Step_Remove{Remove: &pb.Remove{Place: at.encode(), Dir: dir}}}
-	e := c.operation(step, func() { c.forget(at.key()) }, nil)
-	e.crosses = c.leadsAway(at)
-	return c.submit(ctx, e)
+	op := c.operation(step, func() { c.forget(at.key()) }, nil)
+	op.crosses = c.leadsAway(at)
+	return c.submit(ctx, op)
 }
 
 // leadsAway guesses whether changing a name needs more than its own shard. A wrong
@@ -198,9 +198,9 @@ func (c *Client) Rename(ctx context.Context, from, to Place, flags RenameFlags) 
 	step := &pb.Step{Op: &pb.Step_Rename{Rename: &pb.Rename{
 		From: from.encode(), To: to.encode(), NoReplace: flags == NoReplace, Exchange: flags == Exchange,
 	}}}
-	e := c.operation(step, func() { c.forget(from.key()); c.forget(to.key()) }, nil)
-	e.crosses = c.leadsAway(from) || c.leadsAway(to)
-	return c.submit(ctx, e)
+	op := c.operation(step, func() { c.forget(from.key()); c.forget(to.key()) }, nil)
+	op.crosses = c.leadsAway(from) || c.leadsAway(to)
+	return c.submit(ctx, op)
 }
 
 // AttrChange lists attributes to set. Those that are nil stay.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -25,21 +24,4 @@ func DropPrivileges(ctx context.Context, group *uint32) context.Context {
 func privilegesToDrop(ctx context.Context) *pb.DropPrivileges {
 	drop, _ := ctx.Value(privilegesKey{}).(*pb.DropPrivileges)
 	return drop
-}
-
-// noteWriter adds what one more writer drops to a change that is still open.
-func (ch *change) noteWriter(ctx context.Context) {
-	drop := privilegesToDrop(ctx)
-	if drop == nil {
-		return
-	}
-	if ch.drop == nil {
-		ch.drop = &pb.DropPrivileges{}
-	}
-	for _, group := range drop.Groups {
-		// Of two different groups, one is sure not to be the file's.
-		if len(ch.drop.Groups) < 2 && !slices.Contains(ch.drop.Groups, group) {
-			ch.drop.Groups = append(ch.drop.Groups, group)
-		}
-	}
 }

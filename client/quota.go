@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -122,22 +123,16 @@ func (c *Client) learnRoom(s *session, n *inode, quotas []*pb.Quota) {
 
 // growth returns what the log will add to a quota.
 func (s *session) growth(dir uint64) (bytes int64) {
-	add := func(changes []*change) {
-		for _, ch := range changes {
-			if n := ch.inode; n.changes[0] == ch && slices.Contains(n.quotas, dir) {
-				bytes += int64(n.size()) - int64(n.record.Size)
-			}
+	for ch := range s.log.Changes() {
+		if n := ch.Inode.(*inode); n.changes[0] == ch && slices.Contains(n.quotas, dir) {
+			bytes += int64(n.size()) - int64(n.record.Size)
 		}
 	}
-	for _, e := range s.queue {
-		add(e.changes)
-	}
-	add(s.open.changes)
 	return bytes
 }
 
 // learnLimits takes the news of quotas in the answer to a commit.
-func (c *Client) learnLimits(s *session, batch []*entry, reply *pb.CommitReply) {
+func (c *Client) learnLimits(s *session, commit *writelog.Commit, reply *pb.CommitReply) {
 	if !reply.Limited {
 		clear(s.room)
 		return
@@ -149,8 +144,9 @@ func (c *Client) learnLimits(s *session, batch []*entry, reply *pb.CommitReply) 
 		}
 	}
 	// An outcome lacks the files of other shards.
-	for _, ch := range batch[0].changes {
-		if n := ch.inode; batch[0].over && ch.span.Shard != batch[0].shard && n.unfinished && !n.asking {
+	first := commit.Entries[0]
+	for _, ch := range first.Changes {
+		if n := ch.Inode.(*inode); first.Over() && n.node.shard() != commit.Shard && n.unfinished && !n.asking {
 			n.asking = c.spawn(func() {
 				c.mu.Lock()
 				defer c.mu.Unlock()
@@ -174,10 +170,10 @@ func (c *Client) askRoom(ctx context.Context, s *session, n *inode, fresh bool) 
 }
 
 // prepareToGrow is prepare for a change that leaves the file with the given size.
-func (f *File) prepareToGrow(ctx context.Context, mayTie bool, size func(now uint64) uint64) (*session, error) {
+func (f *File) prepareToGrow(ctx context.Context, splits bool, size func(now uint64) uint64) (*session, error) {
 	c, n := f.client, f.inode
 	for asked := false; ; asked = true {
-		s, err := f.prepare(ctx, mayTie)
+		s, err := f.prepare(ctx, splits)
 		if err != nil || len(n.quotas) == 0 || s.fits(n, size(n.size())) {
 			return s, err
 		} else if asked {
@@ -185,10 +181,7 @@ func (f *File) prepareToGrow(ctx context.Context, mayTie bool, size func(now uin
 		}
 		// A commit in flight could be counted twice, by the shard and as growth. The open
 		// stretch is left as it is, since a cut might split a write().
-		drained := &entry{done: make(chan struct{})}
-		s.queue = append(s.queue, drained)
-		s.passWaypoints()
-		if err := c.await(ctx, drained.done); err != nil {
+		if err := c.await(ctx, s.log.QueueBarrier().Done()); err != nil {
 			return nil, err
 		}
 		if err := c.askRoom(ctx, s, n, true); err != nil {

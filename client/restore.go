@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/compare"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -174,12 +175,12 @@ func (c *Client) restore(ctx context.Context, dir Node, job *pb.Restore, options
 // overtake fails the handles whose writes were committed after a rollback of their file
 // had begun. Nothing has been dropped from the log, so the session goes on. But the rollback
 // overwrites those writes and its undo snapshot lacks them, so they cannot be confirmed.
-func (c *Client) overtake(ch *change) {
-	for _, f := range ch.authors {
-		f.lost = errVoided
+func (c *Client) overtake(ch *writelog.Change) {
+	for _, author := range ch.Authors {
+		author.(*File).lost = errVoided
 	}
-	if ch.mapped { // The stores may have been made through any handle's mapping.
-		ch.inode.overtaken = c.position.Load()
+	if ch.Mapped { // The stores may have been made through any handle's mapping.
+		ch.Inode.(*inode).overtaken = c.position.Load()
 	}
 }
 

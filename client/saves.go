@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/latency"
@@ -17,6 +18,19 @@ import (
 
 // finishPatience is how long a snapshot request waits for the shards to hear of closes.
 const finishPatience = 250 * time.Millisecond
+
+// markUnfinished adds to a step the marks of the released files that are still open. A mark
+// has the number of its commit.
+func markUnfinished(step *pb.Changes, releases []writelog.Inode, commit uint64) {
+	for _, released := range releases {
+		n := released.(*inode)
+		n.mark = 0
+		if n.unfinished {
+			step.Unfinished = append(step.Unfinished, n.node.Ino)
+			step.Mark, n.mark = commit, commit
+		}
+	}
+}
 
 // takeMarkBack leaves a file that has a lease alone, since its release will say all.
 func (c *Client) takeMarkBack(n *inode) {

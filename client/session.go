@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/stores"
+	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -36,13 +37,7 @@ type session struct {
 	// aliveAt is when the latest heartbeat or poll that a server accepted was sent.
 	aliveAt time.Time
 
-	open    stretch  // The end of the log, where writes still coalesce.
-	queue   []*entry // The rest of it, oldest first.
-	commits uint64   // The number of the latest.
-	tender  *time.Timer
-	// abandoned gives, by shard, a bound on the numbers of versions that will
-	// never be committed, until the shard has been told.
-	abandoned map[realm.Shard]uint64
+	log *writelog.Log // Never nil. It ends with the session.
 
 	nextClaim uint64
 	claims    []uint64      // Of the requests for leases that are in flight.
@@ -84,10 +79,11 @@ func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 		return errClosed
 	}
 	s := &session{
-		id: realm.Session(reply.Session), pass: reply.Pass, readOnly: reply.ReadOnly, abandoned: map[realm.Shard]uint64{},
+		id: realm.Session(reply.Session), pass: reply.Pass, readOnly: reply.ReadOnly,
 		room: map[uint64]int64{}, claiming: make(chan struct{}, wire.MaxClaims), aliveAt: started,
 		attending: map[realm.Shard]bool{}, tickets: map[uint64]bool{}, finished: map[realm.Shard][]*pb.Mark{},
 	}
+	s.log = writelog.New(logHost{c, s}, c.config.DirtyBytes)
 	s.versions.Session, s.versions.Pass = s.id, s.pass
 	s.ctx, s.cancel = context.WithCancel(c.ctx)
 	c.session, c.beatAt = s, started
@@ -258,12 +254,6 @@ func (c *Client) abandon(s *session) {
 	}
 	s.ended, c.meta = true, newMetaCache(c.config)
 	s.cancel()
-	if s.tender != nil {
-		s.tender.Stop()
-	}
-	for f := range c.ties {
-		c.endTie(f)
-	}
 	failure := errAgain
 	for _, n := range c.inodes {
 		for holder := range n.locks {
@@ -271,24 +261,19 @@ func (c *Client) abandon(s *session) {
 		}
 		for _, ch := range n.changes {
 			failure = errLost
-			for _, f := range ch.authors {
-				if f.lost = errLost; !f.closed {
+			for _, author := range ch.Authors {
+				f := author.(*File)
+				f.lost = errLost
+				if !f.closed {
 					c.silent[f] = true
 				}
 			}
 		}
-		n.changes, n.locks, n.mark, n.lease = nil, nil, 0, lease{waiters: n.lease.waiters}
+		n.locks, n.mark, n.lease = nil, 0, lease{waiters: n.lease.waiters}
 		c.doubt(n)
 		c.track(n)
 		n.changed.raise()
 	}
-	for _, e := range append(s.queue, s.open.blocked...) {
-		if e.offered {
-			e.complete(errUnknown)
-		} else {
-			e.complete(failure)
-		}
-	}
-	s.queue, s.open, c.backlog.dirty = nil, stretch{}, 0
+	s.log.End(errUnknown, failure)
 	c.changed.raise()
 }

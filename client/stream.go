@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/wire"
@@ -45,11 +44,11 @@ func (f *File) yield(ctx context.Context, bytes int) error {
 	}
 	f.unconfirmed += int64(bytes)
 	// The others may be waiting for the end of this very write(), so only its first piece yields.
-	if f.unconfirmed <= streamBytes || c.ties[f] != nil || !f.inode.staging() ||
+	if f.unconfirmed <= streamBytes || c.session.log.InSplitWrite(f) || !f.inode.changes.Staging() ||
 		!c.waiters.since(f.streamSince) || !c.waiters.since(began.Add(-yieldFor)) {
 		return nil
 	}
-	for f.inode.staging() {
+	for f.inode.changes.Staging() {
 		if err := c.await(ctx, c.changed.next()); err != nil {
 			return err
 		}
@@ -61,9 +60,4 @@ func (f *File) yield(ctx context.Context, bytes int) error {
 	defer c.mu.Lock()
 	_ = wire.Sleep(ctx, min(restFactor*time.Since(began), maxRest))
 	return interrupted(ctx)
-}
-
-// staging reports whether any of the file's bytes are on their way to the stores.
-func (n *inode) staging() bool {
-	return slices.ContainsFunc(n.changes, func(ch *change) bool { return ch.running > 0 })
 }

@@ -2,21 +2,19 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 	"syscall"
 	"time"
 
+	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
 const (
 	// MaxWholeWrite is the longest write, or run of continued writes, that is sure
 	// to be committed, and so to be in a snapshot, whole or not at all.
-	MaxWholeWrite = 32 << 20
-	// tieFor is the default of Write.Patience.
-	tieFor = 100 * time.Millisecond
+	MaxWholeWrite = writelog.MaxSplitWrite
 	// smallWrite is the size below which writes share buffers.
 	smallWrite = 32 << 10
 )
@@ -45,17 +43,6 @@ func (w *Write) sizeAfter(size uint64) uint64 {
 		return size + uint64(len(w.Data))
 	}
 	return max(size, uint64(w.Offset)+uint64(len(w.Data)))
-}
-
-// tie keeps the log from being cut inside a write().
-type tie struct {
-	caller   uint64
-	next     uint64 // Where the continuation would start.
-	bytes    int
-	patience time.Duration
-	due      time.Time
-	busy     bool // The continuation is here, and waits for room.
-	timer    *time.Timer
 }
 
 // WriteAt writes at an offset. The data is copied, and committed later.
@@ -94,14 +81,18 @@ func (f *File) Write(ctx context.Context, w Write) (offset int64, err error) {
 }
 
 func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
-	var pieces [][]byte
+	var copies [][]byte
 	if len(w.Data) >= smallWrite {
-		// Outside the lock, and in pieces, so that a late third copy pins little.
-		for piece := range slices.Chunk(w.Data, realm.ObjectSize) {
-			pieces = append(pieces, bytes.Clone(piece))
+		// Outside the lock, and in chunks, so that a late third copy pins little.
+		for chunk := range slices.Chunk(w.Data, realm.ObjectSize) {
+			copies = append(copies, bytes.Clone(chunk))
 		}
 	}
 	c, n := f.client, f.inode
+	piece := writelog.Piece{
+		Inode: n, Handle: f, Caller: w.Caller, Offset: uint64(w.Offset), Bytes: len(w.Data),
+		Append: w.Append, More: w.More, Patience: w.Patience,
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer c.review(n)
@@ -109,8 +100,8 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	if w.WriteBack {
 		tell = f.refuseWriteBack
 	} else { // A writeback may come between two pieces of a write().
-		c.resumeTie(f, &w)
-		defer func() { c.settleTie(f, &w, err) }()
+		c.session.log.PieceArrived(piece)
+		defer func() { c.session.log.PieceAnswered(piece, err != nil) }()
 	}
 	defer func() { err = tell(err) }()
 	if err := f.yield(ctx, len(w.Data)); err != nil {
@@ -129,42 +120,30 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	case c.stores.Full():
 		err = syscall.ENOSPC
 	default:
-		c.record(s, f, offset, w.Data, pieces)
-		ch := n.changes[len(n.changes)-1]
-		ch.noteWriter(ctx)
-		ch.mapped = ch.mapped || w.WriteBack
-		if w.More {
-			c.extendTie(f, &w, offset)
-		}
-		c.cutIfLong(s)
+		was := n.size()
+		ch := s.log.Write(n, f, offset, w.Data, copies)
+		ch.DropPrivileges(privilegesToDrop(ctx))
+		ch.Mapped = ch.Mapped || w.WriteBack
+		f.noteChange(s, was)
+		s.log.PieceLogged(piece, offset)
+		c.splitWrites.Store(int64(s.log.SplitWrites()))
+		s.log.CutIfLong()
 	}
 	return offset, err
 }
 
-// record puts a write in the log, and stages the objects that it fills.
-func (c *Client) record(s *session, f *File, offset uint64, data []byte, pieces [][]byte) {
-	defer s.spend(f.inode, f.inode.size())
-	ch := c.change(s, f)
-	if pieces == nil {
-		pieces = [][]byte{ch.Copy(data)}
-	}
-	cost, end := ch.Cost, offset
-	for _, piece := range pieces {
-		ch.Write(end, piece)
-		end += uint64(len(piece))
-	}
-	ch.written += uint64(len(data))
-	c.charge(s, ch.Cost-cost)
-	for index := offset / realm.ObjectSize; index*realm.ObjectSize < end; index++ {
-		if ch.Patches[index].Ripe() {
-			c.stageEarly(s, ch, index)
-		}
-	}
+// noteChange follows the handle's logging of a change to a file that had the given size.
+func (f *File) noteChange(s *session, was uint64) {
+	n := f.inode
+	f.writes++
+	f.noteEdit()
+	n.lease.used, n.unfinished = true, true
+	s.spend(n, was)
 }
 
 // prepare waits, with Client.mu held, until the handle may log a change: there is
 // a session, room in the backlog, and the lease, in that order.
-func (f *File) prepare(ctx context.Context, mayTie bool) (*session, error) {
+func (f *File) prepare(ctx context.Context, splits bool) (*session, error) {
 	c, n := f.client, f.inode
 	if !f.writable {
 		return nil, syscall.EBADF
@@ -180,7 +159,7 @@ func (f *File) prepare(ctx context.Context, mayTie bool) (*session, error) {
 		case err != nil:
 		case n.record.Voided > f.opened:
 			err = errVoided
-		case !admitted && !c.hasRoom(s, f, mayTie):
+		case !admitted && !s.log.HasRoom(n, f, splits):
 			err = c.await(ctx, c.changed.next())
 		case n.lease.state == held:
 			return s, nil
@@ -192,17 +171,6 @@ func (f *File) prepare(ctx context.Context, mayTie bool) (*session, error) {
 			return nil, err
 		}
 	}
-}
-
-func (c *Client) hasRoom(s *session, f *File, mayTie bool) bool {
-	// Ties that overlap could put off a cut for ever, so new ones wait for it.
-	full := c.backlog.dirty >= c.config.DirtyBytes || s.open.cutWanted && (mayTie || s.open.long())
-	// A continuation must not wait for a commit, which waits for it.
-	if full && c.ties[f] == nil {
-		return false
-	}
-	// The window holds back the files that fill it, not a frame beside them.
-	return c.backlog.unstaged < c.backlog.window || !f.inode.staging()
 }
 
 // Truncate sets the file's size. Like a write, it is committed later.
@@ -218,19 +186,13 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	c := f.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.endTies(f.inode)
+	c.session.log.EndSplitWritesTo(f.inode)
 	s, err := f.prepareToGrow(ctx, false, func(uint64) uint64 { return size })
 	if err == nil && (mayShorten || size > f.inode.size()) {
-		was, ch := f.inode.size(), c.change(s, f)
-		ch.Truncate(size)
-		ch.noteWriter(ctx)
-		s.spend(f.inode, was)
-		for index := range ch.jobs {
-			if patch := ch.Patches[index]; patch == nil || !patch.Sent {
-				c.dropJob(s, ch, index)
-			}
-		}
-		c.cutIfLong(s)
+		was := f.inode.size()
+		s.log.Truncate(f.inode, f, size).DropPrivileges(privilegesToDrop(ctx))
+		f.noteChange(s, was)
+		s.log.CutIfLong()
 	}
 	c.review(f.inode)
 	if err == nil && f.synchronous {
@@ -239,90 +201,13 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	return f.report(err)
 }
 
-// resumeTie looks whether a request continues the file's last one.
-func (c *Client) resumeTie(f *File, w *Write) {
-	if t := c.ties[f]; t != nil && (w.Append || t.next == uint64(w.Offset)) {
-		t.busy = true
-	} else {
-		c.endTies(f.inode)
-	}
-}
-
-// endTies follows a request that the kernel cannot send while the file has a write() under way.
-func (c *Client) endTies(n *inode) {
-	for f := range c.ties {
-		if f.inode == n {
-			c.endTie(f)
-		}
-	}
-}
-
-func (c *Client) extendTie(f *File, w *Write, offset uint64) {
-	t, patience := c.ties[f], cmp.Or(w.Patience, tieFor)
-	if t == nil {
-		t = &tie{}
-		t.timer = time.AfterFunc(patience, func() { c.expireTie(f, t) })
-		c.ties[f] = t
-		c.tied.Add(1)
-	} else if patience < t.patience {
-		t.timer.Reset(patience)
-	}
-	t.caller, t.next, t.bytes = w.Caller, offset+uint64(len(w.Data)), t.bytes+len(w.Data)
-	t.patience, t.due, t.busy = patience, time.Now().Add(patience), false
-}
-
-// settleTie ends the handle's tie after a request, unless another may follow.
-func (c *Client) settleTie(f *File, w *Write, failure error) {
-	t := c.ties[f]
-	if t != nil && (failure != nil || !w.More || len(w.Data) == 0 || t.bytes >= MaxWholeWrite) {
-		c.endTie(f)
-	}
-}
-
-// expireTie takes Client.mu.
-func (c *Client) expireTie(f *File, t *tie) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch late := time.Since(t.due); {
-	case c.ties[f] != t:
-	case late < 0:
-		t.timer.Reset(-late)
-	case t.busy || late > tieFor/4:
-		// If this process was held up, the continuation may be waiting to be read.
-		t.due = time.Now().Add(tieFor)
-		t.timer.Reset(tieFor)
-	default:
-		c.endTie(f)
-	}
-}
-
-// endTie lets a handle's last write be committed.
-func (c *Client) endTie(f *File) {
-	t := c.ties[f]
-	if t == nil {
-		return
-	}
-	t.timer.Stop()
-	delete(c.ties, f)
-	c.tied.Add(-1)
-	if s := c.session; !s.ended {
-		if c.review(f.inode); s.open.cutWanted {
-			c.cut(s)
-		}
-	}
-}
-
 // Returned tells the client that a thread's write() is over, since the thread has
 // asked for something else. It costs nearly nothing while no write may continue.
 func (c *Client) Returned(caller uint64) {
-	if c.tied.Load() == 0 {
+	if c.splitWrites.Load() == 0 {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for f, t := range c.ties {
-		if t.caller == caller {
-			c.endTie(f)
-		}
-	}
+	c.session.log.EndSplitWritesBy(caller)
 }

@@ -40,7 +40,7 @@ func Split(spans []Span) []int {
 
 // Traits are what decides when an entry of the log is committed.
 type Traits struct {
-	// Shard is where its step is offered, or 0 for a mark, which has no step.
+	// Shard is where its step is offered, or 0 for a barrier, which has no step.
 	Shard realm.Shard
 	// Ordered says that its caller has moved on, so that nothing may overtake it.
 	// One whose caller still waits is concurrent with all that follows.

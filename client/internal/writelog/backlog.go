@@ -1,0 +1,56 @@
+package writelog
+
+import "time"
+
+// Every close waits for all that was written before it, so writers are held
+// to a window of unstaged bytes that drains in about drainTime.
+const (
+	drainTime     = 8 * time.Millisecond
+	minWindow     = 3 << 20
+	initialWindow = 8 << 20
+	maxWindow     = 32 << 20
+)
+
+// backlog measures what has been accepted and is not yet committed.
+type backlog struct {
+	// dirty is the sum of the costs of all changes in the log. Once it has reached
+	// maxDirty, only the rest of a split write finds room.
+	dirty, maxDirty int64
+	// unstaged is the sum of the bytes of the running jobs. Once it has reached window,
+	// only files without a running job find room.
+	unstaged int64
+	window   int64 // Stays between minWindow and maxWindow.
+}
+
+// staged notes the end of a job, and steers the window by how long it took.
+func (b *backlog) staged(bytes int64, took time.Duration) {
+	if b.unstaged >= b.window/2 {
+		if took > drainTime {
+			b.window = max(b.window-bytes/2, minWindow)
+		} else {
+			b.window = min(b.window+bytes/4, maxWindow)
+		}
+	}
+	b.unstaged -= bytes
+}
+
+func (l *Log) charge(cost int64) {
+	l.open.cost += cost
+	l.backlog.dirty += cost
+}
+
+// DirtyBytes returns the cost of all uncommitted changes.
+func (l *Log) DirtyBytes() int64 { return l.backlog.dirty }
+
+// HasRoom reports whether a handle may log a change now. If not, its caller should ask again
+// after Host.Progressed. The argument splits says that the change may begin a split write.
+func (l *Log) HasRoom(inode Inode, author Handle, splits bool) bool {
+	// Split writes that overlap could put off a cut for ever, so new ones wait for it.
+	full := l.backlog.dirty >= l.backlog.maxDirty || l.open.cutWanted && (splits || l.open.long())
+	// The rest of a split write must not wait for a commit, which waits for it.
+	if full && !l.InSplitWrite(author) {
+		return false
+	}
+	// The window holds back the files that fill it, not a frame beside them.
+	return l.backlog.unstaged < l.backlog.window || !inode.Uncommitted().Staging()
+}
