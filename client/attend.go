@@ -31,7 +31,7 @@ func (c *Client) interest(shard realm.Shard) *interest {
 
 // track is called whenever an inode may have come into use or gone out of it.
 func (c *Client) track(n *inode) {
-	c.takeMarkBack(n)
+	c.takeMarkBackLocked(n)
 	if !n.inUse() {
 		n.objects = objectmap.Map{Size: n.record.GetSize()}
 	}
@@ -82,10 +82,10 @@ func (c *Client) poll(s *session, shard realm.Shard) {
 
 		c.mu.Lock()
 		if err != nil && s.ctx.Err() == nil {
-			c.lose(s, err)
+			c.loseLocked(s, err)
 		}
 		if err == nil && !s.ended {
-			c.sawAlive(s, sent)
+			c.sawAliveLocked(s, sent)
 			c.hearRecalls(c.meta, shard, reply.Leases)
 			c.heed(s, reply)
 			c.yieldLeases(shard, reply)
@@ -138,7 +138,7 @@ func (c *Client) heed(s *session, reply *pb.AttendReply) {
 		}
 	}
 	for _, ino := range reply.Recalls {
-		c.recall(c.inode(Node{Ino: ino}))
+		c.recallLocked(c.inode(Node{Ino: ino}))
 	}
 }
 
@@ -147,5 +147,5 @@ func (c *Client) heed(s *session, reply *pb.AttendReply) {
 func (c *Client) flushFor(s *session) error {
 	ctx, cancel := context.WithTimeout(s.ctx, wire.LongPoll)
 	defer cancel()
-	return c.barrier(ctx)
+	return c.barrierLocked(ctx)
 }

@@ -166,7 +166,7 @@ func inquire[Q, R any](
 		c.mu.Lock()
 		c.finish(q)
 		if fenced {
-			c.lose(q.session, err)
+			c.loseLocked(q.session, err)
 		}
 		if node.Snapshot != 0 && errors.Is(err, syscall.ENOENT) {
 			c.meta.DropSnapshot(node.Snapshot)

@@ -87,8 +87,10 @@ type Client struct {
 	// splitWrites is how many the session's log has, so that Returned need not take mu. It changes under mu.
 	splitWrites atomic.Int64
 
-	// mu guards the fields below, and every session with its log, every inode and every File. The
-	// unexported methods that take no context expect it held.
+	// mu guards the fields below, every session with its log, every inode and every File.
+	// A method whose name ends in Locked expects it held. Such a method keeps it throughout,
+	// unless it takes a context: that one may wait, and gives mu up meanwhile. Outside the
+	// write path, unexported methods that take no context expect it held too.
 	mu       sync.Mutex
 	closed   bool
 	session  *session  // Never nil. It may have ended.
@@ -173,11 +175,11 @@ func (c *Client) Close(ctx context.Context) error {
 	c.session.log.EndSplitWrites()
 	err := interrupted(ctx)
 	if err == nil {
-		err = c.barrier(ctx)
+		err = c.barrierLocked(ctx)
 	}
 	s := c.session
 	giveBack := c.giveBack(s)
-	c.abandon(s)
+	c.abandonLocked(s)
 	c.mu.Unlock()
 
 	if ctx.Err() == nil {
@@ -221,7 +223,7 @@ func (c *Client) Sync(ctx context.Context) error {
 	if c.closed {
 		return errClosed
 	}
-	return c.barrier(ctx)
+	return c.barrierLocked(ctx)
 }
 
 // Session returns the id of the latest session.
@@ -289,7 +291,7 @@ func (c *Client) Counters() Counters {
 	if c.disk != nil {
 		counters.DiskCache = c.disk.Counters()
 	}
-	counters.DirtyBytes, counters.Stuck = c.session.log.DirtyBytes(), c.stuck()
+	counters.DirtyBytes, counters.Stuck = c.session.log.DirtyBytes(), c.stuckLocked()
 	counters.Calls = c.router.Node.Sent.ByName()
 	return counters
 }

@@ -46,7 +46,7 @@ func (c *Client) runCommit(s *session, commit *writelog.Commit, request *pb.Comm
 			if e.Operation != nil {
 				return e.Operation.(*operation).apply(outcome, sent)
 			}
-			c.committed(e, step.GetChanges(), outcome, sent)
+			c.committedLocked(e, step.GetChanges(), outcome, sent)
 			return nil
 		})
 	}
@@ -57,7 +57,7 @@ func (c *Client) runCommit(s *session, commit *writelog.Commit, request *pb.Comm
 		c.counters.Restaged += uint64(s.log.Restage(commit, durable))
 	}
 	if err != nil {
-		c.lose(s, err)
+		c.loseLocked(s, err)
 	} else if !s.ended {
 		c.learnLimits(s, commit, reply)
 	}
@@ -82,12 +82,12 @@ func (c *Client) judgeHolders(ctx context.Context, refusals int) (durable func(*
 	return c.stores.Map().Durable
 }
 
-// committed moves the inodes on as a Changes step moved their records.
-func (c *Client) committed(e *writelog.Entry, step *pb.Changes, outcome *pb.Outcome, sent stamp) {
+// committedLocked moves the inodes on as a Changes step moved their records.
+func (c *Client) committedLocked(e *writelog.Entry, step *pb.Changes, outcome *pb.Outcome, sent stamp) {
 	for i, ch := range e.Changes {
 		n := ch.Inode.(*inode)
 		n.objects.Apply(step.Files[i])
-		c.advance(n, ch, outcome)
+		c.advanceLocked(n, ch, outcome)
 		if slices.Contains(outcome.Overtaken, n.node.Ino) {
 			c.overtake(ch)
 		}
@@ -107,9 +107,9 @@ func (c *Client) committed(e *writelog.Entry, step *pb.Changes, outcome *pb.Outc
 	}
 }
 
-// advance gives an inode the record of its next generation: the shard's, or else
+// advanceLocked gives an inode the record of its next generation: the shard's, or else
 // a stand-in, since an outcome lacks the inodes of other shards.
-func (c *Client) advance(n *inode, ch *writelog.Change, outcome *pb.Outcome) {
+func (c *Client) advanceLocked(n *inode, ch *writelog.Change, outcome *pb.Outcome) {
 	generation := n.record.Generation + 1
 	for _, record := range outcome.Inodes {
 		if record.Ino == n.node.Ino && record.Generation == generation && record.Revision >= n.record.Revision {

@@ -19,7 +19,7 @@ func (c *Client) enterEra(era uint64) {
 	c.era.Store(era)
 	c.heard(era)
 	if c.session != nil && uint64(c.session.id) < era {
-		c.lose(c.session, wire.NewEra())
+		c.loseLocked(c.session, wire.NewEra())
 	}
 	for _, n := range c.inodes {
 		c.doubt(n)

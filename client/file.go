@@ -41,7 +41,7 @@ type File struct {
 	synchronous bool
 	created     bool
 	opened      uint64 // The position that the client had heard of.
-	// sessionsLost is how many the client had lost by then. See fenced.
+	// sessionsLost is how many the client had lost by then. See fencedLocked.
 	sessionsLost uint64
 
 	// Guarded by Client.mu.
@@ -111,7 +111,7 @@ func (c *Client) mayExist(at Place) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	_, seen := c.names[at.key()]
-	return seen || at.Dir.ReadOnly() || c.stuck()
+	return seen || at.Dir.ReadOnly() || c.stuckLocked()
 }
 
 // OpenNode opens a regular file, and sees its latest close.
@@ -148,7 +148,7 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	if options.changes() {
 		// A handle that is opened after a fence must not be counted with the old session.
 		c.mu.Lock()
-		err := c.awaitVerdict(ctx)
+		err := c.awaitVerdictLocked(ctx)
 		c.mu.Unlock()
 		if err != nil {
 			return nil, err
@@ -161,7 +161,7 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 		}
 		f, attr = c.newFile(n, held), c.attr(n)
 		if n.record.LeaseVoid {
-			c.review(n) // The new handle must not write under a lease that a rollback has voided.
+			c.reviewLocked(n) // The new handle must not write under a lease that a rollback has voided.
 		}
 		f.waited, readOnly = time.Since(began), c.session.readOnly
 	}})
@@ -183,7 +183,7 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	if err != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		f.drop()
+		f.dropLocked()
 		return nil, err
 	}
 	return f, nil
@@ -205,7 +205,7 @@ func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*Fi
 		f = c.newFile(n, options)
 		f.waited = time.Since(began)
 		if f.created, n.unfinished = true, request.Lease; op.entry.Orphaned() {
-			f.drop()
+			f.dropLocked()
 		}
 	})
 	if err != nil {
@@ -219,22 +219,22 @@ func (f *File) Stat(ctx context.Context, fresh Freshness) (Attr, error) {
 	return f.client.Stat(ctx, f.Node(), fresh)
 }
 
-// check returns why the handle can confirm or change nothing, or nil.
-func (f *File) check() error {
+// checkLocked returns why the handle can confirm or change nothing, or nil.
+func (f *File) checkLocked() error {
 	if f.closed {
 		return syscall.EBADF
 	}
-	return f.failure()
+	return f.failureLocked()
 }
 
-// checkSurely is check for a call that may succeed without asking any server.
-func (f *File) checkSurely(ctx context.Context) error {
-	if f.writable && f.check() == nil {
-		if err := f.client.awaitVerdict(ctx); err != nil {
+// checkSurelyLocked is checkLocked for a call that may succeed without asking any server.
+func (f *File) checkSurelyLocked(ctx context.Context) error {
+	if f.writable && f.checkLocked() == nil {
+		if err := f.client.awaitVerdictLocked(ctx); err != nil {
 			return err
 		}
 	}
-	return f.check()
+	return f.checkLocked()
 }
 
 // Sync commits everything that the client has written so far, in every file.
@@ -245,28 +245,28 @@ func (f *File) Sync(ctx context.Context) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
 	f.client.session.log.EndSplitWritesTo(f.inode)
-	err := f.checkSurely(ctx)
+	err := f.checkSurelyLocked(ctx)
 	if err == nil {
-		err = f.confirm(ctx, f.flushed == 0 && f.writes > 0 && !f.synchronous)
+		err = f.confirmLocked(ctx, f.flushed == 0 && f.writes > 0 && !f.synchronous)
 	}
-	return f.report(cmp.Or(err, f.lostStores()))
+	return f.reportLocked(cmp.Or(err, f.lostStoresLocked()))
 }
 
-// confirm commits the log. If the handle seems to be done, and is the file's only
+// confirmLocked commits the log. If the handle seems to be done, and is the file's only
 // writer, the same commit gives up the lease.
-func (f *File) confirm(ctx context.Context, done bool) error {
+func (f *File) confirmLocked(ctx context.Context, done bool) error {
 	c, n, writes := f.client, f.inode, f.writes
-	if done && f.check() == nil && n.writers == 1 && n.lease.state == held {
+	if done && f.checkLocked() == nil && n.writers == 1 && n.lease.state == held {
 		n.lease.yield = true
 	}
-	if err := f.check(); err != nil {
+	if err := f.checkLocked(); err != nil {
 		return err
 	}
-	c.review(n)
+	c.reviewLocked(n)
 	began := time.Now()
-	err := c.barrier(ctx)
+	err := c.barrierLocked(ctx)
 	f.waited += time.Since(began)
-	err = cmp.Or(f.failure(), err)
+	err = cmp.Or(f.failureLocked(), err)
 	if err == nil {
 		f.flushed, f.unconfirmed = max(f.flushed, writes), 0
 	}
@@ -280,14 +280,14 @@ func (f *File) confirm(ctx context.Context, done bool) error {
 func (f *File) Flush(ctx context.Context) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
-	return f.tellKernel(cmp.Or(f.flush(ctx), f.lostStores()))
+	return f.tellKernelLocked(cmp.Or(f.flushLocked(ctx), f.lostStoresLocked()))
 }
 
-func (f *File) flush(ctx context.Context) error {
-	if err := f.checkSurely(ctx); err != nil || f.flushed == f.writes && !f.inode.hasMappedChanges() {
+func (f *File) flushLocked(ctx context.Context) error {
+	if err := f.checkSurelyLocked(ctx); err != nil || f.flushed == f.writes && !f.inode.hasMappedChanges() {
 		return err
 	}
-	return f.confirm(ctx, true)
+	return f.confirmLocked(ctx, true)
 }
 
 func (n *inode) hasMappedChanges() bool {
@@ -302,34 +302,34 @@ func (f *File) Close(ctx context.Context) error {
 	if f.closed {
 		return syscall.EBADF
 	}
-	if f.writable && !f.fenced() && f.inode.writers == 1 && f.flushed < f.writes {
+	if f.writable && !f.fencedLocked() && f.inode.writers == 1 && f.flushed < f.writes {
 		f.inode.unfinished = false // This close is known to be the last, so it needs no mark.
 	}
 	c.session.log.EndSplitWrite(f)
-	err := f.flush(ctx)
-	if unlocking := f.dropLocks(ctx); err == nil {
+	err := f.flushLocked(ctx)
+	if unlocking := f.dropLocksLocked(ctx); err == nil {
 		err = unlocking
 	}
-	f.drop()
+	f.dropLocked()
 	return err
 }
 
-func (f *File) drop() {
+func (f *File) dropLocked() {
 	if f.closed {
 		return
 	}
 	c, n := f.client, f.inode
 	f.closed = true
-	f.endSave()
+	f.endSaveLocked()
 	n.handles--
-	if f.fenced() {
+	if f.fencedLocked() {
 		n.fenced--
 	} else if f.writable {
 		n.writers--
 	}
 	n.unfinished = n.unfinished && n.writers > 0
 	c.session.log.EndSplitWrite(f)
-	c.reported(f)
-	c.review(n)
+	c.reportedLocked(f)
+	c.reviewLocked(n)
 	c.track(n)
 }

@@ -34,11 +34,11 @@ type lease struct {
 	failure *error    // Where the latest request for it leaves its error.
 }
 
-// awaitLease waits, with Client.mu held, until the lease has moved on. The caller
+// awaitLeaseLocked waits until the lease has moved on. The caller
 // holds nothing that another client could be waiting for, and tries again.
-func (c *Client) awaitLease(ctx context.Context, s *session, n *inode) error {
+func (c *Client) awaitLeaseLocked(ctx context.Context, s *session, n *inode) error {
 	if n.lease.state == unleased {
-		c.requestLease(s, n)
+		c.requestLeaseLocked(s, n)
 	}
 	failure := n.lease.failure
 	n.lease.waiters++
@@ -50,7 +50,7 @@ func (c *Client) awaitLease(ctx context.Context, s *session, n *inode) error {
 	return err
 }
 
-func (c *Client) requestLease(s *session, n *inode) {
+func (c *Client) requestLeaseLocked(s *session, n *inode) {
 	failure := new(error)
 	n.lease.state, n.lease.failure, n.lease.asked = acquiring, failure, time.Now()
 	c.track(n)
@@ -63,7 +63,7 @@ func (c *Client) requestLease(s *session, n *inode) {
 func (c *Client) AwaitsOtherWriter(ctx context.Context, node Node) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for n := c.inodes[node]; n != nil && n.lease.state == acquiring && c.hasOtherWriter(n); {
+	for n := c.inodes[node]; n != nil && n.lease.state == acquiring && c.hasOtherWriterLocked(n); {
 		patience := time.Until(n.lease.asked.Add(handOverTime))
 		if patience <= 0 {
 			return true
@@ -78,7 +78,7 @@ func (c *Client) AwaitsOtherWriter(ctx context.Context, node Node) bool {
 	return false
 }
 
-func (c *Client) hasOtherWriter(n *inode) bool {
+func (c *Client) hasOtherWriterLocked(n *inode) bool {
 	return n.record.Writer != 0 && n.record.Writer != uint64(c.session.id)
 }
 
@@ -88,11 +88,11 @@ func (f *File) AwaitOtherWriter(ctx context.Context) error {
 	c := f.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.hasOtherWriter(f.inode) {
+	if !c.hasOtherWriterLocked(f.inode) {
 		return nil
 	}
-	_, err := f.prepare(ctx, false)
-	c.review(f.inode)
+	_, err := f.prepareLocked(ctx, false)
+	c.reviewLocked(f.inode)
 	return err
 }
 
@@ -120,7 +120,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 	switch {
 	case s.ended:
 	case wire.Is(err, pb.Failure_FENCED):
-		c.lose(s, err)
+		c.loseLocked(s, err)
 	case err != nil:
 		*failure, n.lease = err, lease{waiters: n.lease.waiters}
 		c.track(n)
@@ -130,36 +130,36 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 		n.learnContext(reply.Context)
 		c.learnRoom(s, n, reply.Quotas)
 		n.lease.state, n.lease.yield = held, n.lease.yield || reply.Wanted
-		c.review(n)
+		c.reviewLocked(n)
 	}
 	n.changed.raise()
 }
 
-// review gives up a lease if it is time. Whoever waits for it gets one operation
+// reviewLocked gives up a lease if it is time. Whoever waits for it gets one operation
 // first, or two writers could pass it back and forth for ever.
-func (c *Client) review(n *inode) {
+func (c *Client) reviewLocked(n *inode) {
 	l := &n.lease
 	if l.state != held || !l.used && l.waiters > 0 || !l.yield && !n.record.LeaseVoid && n.writers > 0 {
 		return
 	}
 	if !c.session.log.HasSplitWrite(n) {
-		c.release(n)
+		c.releaseLocked(n)
 	}
 }
 
-func (c *Client) release(n *inode) {
+func (c *Client) releaseLocked(n *inode) {
 	n.lease.state = releasing
 	c.track(n)
 	c.session.log.Release(n)
 }
 
-func (c *Client) recall(n *inode) {
+func (c *Client) recallLocked(n *inode) {
 	c.counters.Recalls++
 	if n.lease.state == unleased {
 		// The shard knows best: a grant may be on its way, or be due to a repeat.
-		c.release(n)
+		c.releaseLocked(n)
 		return
 	}
 	n.lease.yield = true
-	c.review(n)
+	c.reviewLocked(n)
 }

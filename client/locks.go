@@ -79,7 +79,7 @@ func (f *File) SetLock(ctx context.Context, lock Lock) error {
 	c.mu.Lock()
 	var err error
 	if lock.Kind != Unlocked {
-		err = f.check()
+		err = f.checkLocked()
 	}
 	needless := lock.Kind == Unlocked && !f.inode.isLockedBy(lock)
 	c.mu.Unlock()
@@ -108,7 +108,7 @@ func (f *File) unlock(ctx context.Context, lock Lock) error {
 	if c.session.ended {
 		return nil
 	}
-	err := c.follow(ctx, c.session, f.lockOperation(lock, false, new(Lock), func() { f.noteLock(lock) }).newEntry())
+	err := c.followLocked(ctx, c.session, f.lockOperation(lock, false, new(Lock), func() { f.noteLock(lock) }).newEntry())
 	if errors.Is(err, errAgain) {
 		return nil
 	}
@@ -181,13 +181,13 @@ func (f *File) noteLock(lock Lock) {
 	}
 	n.locks[holder] = span{min(s.start, lock.Start), max(s.end, lock.End)}
 	if f.closed {
-		f.logUnlocks()
+		f.logUnlocksLocked()
 	}
 }
 
-// dropLocks ends the locks that were taken through a handle, with Client.mu held.
-func (f *File) dropLocks(ctx context.Context) error {
-	for _, e := range f.logUnlocks() {
+// dropLocksLocked ends the locks that were taken through a handle, with Client.mu held.
+func (f *File) dropLocksLocked(ctx context.Context) error {
+	for _, e := range f.logUnlocksLocked() {
 		if err := f.client.await(ctx, e.Done()); err != nil {
 			return err
 		}
@@ -195,8 +195,8 @@ func (f *File) dropLocks(ctx context.Context) error {
 	return nil
 }
 
-// logUnlocks needs no outcome: if the session ends first, so do the locks.
-func (f *File) logUnlocks() (entries []*writelog.Entry) {
+// logUnlocksLocked needs no outcome: if the session ends first, so do the locks.
+func (f *File) logUnlocksLocked() (entries []*writelog.Entry) {
 	c := f.client
 	for holder := range f.inode.locks {
 		if holder.file == f {

@@ -32,7 +32,7 @@ func (h logHost) Progressed() { h.client.changed.raise() }
 func (h logHost) SplitWriteEnded(n writelog.Inode) {
 	h.client.splitWrites.Store(int64(h.session.log.SplitWrites()))
 	if !h.session.ended {
-		h.client.review(n.(*inode))
+		h.client.reviewLocked(n.(*inode))
 	}
 }
 
@@ -61,8 +61,8 @@ func (op *operation) newEntry() *writelog.Entry {
 	return op.entry
 }
 
-// follow puts an entry at the end of the log, and waits until it is over.
-func (c *Client) follow(ctx context.Context, s *session, e *writelog.Entry) error {
+// followLocked puts an entry at the end of the log, and waits until it is over.
+func (c *Client) followLocked(ctx context.Context, s *session, e *writelog.Entry) error {
 	s.log.Append(e)
 	if !e.Over() {
 		c.waiters.enter()
@@ -75,15 +75,15 @@ func (c *Client) follow(ctx context.Context, s *session, e *writelog.Entry) erro
 	return e.Err()
 }
 
-// barrier waits until all writes so far are committed.
-func (c *Client) barrier(ctx context.Context) error {
-	if err := c.refuseIfStuck(ctx); err != nil {
+// barrierLocked waits until all writes so far are committed.
+func (c *Client) barrierLocked(ctx context.Context) error {
+	if err := c.refuseIfStuckLocked(ctx); err != nil {
 		return err
 	}
 	if c.session.ended {
 		return nil
 	}
-	if err := c.follow(ctx, c.session, writelog.NewBarrier()); !errors.Is(err, errAgain) {
+	if err := c.followLocked(ctx, c.session, writelog.NewBarrier()); !errors.Is(err, errAgain) {
 		return err
 	}
 	return nil
@@ -98,11 +98,11 @@ func (c *Client) submit(ctx context.Context, op *operation) error {
 		if err := interrupted(ctx); err != nil {
 			return err
 		}
-		s, err := c.admit(ctx)
+		s, err := c.admitLocked(ctx)
 		if err != nil {
 			return err
 		}
-		if err := c.follow(ctx, s, op.newEntry()); !errors.Is(err, errAgain) {
+		if err := c.followLocked(ctx, s, op.newEntry()); !errors.Is(err, errAgain) {
 			return err
 		}
 	}

@@ -24,12 +24,12 @@ import (
 // error and tries again can get here first.
 const closeGrace = time.Second
 
-// failure returns why the handle has failed for good, or nil.
-func (f *File) failure() error {
+// failureLocked returns why the handle has failed for good, or nil.
+func (f *File) failureLocked() error {
 	switch {
 	case f.lost != nil:
 		return f.lost
-	case f.fenced():
+	case f.fencedLocked():
 		return errFenced
 	case f.writable && f.opened < f.inode.overtaken:
 		return errVoided
@@ -37,54 +37,56 @@ func (f *File) failure() error {
 	return nil
 }
 
-// fenced reports whether the handle was open for writing when a session was lost.
-func (f *File) fenced() bool { return f.writable && f.sessionsLost != f.client.counters.SessionsLost }
+// fencedLocked reports whether the handle was open for writing when a session was lost.
+func (f *File) fencedLocked() bool {
+	return f.writable && f.sessionsLost != f.client.counters.SessionsLost
+}
 
 // Err returns the error that every change through the handle would get, if it has
 // been closed or has failed for good.
 func (f *File) Err() error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
-	return f.check()
+	return f.checkLocked()
 }
 
-// report passes on an error that goes to the program that uses the handle.
-func (f *File) report(err error) error {
+// reportLocked passes on an error that goes to the program that uses the handle.
+func (f *File) reportLocked(err error) error {
 	if errors.Is(err, errLost) {
-		f.client.reported(f)
+		f.client.reportedLocked(f)
 	}
 	return err
 }
 
-// tellKernel passes on the error of a Flush or a write-back. Either may come from
+// tellKernelLocked passes on the error of a Flush or a write-back. Either may come from
 // the last close(2), or from something that the program knows nothing of.
-func (f *File) tellKernel(err error) error {
+func (f *File) tellKernelLocked(err error) error {
 	if err != nil {
 		f.toldKernel = time.Now()
 	}
 	return err
 }
 
-// refuseWriteBack passes on the error of a write-back. The kernel takes the pages to be clean all
+// refuseWriteBackLocked passes on the error of a write-back. The kernel takes the pages to be clean all
 // the same, so the stores in them are lost. It tells only the first close of that, and we cannot know
 // whose stores they were. So every handle that may have made them can confirm nothing any more.
-func (f *File) refuseWriteBack(err error) error {
+func (f *File) refuseWriteBackLocked(err error) error {
 	if err != nil {
 		f.inode.lostStores, f.inode.lostStoresAt = err, f.client.stamp().tick
 	}
-	return f.tellKernel(err)
+	return f.tellKernelLocked(err)
 }
 
-// lostStores returns why stores through a mapping of this handle may have been lost, or nil.
-func (f *File) lostStores() error {
+// lostStoresLocked returns why stores through a mapping of this handle may have been lost, or nil.
+func (f *File) lostStoresLocked() error {
 	if f.mappable && f.openedAt < f.inode.lostStoresAt {
 		return f.inode.lostStores
 	}
 	return nil
 }
 
-// reported notes that a handle's loss is no longer silent.
-func (c *Client) reported(f *File) {
+// reportedLocked notes that a handle's loss is no longer silent.
+func (c *Client) reportedLocked(f *File) {
 	if c.silent[f] {
 		delete(c.silent, f)
 		c.changed.raise()
@@ -92,39 +94,39 @@ func (c *Client) reported(f *File) {
 	}
 }
 
-// stuck reports whether changes are refused because of a loss.
-func (c *Client) stuck() bool { return len(c.silent) > 0 }
+// stuckLocked reports whether changes are refused because of a loss.
+func (c *Client) stuckLocked() bool { return len(c.silent) > 0 }
 
-// refuseIfStuck returns errLost if the client is stuck. If every handle that keeps it so
+// refuseIfStuckLocked returns errLost if the client is stuck. If every handle that keeps it so
 // may have just had its last close(2), it first waits for their Close, with Client.mu held.
-func (c *Client) refuseIfStuck(ctx context.Context) error {
-	if !c.stuck() {
+func (c *Client) refuseIfStuckLocked(ctx context.Context) error {
+	if !c.stuckLocked() {
 		return nil
 	}
 	grace, cancel := context.WithTimeout(ctx, closeGrace)
 	defer cancel()
-	for c.stuck() {
+	for c.stuckLocked() {
 		for f := range c.silent {
 			if time.Since(f.toldKernel) >= closeGrace {
 				return errLost
 			}
 		}
-		if c.await(grace, c.changed.next()) != nil && c.stuck() {
+		if c.await(grace, c.changed.next()) != nil && c.stuckLocked() {
 			return errLost
 		}
 	}
 	return nil
 }
 
-// mayBeFenced reports whether the servers have not heard from the session for long
+// mayBeFencedLocked reports whether the servers have not heard from the session for long
 // enough to have fenced it, as far as the client knows.
-func (c *Client) mayBeFenced() bool {
+func (c *Client) mayBeFencedLocked() bool {
 	return !c.session.ended && c.barred == nil && time.Since(c.session.aliveAt) >= wire.FenceAfter
 }
 
-// sawAlive notes that a server has accepted a request of the session that was sent at some time.
-func (c *Client) sawAlive(s *session, sent time.Time) {
-	if c.mayBeFenced() {
+// sawAliveLocked notes that a server has accepted a request of the session that was sent at some time.
+func (c *Client) sawAliveLocked(s *session, sent time.Time) {
+	if c.mayBeFencedLocked() {
 		c.changed.raise()
 	}
 	if sent.After(s.aliveAt) {
@@ -132,10 +134,10 @@ func (c *Client) sawAlive(s *session, sent time.Time) {
 	}
 }
 
-// awaitVerdict waits, with Client.mu held, until the client knows whether a long
+// awaitVerdictLocked waits until the client knows whether a long
 // silence has cost it the session.
-func (c *Client) awaitVerdict(ctx context.Context) error {
-	for c.mayBeFenced() {
+func (c *Client) awaitVerdictLocked(ctx context.Context) error {
+	for c.mayBeFencedLocked() {
 		c.beatSoon()
 		if err := c.await(ctx, c.changed.next()); err != nil {
 			return err

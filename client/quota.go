@@ -150,15 +150,15 @@ func (c *Client) learnLimits(s *session, commit *writelog.Commit, reply *pb.Comm
 			n.asking = c.spawn(func() {
 				c.mu.Lock()
 				defer c.mu.Unlock()
-				_ = c.askRoom(s.ctx, s, n, false) // The next commit tries again.
+				_ = c.askRoomLocked(s.ctx, s, n, false) // The next commit tries again.
 				n.asking = false
 			})
 		}
 	}
 }
 
-// askRoom gives up Client.mu while it waits.
-func (c *Client) askRoom(ctx context.Context, s *session, n *inode, fresh bool) error {
+// askRoomLocked gives up Client.mu while it waits.
+func (c *Client) askRoomLocked(ctx context.Context, s *session, n *inode, fresh bool) error {
 	shard := n.node.shard()
 	c.mu.Unlock()
 	reply, err := ask(ctx, c, wire.Quotas, shard, &pb.QuotasRequest{Header: c.header(shard, s), Ino: n.node.Ino, Fresh: fresh})
@@ -169,11 +169,11 @@ func (c *Client) askRoom(ctx context.Context, s *session, n *inode, fresh bool) 
 	return err
 }
 
-// prepareToGrow is prepare for a change that leaves the file with the given size.
-func (f *File) prepareToGrow(ctx context.Context, splits bool, size func(now uint64) uint64) (*session, error) {
+// prepareToGrowLocked is prepareLocked for a change that leaves the file with the given size.
+func (f *File) prepareToGrowLocked(ctx context.Context, splits bool, size func(now uint64) uint64) (*session, error) {
 	c, n := f.client, f.inode
 	for asked := false; ; asked = true {
-		s, err := f.prepare(ctx, splits)
+		s, err := f.prepareLocked(ctx, splits)
 		if err != nil || len(n.quotas) == 0 || s.fits(n, size(n.size())) {
 			return s, err
 		} else if asked {
@@ -184,7 +184,7 @@ func (f *File) prepareToGrow(ctx context.Context, splits bool, size func(now uin
 		if err := c.await(ctx, s.log.QueueBarrier().Done()); err != nil {
 			return nil, err
 		}
-		if err := c.askRoom(ctx, s, n, true); err != nil {
+		if err := c.askRoomLocked(ctx, s, n, true); err != nil {
 			return nil, err
 		}
 	}

@@ -199,7 +199,7 @@ func (c *Client) giveUpLeases(shard realm.Shard, spared []uint64) {
 	for ino, n := range c.interest(shard).inodes {
 		if _, kept := slices.BinarySearch(spared, ino); !kept && (n.lease.state == held || n.lease.state == acquiring) {
 			n.lease.yield = true
-			c.review(n)
+			c.reviewLocked(n)
 		}
 	}
 }

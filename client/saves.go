@@ -32,8 +32,8 @@ func markUnfinished(step *pb.Changes, releases []writelog.Inode, commit uint64) 
 	}
 }
 
-// takeMarkBack leaves a file that has a lease alone, since its release will say all.
-func (c *Client) takeMarkBack(n *inode) {
+// takeMarkBackLocked leaves a file that has a lease alone, since its release will say all.
+func (c *Client) takeMarkBackLocked(n *inode) {
 	if n.mark == 0 || n.unfinished || n.lease.state != unleased {
 		return
 	}
@@ -72,8 +72,8 @@ func (c *Client) awaitFinished(ctx context.Context) {
 	}
 }
 
-// endSave notes, for the next heartbeat, how long a handle that wrote has waited.
-func (f *File) endSave() {
+// endSaveLocked notes, for the next heartbeat, how long a handle that wrote has waited.
+func (f *File) endSaveLocked() {
 	c := f.client
 	if f.flushed > 0 && len(c.saves) < latency.MaxPerReport {
 		c.saves = append(c.saves, latency.Encode(f.waited))

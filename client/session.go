@@ -136,7 +136,7 @@ func (c *Client) beat() (reopen bool) {
 	started := time.Now()
 	c.mu.Lock()
 	s, reason := c.session, c.session.reason
-	request := &pb.HeartbeatRequest{Stuck: c.stuck(), Saves: c.saves}
+	request := &pb.HeartbeatRequest{Stuck: c.stuckLocked(), Saves: c.saves}
 	c.saves = nil
 	if !s.ended || request.Stuck {
 		request.Session, request.Pass = uint64(s.id), s.pass
@@ -163,7 +163,7 @@ func (c *Client) beat() (reopen bool) {
 		c.config.Log.Error("the cluster has shut this client out: start it again with a new credential", "cause", err)
 	} else if err == nil {
 		c.barred = nil // One server's clock was wrong.
-		c.sawAlive(s, started)
+		c.sawAliveLocked(s, started)
 	}
 	if time.Since(c.beatAt) >= pausedAfter {
 		c.changed.raise()
@@ -173,15 +173,15 @@ func (c *Client) beat() (reopen bool) {
 		s.reason = ""
 	}
 	if wire.Is(err, pb.Failure_FENCED) {
-		c.lose(s, err)
+		c.loseLocked(s, err)
 		s.reason = ""
 	}
-	if reply.GetReset_() && c.stuck() {
+	if reply.GetReset_() && c.stuckLocked() {
 		c.config.Log.Warn("an operator has reset this client", "unreported_handles", len(c.silent))
 		clear(c.silent)
 		c.changed.raise()
 	}
-	return s.ended && s.reason == "" && !c.stuck() && !c.closed
+	return s.ended && s.reason == "" && !c.stuckLocked() && !c.closed
 }
 
 // heartbeat also brings in the cluster map.
@@ -208,20 +208,20 @@ func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*
 	return reply, nil
 }
 
-// admit waits, with Client.mu held, for a session that can take changes.
-func (c *Client) admit(ctx context.Context) (*session, error) {
+// admitLocked waits for a session that can take changes.
+func (c *Client) admitLocked(ctx context.Context) (*session, error) {
 	for {
 		switch {
 		case c.closed:
 			return nil, errClosed
-		case c.stuck():
-			if err := c.refuseIfStuck(ctx); err != nil {
+		case c.stuckLocked():
+			if err := c.refuseIfStuckLocked(ctx); err != nil {
 				return nil, err
 			}
 			continue
 		case c.barred != nil:
 			return nil, c.barred
-		case !c.session.ended && time.Since(c.beatAt) < pausedAfter && !c.mayBeFenced():
+		case !c.session.ended && time.Since(c.beatAt) < pausedAfter && !c.mayBeFencedLocked():
 			return c.session, nil
 		}
 		c.beatSoon()
@@ -231,12 +231,12 @@ func (c *Client) admit(ctx context.Context) (*session, error) {
 	}
 }
 
-// lose gives up a session that was fenced, or had writes refused.
-func (c *Client) lose(s *session, cause error) {
+// loseLocked gives up a session that was fenced, or had writes refused.
+func (c *Client) loseLocked(s *session, cause error) {
 	if s.ended {
 		return
 	}
-	c.abandon(s)
+	c.abandonLocked(s)
 	s.reason = "the client gave up: " + cause.Error()
 	c.counters.SessionsLost++
 	for _, n := range c.inodes {
@@ -246,9 +246,9 @@ func (c *Client) lose(s *session, cause error) {
 	c.beatSoon()
 }
 
-// abandon drops a session's log, leases and locks (R14). A commit in flight may
+// abandonLocked drops a session's log, leases and locks (R14). A commit in flight may
 // have been applied or not, so it counts as lost, and nothing cached is trusted.
-func (c *Client) abandon(s *session) {
+func (c *Client) abandonLocked(s *session) {
 	if s.ended {
 		return
 	}

@@ -138,7 +138,7 @@ func (c *Client) withTicket(
 	c.mu.Lock()
 	c.forget(name{Node{Ino: live.Ino, SnapDir: true}, snapshot})
 	if wire.Is(err, pb.Failure_FENCED) {
-		c.lose(s, err)
+		c.loseLocked(s, err)
 		return nil, errUnknown
 	}
 	return reply, err
@@ -147,9 +147,9 @@ func (c *Client) withTicket(
 // admitAfterLog returns a session whose log so far has been committed.
 func (c *Client) admitAfterLog(ctx context.Context) (*session, error) {
 	for {
-		s, err := c.admit(ctx)
+		s, err := c.admitLocked(ctx)
 		if err == nil {
-			err = c.barrier(ctx)
+			err = c.barrierLocked(ctx)
 		}
 		if err != nil || !s.ended {
 			return s, err

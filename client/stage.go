@@ -22,7 +22,7 @@ func (h logHost) Stage(job *writelog.Job) func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if err != nil && ctx.Err() == nil {
-			c.lose(s, fmt.Errorf("staging object %d of inode %d: %w", job.Write.Index, job.Inode.Ino(), err))
+			c.loseLocked(s, fmt.Errorf("staging object %d of inode %d: %w", job.Write.Index, job.Inode.Ino(), err))
 		}
 		s.log.Staged(job, staged)
 	})

@@ -36,8 +36,8 @@ func (w *waiters) leave() { w.count, w.left = w.count-1, time.Now() }
 // since reports whether anybody has been waiting at some moment after the given one.
 func (w *waiters) since(t time.Time) bool { return w.count > 0 || w.left.After(t) }
 
-// yield holds back a stream's write() while others use the log. It gives up Client.mu meanwhile.
-func (f *File) yield(ctx context.Context, bytes int) error {
+// yieldLocked holds back a stream's write() while others use the log. It gives up Client.mu meanwhile.
+func (f *File) yieldLocked(ctx context.Context, bytes int) error {
 	c, began := f.client, time.Now()
 	if f.unconfirmed <= streamBytes {
 		f.streamSince = began

@@ -95,19 +95,19 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	defer c.review(n)
-	tell := f.report
+	defer c.reviewLocked(n)
+	tell := f.reportLocked
 	if w.WriteBack {
-		tell = f.refuseWriteBack
+		tell = f.refuseWriteBackLocked
 	} else { // A writeback may come between two pieces of a write().
 		c.session.log.PieceArrived(piece)
 		defer func() { c.session.log.PieceAnswered(piece, err != nil) }()
 	}
 	defer func() { err = tell(err) }()
-	if err := f.yield(ctx, len(w.Data)); err != nil {
+	if err := f.yieldLocked(ctx, len(w.Data)); err != nil {
 		return 0, err
 	}
-	s, err := f.prepareToGrow(ctx, w.More, w.sizeAfter)
+	s, err := f.prepareToGrowLocked(ctx, w.More, w.sizeAfter)
 	if offset = uint64(w.Offset); w.Append {
 		offset = n.size()
 	}
@@ -124,7 +124,7 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		ch := s.log.Write(n, f, offset, w.Data, copies)
 		ch.DropPrivileges(privilegesToDrop(ctx))
 		ch.Mapped = ch.Mapped || w.WriteBack
-		f.noteChange(s, was)
+		f.noteChangeLocked(s, was)
 		s.log.PieceLogged(piece, offset)
 		c.splitWrites.Store(int64(s.log.SplitWrites()))
 		s.log.CutIfLong()
@@ -132,8 +132,8 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	return offset, err
 }
 
-// noteChange follows the handle's logging of a change to a file that had the given size.
-func (f *File) noteChange(s *session, was uint64) {
+// noteChangeLocked follows the handle's logging of a change to a file that had the given size.
+func (f *File) noteChangeLocked(s *session, was uint64) {
 	n := f.inode
 	f.writes++
 	f.noteEdit()
@@ -141,20 +141,20 @@ func (f *File) noteChange(s *session, was uint64) {
 	s.spend(n, was)
 }
 
-// prepare waits, with Client.mu held, until the handle may log a change: there is
+// prepareLocked waits until the handle may log a change: there is
 // a session, room in the backlog, and the lease, in that order.
-func (f *File) prepare(ctx context.Context, splits bool) (*session, error) {
+func (f *File) prepareLocked(ctx context.Context, splits bool) (*session, error) {
 	c, n := f.client, f.inode
 	if !f.writable {
 		return nil, syscall.EBADF
 	}
 	for admitted := false; ; {
-		if err := f.check(); err != nil {
+		if err := f.checkLocked(); err != nil {
 			return nil, err
 		}
-		s, err := c.admit(ctx)
+		s, err := c.admitLocked(ctx)
 		switch {
-		case f.check() != nil:
+		case f.checkLocked() != nil:
 			continue
 		case err != nil:
 		case n.record.Voided > f.opened:
@@ -165,7 +165,7 @@ func (f *File) prepare(ctx context.Context, splits bool) (*session, error) {
 			return s, nil
 		default:
 			admitted = true
-			err = c.awaitLease(ctx, s, n)
+			err = c.awaitLeaseLocked(ctx, s, n)
 		}
 		if err != nil {
 			return nil, err
@@ -187,18 +187,18 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.session.log.EndSplitWritesTo(f.inode)
-	s, err := f.prepareToGrow(ctx, false, func(uint64) uint64 { return size })
+	s, err := f.prepareToGrowLocked(ctx, false, func(uint64) uint64 { return size })
 	if err == nil && (mayShorten || size > f.inode.size()) {
 		was := f.inode.size()
 		s.log.Truncate(f.inode, f, size).DropPrivileges(privilegesToDrop(ctx))
-		f.noteChange(s, was)
+		f.noteChangeLocked(s, was)
 		s.log.CutIfLong()
 	}
-	c.review(f.inode)
+	c.reviewLocked(f.inode)
 	if err == nil && f.synchronous {
-		err = f.confirm(ctx, false)
+		err = f.confirmLocked(ctx, false)
 	}
-	return f.report(err)
+	return f.reportLocked(err)
 }
 
 // Returned tells the client that a thread's write() is over, since the thread has
