@@ -30,6 +30,42 @@ Three forms of the rest, in one run each of `neighbour` on a busy machine. Only 
 
 Our first guess was that fast stores need no rest. Another run of that form gave a p99 of 4 times the lone one.
 
+## What it gained, and what it cost
+
+A quiet machine with 32 cores, through FUSE, three runs of each commit in turn. "Slow stores" is `neighbour` at 15 saves a second,
+with the whole loopback behind one queue of 2 Gbit/s. Three copies then leave about 80 MiB/s, and Raft's messages share the queue.
+
+| | Before (`3313ca2`) | After (`9c564e6`) |
+|---|---|---|
+| Beside a stream of 1,200 MiB: p99 save over that alone | 2.41, 2.80, 1.84 | 1.88, 2.09, 2.89 |
+| the stream, MiB/s | 201, 193, 261 | 152, 125, 142 |
+| Slow stores, a stream of 400 MiB: p50 save, ms (18 to 21 alone) | 372, 324, 400 | 37, 40, 42 |
+| p99 save over that alone | 64, 60, 65 | **15, 8.9, 12** |
+| the stream, MiB/s | 62, 62, 62 | 45, 43, 44 |
+| A lone stream (`dd` of 1,000 MiB), MB/s | 618, 604, 688 | 684, 655, 686 |
+| Main job, 6 s: p99 save, ms | 180, 18.7, 19.8 | 18.4, 20.9, 18.0 |
+
+The target was 3 times, and with slow stores the p99 misses it. The slow saves are those that meet the stream's first 64 MiB,
+which were a sixth of this stream. A build in which a file was a stream after 2 MiB gave 1.85, 1.30 and 1.96, on a busy machine.
+We kept 64 MiB, since that build would make every large frame rest whenever another save meets it. We did not measure that harm.
+
+In the simulation (`client/stream_test.go`), an established stream made a save 5 to 56 times slower before, at 4 to 300 ms a MiB. It now
+makes it at most 3 times slower.
+
+## Three guesses that went
+
+The client used to guess that a new file would have one write, and made that write wait for its commit (`e2ea6e9` removes it).
+It guessed that another create was about to come, and held commits back for it (the same commit). And it guessed that another
+thread's burst of writes was about to end, and slept until then (`3a65249`). Files a second, in the runs above, with 16 mounts and 256 workers:
+
+| | With the guesses | Without |
+|---|---|---|
+| A mix: 8 to 128 KiB in writes of 64 KiB; half new, 30% by rename, 20% truncated | 2,410, 2,468, 2,558 | 2,688, 2,641, 2,686 |
+| `small-files`: `O_EXCL` and one write of 64 KiB | 4,645, 3,885, 5,277 | 4,155, 4,406, 4,126 |
+| `one-directory`, the same | 2,352, 2,474, 2,954 | 2,544, 2,680, 2,593 |
+
+The guesses lose 8% on the mix. By the medians they win 12% on the one shape that they were made for, within their own spread. So they went.
+
 ## What is not covered
 
 - A file is a stream only after 64 MiB without an `fsync`. Below that it may be a frame, and the largest frames are the slowest saves.

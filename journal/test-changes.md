@@ -213,3 +213,13 @@ lookup may be answered from the cache, and demands the same position.
 A second reader compared these, and agrees.
 
 The planted bugs `snapshot-goes-while-promised` and `undo-snapshot-is-promised` were refreshed when promises got tokens. They plant the same mistakes.
+No second reader yet.
+
+## Changes that came with the write log's own package
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| The planted bugs `p1-close-does-not-wait` and `p1-loss-is-silent` were made again. | The lines that they change were renamed. | Each plants the same bug, with the same flags. |
+| The client's tests of awaited writes, of commits that wait for a create, and of saves that take turns are gone. | So is [what they tested](beside-a-stream.md#three-guesses-that-went). | The check of P2 under many threads remains, as `TestP2ManyThreadsSaveSmallFiles`. It no longer limits the number of commits, which was a check of speed. |
+
+No second reader yet.
