@@ -24,11 +24,11 @@ func (w *world) slowStaging(perObject time.Duration) (lift func()) {
 		if gate == nil {
 			gate = make(chan struct{})
 			gates[request.Version.Number] = gate
-			var bytes time.Duration
+			bytes := 0
 			for _, extent := range request.Extents {
-				bytes += time.Duration(extent.Length)
+				bytes += int(extent.Length)
 			}
-			free = time.Now().Add(max(time.Until(free), 0) + perObject*bytes/mib)
+			free = time.Now().Add(max(time.Until(free), 0) + perObject*time.Duration(bytes)/mib)
 			time.AfterFunc(time.Until(free), func() { close(gate) })
 		}
 		return simnet.Fate{HoldRequest: gate}
@@ -93,8 +93,8 @@ func saveBesideAStream(w *world, perObject time.Duration, writeSize int) {
 	})
 	var slowest time.Duration
 	took := takes(func() {
-		for i := range time.Duration(6) {
-			time.Sleep(perObject * (1 + 2*i) / 5)
+		for i := range 6 {
+			time.Sleep(perObject * time.Duration(1+2*i) / 5)
 			slowest = max(slowest, takes(save))
 		}
 	})
