@@ -41,6 +41,10 @@ It times the engine's appends, and writes one byte every three seconds when ther
 It counts ticks instead of reading a clock, so a paused process does not blame its disk. Under load on a frozen loop device, the store fell silent
 after 10 s, was out after 70 s, and no group relied on it 4 s later. A read of a segment that hangs counts in the same way.
 
+A newcomer that reaches the metas but not its peers also went on reporting, and its groups stayed at two copies. It now says when
+it has had no answer for a minute, and the group tries a store that it has not tried before. Evening out may later offer the
+cut-off store other groups, which then come to no harm: the member that leaves keeps its copies until the move is whole.
+
 A drain now asks only the two members that stay to be whole, so a sick store can leave.
 
 A store that crashes at each start is never silent for long either. Counting five starts in ten minutes would also catch an operator's rolling

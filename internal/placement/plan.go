@@ -47,6 +47,7 @@ func Plan(m *Map, health map[uint32]Health) *pb.MapChange {
 	p.retireFormer()
 	p.recallFormer()
 	p.repair()
+	p.replaceCutOff()
 	p.drain()
 	// New groups are empty. Were they to fill a new store's share, no data would
 	// move to it. So they wait until the old ones are spread out, unless they are needed.
@@ -165,6 +166,22 @@ func (p *planner) repair() {
 			if newcomer != nil {
 				p.swap(g, member, newcomer)
 			}
+		}
+	}
+}
+
+// replaceCutOff tries another newcomer where the last cannot reach the group's other stores.
+// The fault may be theirs, so no store gets a second try, and the other members stay.
+func (p *planner) replaceCutOff() {
+	for _, g := range p.groups {
+		newest := p.store(g.Members[Replicas-1])
+		if len(g.Former) == 0 || !newest.current(g.Group) || !newest.with(g.Id).GetCutOff() {
+			continue
+		}
+		untried := slices.DeleteFunc(slices.Clone(p.open), func(s *store) bool { return slices.Contains(g.Former, s.Id) })
+		rest, newcomer := others(g.Group, newest.Id), p.choose(g, newest.Id, untried, (*store).freeBytes)
+		if newcomer != nil && slices.ContainsFunc(rest, func(id uint32) bool { return p.store(id).caughtUp(g.Group) }) {
+			p.swap(g, newest.Id, newcomer)
 		}
 	}
 }

@@ -25,6 +25,8 @@ const (
 	sourcelessPause = 10 * time.Millisecond
 	// outOfRoomAfter gives compaction time to make room, before the store says that it has none.
 	outOfRoomAfter = 5 * time.Second
+	// cutOffAfter is how long peers that are up may fail to answer, before the store says so.
+	cutOffAfter = placement.OutAfter
 )
 
 // lane is a set of repair workers. Fetches that are likely to fail have their own,
@@ -40,8 +42,9 @@ const (
 // backlog is what the store should hold of one group, and does not.
 type backlog struct {
 	wanted     map[engine.ID]want
-	sourceless int // How many of the wanted are.
-	failures   int // Fetches since one last succeeded.
+	sourceless int       // How many of the wanted are.
+	failures   int       // Fetches since one last succeeded.
+	unanswered time.Time // Since when every fetch has failed for want of an answer, or zero.
 }
 
 type want struct {
@@ -67,6 +70,15 @@ func (b *backlog) set(id engine.ID, w want) {
 		b.sourceless++
 	}
 	b.wanted[id] = w
+}
+
+// noteAnswer takes the outcome of a fetch.
+func (b *backlog) noteAnswer(err error, now time.Time) {
+	if !errors.Is(err, errUnfetched) {
+		b.unanswered = time.Time{}
+	} else if b.unanswered.IsZero() {
+		b.unanswered = now
+	}
 }
 
 func (b *backlog) laneOf(w want) lane {
@@ -237,6 +249,9 @@ func (l *ledger) tried(id engine.ID, err error) {
 		l.lastRefusal = now
 	}
 	b := l.backlogs[id.Group]
+	if b != nil {
+		b.noteAnswer(err, now)
+	}
 	if b != nil && err == nil {
 		if b.failures >= doubtAfter {
 			l.wakeRepair()

@@ -212,6 +212,7 @@ func (l *ledger) describe(status *pb.StoreStatus, sizes map[uint32]int64) {
 		var wanted, sourceless int
 		if b := l.backlogs[id]; b != nil {
 			wanted, sourceless = len(b.wanted), b.sourceless
+			group.CutOff = !b.unanswered.IsZero() && time.Since(b.unanswered) >= cutOffAfter
 		}
 		r := l.reviews[id]
 		if r != nil {

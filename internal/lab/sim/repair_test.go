@@ -262,6 +262,19 @@ func TestANewcomerThatFillsUpIsReplaced(t *testing.T) {
 	})
 }
 
+func TestANewcomerThatIsCutOffFromItsPeersIsReplaced(t *testing.T) {
+	inWarehouse(t, Options{Stores: 6}, func(w *warehouse) {
+		w.writeFiles(100, 100)
+		w.await(time.Minute, w.Tidy)
+		for _, peer := range w.Stores[2:] {
+			w.Net.Cut(w.Stores[1].Name, peer.Name)
+		}
+		w.kill(w.Stores[0])
+		time.Sleep(placement.OutAfter)
+		w.await(3*time.Minute, w.repaired)
+	})
+}
+
 // loseGroup wipes or kills the three stores that hold the start of a file.
 func (w *warehouse) loseGroup(path string, lose func(*Server)) (group *pb.Group) {
 	attr, err := w.fs.Stat(w.ctx, path)

@@ -903,8 +903,9 @@ type GroupStatus struct {
 	Behind bool                   `protobuf:"varint,3,opt,name=behind,proto3" json:"behind,omitempty"` // The store lacks versions, or has yet to find out.
 	// Versions that the store lacks, as do all the group's other stores that are up.
 	Sourceless    uint64 `protobuf:"varint,4,opt,name=sourceless,proto3" json:"sourceless,omitempty"`
-	Stalled       bool   `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"` // It lacks nothing but those.
-	Missing       uint64 `protobuf:"varint,6,opt,name=missing,proto3" json:"missing,omitempty"` // All that it knows that it lacks.
+	Stalled       bool   `protobuf:"varint,5,opt,name=stalled,proto3" json:"stalled,omitempty"`               // It lacks nothing but those.
+	Missing       uint64 `protobuf:"varint,6,opt,name=missing,proto3" json:"missing,omitempty"`               // All that it knows that it lacks.
+	CutOff        bool   `protobuf:"varint,240,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // For a minute it has fetched nothing, because stores that are up did not answer.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +980,13 @@ func (x *GroupStatus) GetMissing() uint64 {
 		return x.Missing
 	}
 	return 0
+}
+
+func (x *GroupStatus) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
 }
 
 // Inventory lists the versions that a store holds of one group, ordered by
@@ -1249,7 +1257,7 @@ const file_store_proto_rawDesc = "" +
 	"\x06listed\x18\x9c\x01 \x01(\x04R\x06listed\x12\x15\n" +
 	"\x05reads\x18\xc8\x01 \x01(\x04R\x05reads\x12 \n" +
 	"\vproxy_reads\x18\xc9\x01 \x01(\x04R\n" +
-	"proxyReads\"\x9f\x01\n" +
+	"proxyReads\"\xb9\x01\n" +
 	"\vGroupStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
@@ -1258,7 +1266,8 @@ const file_store_proto_rawDesc = "" +
 	"sourceless\x18\x04 \x01(\x04R\n" +
 	"sourceless\x12\x18\n" +
 	"\astalled\x18\x05 \x01(\bR\astalled\x12\x18\n" +
-	"\amissing\x18\x06 \x01(\x04R\amissing\"h\n" +
+	"\amissing\x18\x06 \x01(\x04R\amissing\x12\x18\n" +
+	"\acut_off\x18\xf0\x01 \x01(\bR\x06cutOff\"h\n" +
 	"\x10InventoryRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12&\n" +
 	"\x05after\x18\x02 \x01(\v2\x10.realmfs.VersionR\x05after\x12\x16\n" +
