@@ -57,7 +57,7 @@ const (
 type Cost struct {
 	Memory int           // In bytes, until the call has been answered.
 	Work   time.Duration // An estimate of the processor time.
-	Bulk   int           // Bytes of file data that the server moves for the call, beyond those in it.
+	Bulk   int           // Bytes of file data that the server takes in for the call, beyond those in it.
 }
 
 // Meter is how a Network learns what a call costs beyond its bytes.

@@ -84,9 +84,12 @@ const (
 	bulkByteWork    = 4 * time.Nanosecond
 	// A render node is quiet for minutes, and then saves a frame as fast as its link allows. So
 	// earnings that overflow a full bucket are saved up, as an allowance of up to burstBytes of
-	// file data that cost burstDiscount times less. That raises a client's average rate by an eighth at most.
+	// written data that cost burstDiscount times less. That raises a client's average rate by an eighth at most.
 	burstBytes    = 128 << 20
 	burstDiscount = 8
+	// The allowance counts only while the server keeps up, so that others never wait behind a
+	// whole frame. That is while the account has at most burstQueue bytes of file data here.
+	burstQueue = 4 << 20
 	// failureWork is added for a call that fails, which may have waited for seconds first.
 	failureWork = time.Millisecond
 )
@@ -272,6 +275,9 @@ func (a *account) saveUp(now time.Time) {
 func (a *account) byteWork(message, bulk int, now time.Time) time.Duration {
 	a.saveUp(now)
 	cheap := min(bulk, burstBytes-a.burst)
+	if a.held[clientBulk] > burstQueue {
+		cheap = 0
+	}
 	if a.othersSave(now) {
 		a.burst += cheap
 	}
@@ -358,11 +364,11 @@ func (b *bill) chargeReply(reply wire.Reply) wire.Reply {
 	if b.pool == clientBulk {
 		beyond -= bulkCallMemory
 	}
-	work := time.Duration(len(reply.Message)) * messageByteWork
+	work := time.Duration(len(reply.Message))*messageByteWork + time.Duration(len(reply.Bulk))*bulkByteWork
 	if reply.Failed {
 		work += failureWork
 	}
-	_, _ = b.add(wire.Cost{Work: work, Bulk: len(reply.Bulk)}) // The account's next frame waits for this.
+	_, _ = b.add(wire.Cost{Work: work}) // The account's next frame waits for this.
 	if _, err := b.add(wire.Cost{Memory: max(beyond, 0)}); err != nil {
 		return wire.Failed(err)
 	}

@@ -210,6 +210,11 @@ func TestAFrameGoesAtTheSpeedOfTheLinkAndAStreamIsPaced(t *testing.T) {
 			}
 			time.Sleep(2 * time.Second)
 		}
+		waiting := node.admit(header{lane: wire.Bulk, bulk: 2 * burstQueue})
+		if took := send(100); took < time.Second {
+			t.Errorf("at a store that does not keep up, a frame took only %v", took)
+		}
+		waiting.release()
 		if took := send(1000); took < 14*time.Second {
 			t.Errorf("a stream of 1,000 MiB took only %v", took)
 		}
