@@ -66,10 +66,28 @@ These are single runs on a busy machine, with the state in memory. The time is t
 
 The test that our own client stays below the limit found a bug that needed no attacker: see [bugs.md](bugs.md).
 
-**What is still not bounded.** A truncation drops its objects in one command. Refusing a large one would lose an honest
-client's writes, and doing it in parts would let a snapshot see a size that nobody set. The cure is to leave the objects
-beyond the end for background work, as is done for removed files. A file that grows again must then wait for that
-work, and the count of allocated bytes must allow for it. That has not been built.
+## Sweeping
+
+The last two rows could not stay. Refusing a large truncation would lose an honest client's writes, and doing it in parts would let a
+snapshot see a size that nobody set. So a command drops 256 objects, and the leader sweeps up the rest (`internal/shard/sweep.go`).
+
+We first meant to leave the objects beyond the file's end, and to make a file that grows again wait for the sweep. But one commit can both
+cut a file and extend it, which is what `O_TRUNC` and a write do. So each object record now has the generation of the file that wrote it, and
+the inode lists its *cuts*. A cut hides the older objects from an index on. Snapshots and clones see the cuts of their own state of the inode.
+
+Our first sweep kept a hidden object for any snapshot that was taken before its record was dropped. That gave no wrong answer, but
+held space for nothing. The simulation's census found it when we let a command drop only one object. A cut now has its position, and an
+object's life ends there. If a second truncation overtakes the sweep, the later position counts, so a snapshot between the two can still hold too much.
+
+The count of allocated bytes includes what is hidden, since finding the true sum means reading every object. A client reports at most the file's
+size, so `st_blocks` is too high only for a sparse file, during the sweep and in a snapshot from that time.
+
+On real processes, truncating a file of 50,000 objects that a snapshot held took 14 ms. Beside it the slowest of 201 small saves took 31 ms, against 16 ms before it.
+
+The end of a session frees 8 MiB of records at once, which is a few thousand ordinary files. The rest stay leased until they are swept.
+
+**What is still not bounded.** The start of a rollback voids all leases in its directory in one command, because its undo snapshot is the very
+next event and must show which were void. A file with many links that were shared in different snapshots is searched link by link.
 
 ## Inherited snapshots
 

@@ -768,3 +768,9 @@ A second reading found nine, among them a stale listing, an open file that was r
 A shard had applied the removal of a directory, and the recovery then put that directory back into the tree. Its new link said that it
 had no older ones, so no snapshot seemed to hold it, and the next change did not keep its inode for them (P3). A seed of `TestRecoveries`
 found it. A new link now looks for older ones (`TestPitfallADirectoryThatIsPutBackForgetsItsSnapshots`).
+
+## A store that had left its group deleted the last copy
+
+A store that was away for a minute was replaced, and on its return dropped all that it had of the group. It trusted that the members still had
+what they had when it left. If they had lost a version meanwhile, or an operator had given one up, the only copy went. Reading the new placement
+beside the giving up of versions found it. It now asks the members first (`TestAStoreThatHasLeftItsGroupKeepsAndHandsOverTheLastCopy`).

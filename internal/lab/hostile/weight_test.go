@@ -1,12 +1,16 @@
 package hostile
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -50,6 +54,37 @@ func TestAStepThatIsTooHeavyIsNeverProposed(t *testing.T) {
 		}
 		if reply, err := a.stat(0, file.Ino); reply.GetInode().GetWriter() != a.session {
 			t.Errorf("the lease was given up after all (%v)", err)
+		}
+	})
+}
+
+// workMeter adds up the work that a server charges for a call.
+type workMeter struct{ work time.Duration }
+
+func (m *workMeter) Charge(_ context.Context, cost wire.Cost) error {
+	m.work += cost.Work
+	return nil
+}
+
+func TestASmallCommitAboutLargeInodesIsChargedForThem(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		a, changes := s.render(), &pb.Changes{}
+		for _, file := range a.bloated(100) {
+			changes.Releases = append(changes.Releases, file.Ino)
+		}
+		var sent atomic.Pointer[simnet.Call]
+		s.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			if call.Request.Method == wire.Commit.ID {
+				sent.Store(&call)
+			}
+			return simnet.Fate{}
+		})
+		s.ok(second(a.commit(changesStep(changes))))
+		call, meter := *sent.Load(), &workMeter{}
+		call.Request.Meter = meter
+		s.ok(second(s.Net.Replay(s.ctx, call)))
+		if meter.work < 50*time.Millisecond {
+			t.Errorf("rewriting 6 MiB of inodes was charged as %v", meter.work)
 		}
 	})
 }

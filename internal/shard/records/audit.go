@@ -86,7 +86,7 @@ func (a audit) checkVersions() {
 	for key, count := range kv.Under(a.state, a.prefix.Byte(versionKeys)) {
 		a.AuditReply.Records++
 		if kv.Key(count).UintAt(0)&givenUp != 0 {
-			a.GivenUp++
+			a.AuditReply.GivenUp++
 		}
 		if counted := kv.Key(count).UintAt(0) &^ givenUp; counted != names[string(key)] {
 			a.problem("version %x is counted %d times, but named %d times", key, counted, names[string(key)])
