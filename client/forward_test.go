@@ -37,6 +37,14 @@ func (w *world) storeStatus(store *sim.Server) *pb.StoreStatus {
 	return status
 }
 
+func (w *world) storeNames() map[uint32]string {
+	names := map[uint32]string{}
+	for _, store := range w.Stores {
+		names[w.storeStatus(store).Id] = store.Name
+	}
+	return names
+}
+
 func TestAFrameLeavesItsClientOnce(t *testing.T) {
 	for name, hold := range map[string]func(simnet.Call) time.Duration{
 		"on time": func(simnet.Call) time.Duration { return 0 },
@@ -99,10 +107,7 @@ func TestAForwarderThatFailsCostsOneShortDelay(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWith(t, oneGroup, func(w *world) {
-				names := map[uint32]string{}
-				for _, store := range w.Stores {
-					names[w.storeStatus(store).Id] = store.Name
-				}
+				names := w.storeNames()
 				var victim string
 				intercept(w, wire.Write, func(write *pb.WriteRequest, _ simnet.Call) simnet.Fate {
 					if victim == "" {
@@ -143,6 +148,26 @@ func TestASlowForwarderIsUsedOnce(t *testing.T) {
 			}
 		}
 		w.equal("slow saves", slow, 1)
+	})
+}
+
+// A store that runs in fits gives its answers just before it stops again.
+func TestALateAnswerDoesNotMakeAStoreTheForwarder(t *testing.T) {
+	runWith(t, oneGroup, func(w *world) {
+		names, frame := w.storeNames(), noise(1, mib)
+		var victim string
+		intercept(w, wire.Write, func(write *pb.WriteRequest, call simnet.Call) simnet.Fate {
+			if victim != "" || call.To == names[write.Forwarder] {
+				return simnet.Fate{}
+			}
+			victim = call.To
+			return delayed(80 * time.Millisecond)
+		})
+		w.save(w.a, "first", frame)
+		time.Sleep(90 * time.Millisecond)
+		w.Net.Pause(victim)
+		defer w.Net.Resume(victim)
+		w.within(20*time.Millisecond, func() { w.save(w.a, "second", frame) })
 	})
 }
 

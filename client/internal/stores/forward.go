@@ -25,10 +25,11 @@ const (
 	// defaultForwardAbove is about where two more copies on a 1 Gbit/s link cost as much as a
 	// ping and an extra hop of 2 ms each. Below it, no single store can delay a write at all.
 	defaultForwardAbove = 256 << 10
-	// A store that has answered within freshFor may forward without a ping.
+	// A store that has been first to answer a ping, or part of a quorum, within freshFor
+	// may forward without a ping.
 	freshFor = 25 * time.Millisecond
-	// A store is late if a ping to it, or a write through it, takes lateBy more than twice
-	// the usual time of a write. For lateFor, it then forwards only as a last resort.
+	// A store is late if it answers a write lateBy after the quorum, or if a ping to it or a write
+	// through it takes lateBy more than two usual writes. That counts against it for lateFor.
 	lateBy  = 20 * time.Millisecond
 	lateFor = 30 * time.Second
 	// A store that has failed as a forwarder is none for barredFor, and is also counted late.
@@ -51,10 +52,12 @@ func (p *Pool) amend(store uint32, change func(*record)) {
 
 func (p *Pool) noteAnswer(store uint32) { p.amend(store, func(r *record) { r.answered = time.Now() }) }
 
+func (p *Pool) noteLate(store uint32) { p.amend(store, func(r *record) { r.late = time.Now() }) }
+
 // noteDelay takes the time of a ping to a store, or of a write that it has forwarded.
 func (p *Pool) noteDelay(store uint32, took time.Duration) {
 	if took > lateBy+2*p.typical(&p.writeTime) {
-		p.amend(store, func(r *record) { r.late = time.Now() })
+		p.noteLate(store)
 	}
 }
 
@@ -90,10 +93,13 @@ func (p *Pool) candidates(v *view, group *pb.Group) (all, fresh []*pb.Store) {
 			all = append(all, v.Store(id))
 		}
 	}
-	late := func(store *pb.Store) bool { return now.Sub(p.records[store.Id].late) < lateFor }
-	prompt := slices.DeleteFunc(slices.Clone(all), late)
-	if len(prompt) > 1 { // A ping to a single store would wait if that one has just been paused.
-		all = prompt
+	// Only the store that was late last is left out, since load makes every store late at
+	// times. Two must remain, or a ping would wait if the only one had just been paused.
+	if len(all) > 2 {
+		slices.SortFunc(all, func(a, b *pb.Store) int { return p.records[b.Id].late.Compare(p.records[a.Id].late) })
+		if now.Sub(p.records[all[0].Id].late) < lateFor {
+			all = all[1:]
+		}
 	}
 	stale := func(store *pb.Store) bool { return now.Sub(p.records[store.Id].answered) >= freshFor }
 	return all, slices.DeleteFunc(slices.Clone(all), stale)
@@ -123,6 +129,7 @@ func (p *Pool) chooseForwarder(ctx context.Context, v *view, group *pb.Group) *p
 		select {
 		case store := <-answers:
 			if store != nil {
+				p.noteAnswer(store.Id)
 				return store
 			}
 		case <-ctx.Done():
@@ -136,9 +143,6 @@ func (p *Pool) ping(ctx context.Context, store *pb.Store, limit time.Duration) (
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	_, err := wire.Ping.Call(ctx, p.node, store.Address, &pb.Empty{})
-	if err == nil {
-		p.noteAnswer(store.Id)
-	}
 	return err == nil
 }
 
@@ -176,7 +180,8 @@ func (s *sending) deliver(ctx context.Context, store uint32, address string) (*p
 	p, f := s.pool, s.forwarding
 	write := func(ctx context.Context, request *pb.WriteRequest, bulk [][]byte) (*pb.WriteReply, error) {
 		reply, _, err := wire.Write.CallBulk(ctx, p.node, address, request, bulk)
-		if err == nil && f != nil {
+		// An answer after the quorum may come from a store that is about to stall again.
+		if err == nil && f != nil && f.open.Err() == nil {
 			p.noteAnswer(store)
 		}
 		return reply, err

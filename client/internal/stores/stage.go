@@ -404,7 +404,9 @@ func (p *Pool) finishLater(store uint32, cost int, answers <-chan answer, cancel
 	p.behindAll += cost
 	p.calls.Go(func() {
 		timer := time.AfterFunc(thirdCopyLimit, cancel)
+		late := time.AfterFunc(lateBy, func() { p.noteLate(store) })
 		<-answers
+		late.Stop()
 		if !timer.Stop() {
 			p.judge(store, false)
 		}
