@@ -67,8 +67,28 @@ At 2 ns (`7ade41f`) the stream got 276 MB/s. But beside the flood of writes the 
 misses the target of 2 in one run of three. So we went back to 4 ns. On loopback all six stores share one disk, and a cluster with a disk
 for each store could probably afford more.
 
+## Room for a frame
+
+The bucket holds 12 MB of file data, so a frame of 100 MiB was paced from its start. But a render node is quiet for minutes between two frames.
+Earnings that overflow the bucket are now saved up, to 128 MiB of writes on each server, and those bytes cost an eighth.
+
+Our first version let such a burst queue at the stores, and covered reads too. In one run the honest p99 was then 4.3 s beside the flood of writes,
+and 331 ms beside that of reads, against 58 ms before. So the allowance is only for writes, and counts only while the client has at most 4 MiB under way at that store.
+
+These runs were on six stores with one disk, on a machine whose load was between 100 and 280, so they show only large differences. Times are in ms.
+
+| | Without the allowance | With it |
+|---|---|---|
+| Saving 100 MiB with a render credential, beside small saves | 673, 800, 687 | 285, 301, 247 |
+| The same for an administrator | 276, 222, 214 | 278, 321, 260 |
+| Honest p99 beside the flood of writes, over that before | 1.95, 2.24, 2.19, 1.52 | 2.10, 1.05, 1.16, 0.96 |
+| The same with no flood, at the end of the run | 2.11, 0.85 | 0.83, 0.54 |
+
+The target of 2 has therefore not been confirmed on a quiet machine since this change.
+
 ## What is left
 
+- A stream with no pauses is still paced. A hostile client that pauses gets a burst every two seconds, as an honest one does, and no flood of the benchmark does that.
 - An attacker with many IP addresses gets a bucket for each. Its memory is still limited to half of a pool.
 - A TLS handshake comes before the credential is known, so nothing paces handshakes.
 - A call that is cancelled while it waits gets its work back, or an honest client's retries would pile up debt. An attacker

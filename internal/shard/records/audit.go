@@ -27,7 +27,7 @@ type audit struct {
 func Audit(state pebble.Reader, prefix kv.Key, shard realm.Shard, restoring Restoring) *pb.AuditReply {
 	a := audit{Load(state, prefix, shard).Read(state), &pb.AuditReply{}, restoring}
 	a.checkFiling()
-	a.checkVersions()
+	a.GivenUp = a.checkVersions()
 	a.checkEntries()
 	a.checkTree()
 	a.checkInodes()
@@ -76,7 +76,8 @@ func (a audit) checkFiling() {
 	}
 }
 
-func (a audit) checkVersions() {
+// checkVersions returns how many versions have been given up.
+func (a audit) checkVersions() (lost uint64) {
 	names := map[string]uint64{}
 	for _, keys := range []kv.Key{a.liveKey(objectKind, nil), a.oldKeys(objectKind, nil)} {
 		for _, v := range kv.Under(a.state, keys) {
@@ -86,7 +87,7 @@ func (a audit) checkVersions() {
 	for key, count := range kv.Under(a.state, a.prefix.Byte(versionKeys)) {
 		a.AuditReply.Records++
 		if kv.Key(count).UintAt(0)&givenUp != 0 {
-			a.AuditReply.GivenUp++
+			lost++
 		}
 		if counted := kv.Key(count).UintAt(0) &^ givenUp; counted != names[string(key)] {
 			a.problem("version %x is counted %d times, but named %d times", key, counted, names[string(key)])
@@ -96,4 +97,5 @@ func (a audit) checkVersions() {
 	for key := range names {
 		a.problem("version %x is named, but not counted", key)
 	}
+	return lost
 }
