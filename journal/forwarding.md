@@ -29,11 +29,11 @@ two stores, 1 ms at 10 Gbit/s, and would need a streaming transport and its simu
 
 | What goes wrong | Who notices | Cost |
 |---|---|---|
-| A store is already paused or dead | The client takes a store that has answered in the last 25 ms, or the first to answer a ping. | Nothing but the ping's round trip |
+| A store is already paused or dead | The client takes a store that has answered promptly in the last 25 ms, or the first to answer a ping. | Nothing but the ping's round trip |
 | It dies with the write in flight | Its connections fail. | A round trip, and the copies |
 | It is paused then, or cut off from its group | It must answer its peers every 25 ms, even if it has nothing yet. They give up after 90 ms. | Up to 90 ms, once |
 | It is cut off from the client | The client sends a ping behind the bytes, and gives up if that goes unanswered. | 50 ms, plus four usual writes, once |
-| It is slow | The write, or a ping, takes 20 ms more than two usual writes. | That write. Others forward for 30 s. |
+| It is slow | The write, or a ping, takes 20 ms more than two usual writes. | That write. The member that was late last does not forward, for 30 s. |
 
 After any failure the client sends the same version to the other members itself. If no store can reach another, all three
 members are soon barred as forwarders, and the client sends three copies as it used to.
@@ -46,6 +46,30 @@ used to hide the stall completely. The threshold was 128 KiB at first. `TestASav
 store turns slow without warning, then failed with one save of 101 ms. No choice of a single store can avoid that. At 256 KiB two more copies take
 4 ms on 1 Gbit/s, about what a ping and a hop do, so writes up to that size still go to all three. So do writes with several extents, and
 patches to a version that is still on its way.
+
+## What it costs
+
+[docs/performance.md](../docs/performance.md#from-a-client-with-one-link) has the gains on a capped link. These are the costs on loopback,
+where there is nothing to gain: three runs each, in turn, on a quiet machine with 32 cores and 8 mounts.
+
+| | Three copies from the client (`197ca94`) | Forwarded (`1ffb6ae`) |
+|---|---|---|
+| Main job, 10 s: p50 save, ms | 11.7, 9.8, 9.2 | 10.1, 11.8, 10.4 |
+| p99 save, ms | 28.7, 18.6, 15.7 | 18.5, 19.0, 17.4 |
+| the stores' CPU, s | 4.7, 4.0, 3.7 | 5.5, 6.0, 5.5 |
+| 64 KiB files in 2 s, which are not forwarded | 6,149, 5,627, 5,433 | 6,110, 5,445, 6,080 |
+| Large frames, saturated: p50 save, ms | 482, 582, 615 | 548, 739, 672 |
+| the stores' CPU, s | 6.7, 5.3, 6.0 | 10.6, 10.8, 9.6 |
+| the mounts' CPU, s | 9.0, 6.8, 7.3 | 5.3, 5.7, 5.1 |
+| p99 with a store paused, over p99 before (1 MiB, 120 a second) | 0.98, 0.93, 0.89 | 1.07, 0.98, 0.90 |
+| the same with a store that runs 10 ms in every 100 | 1.04, 0.85, 0.85 | **1.15, 3.88, 2.53** |
+
+The work of sending two copies has moved from the mounts to the stores, which spend about 40% more on the main job and 75% more on large frames.
+A saturated machine saves large frames about 15% more slowly.
+
+**A wrong guess.** We took any recent answer as a sign of health. But a store that runs in fits gives all its answers just before it stops
+again, so it was often the only member that had just answered, and was chosen. That is the last row. Since `dc99c2c` only an answer that
+was part of a quorum, or the first to a ping, counts for a store, and one that comes 20 ms after the quorum counts against it.
 
 ## Why the commit does not run beside the stores' sync
 
