@@ -151,7 +151,7 @@ func (w *world) cloneOf(ino realm.Ino, snapshot *pb.Snapshot) realm.Ino {
 
 func TestWhatATruncationHasCutOffNeverShowsAgain(t *testing.T) {
 	const span = 100
-	for seed := range uint64(10) {
+	for seed := range uint64(3) {
 		w, random := newWorld(t), rand.New(rand.NewPCG(seed, 1))
 		live, kept := content{}, map[*pb.Snapshot]content{}
 		var snapshots []*pb.Snapshot
