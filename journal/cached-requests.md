@@ -50,6 +50,22 @@ shown it a fifth faster for writes of 4 KiB, so we nearly kept it.
 **The reader still waits in Go's poller.** A blocking `read` takes two system calls for a request instead of five, and saved a sixth
 of the task's CPU. But the blocked thread holds one of the mount's two processors, and every kind of save cost 13 to 44% more CPU.
 
+### On a quiet machine
+
+The gain is smaller there. These are medians of three runs on 32 cores, of `e5d68ca` and its parent, with time and the mount's CPU as above.
+
+| | `f52451c` | `e5d68ca` | the same without spinning |
+|---|---|---|---|
+| A second task on 24 mounts that share 4 cores, ms | 2,455; 319 | 1,667; 195 | 1,748; 209 |
+| A second task alone, ms | 332; 300 | 374; 240 | 381; 242 |
+| `stat`, six names deep, µs | 195; 174 | 176; 97 | 245; 127 |
+| Eight threads, a `stat` each, µs | 1,190; 220 | 865; 132 | 860; 132 |
+| A cached 4 KiB read through `O_RDWR`, µs | 32; 28 | 43; 22 | 35; 18 |
+| Saving 1 MiB in writes of 4 KiB, ms | 16.1; 12.2 | 13.3; 9.8 | 11.9; 7.5 |
+
+A task that runs alone takes less CPU but no less time. We think that it waits for idle cores to wake. The last two columns run the same code for reads, so their
+differences show the noise. With 125 mounts on 4 cores of the overloaded machine, a second task took 11.8 and 14.5 s, which misses the target of 10.
+
 ## What we left
 
 - **The rest of the profile is flat.** About half of the mount's time is in system calls and Go's scheduler, and a fifth is the lookup
@@ -64,4 +80,4 @@ of the task's CPU. But the blocked thread holds one of the mount's two processor
 - **One mount answers cached requests on one core at a time.** Eight threads that call `stat` got 9,300 answers a second, against 6,500 before.
   Several readers would meet at the client's one mutex.
 - **Reads through `O_RDWR` still pass the kernel's cache by.** FUSE has one flag for a handle's reads and writes together, and
-  [a cached write has no recognisable end](mappings.md#cached-or-direct). Such a read is now cheaper, but takes some 15 times as long as one through `O_RDONLY`.
+  [a cached write has no recognisable end](mappings.md#cached-or-direct). Such a read now takes less CPU, but still 15 to 35 times as long as one through `O_RDONLY`.
