@@ -220,6 +220,7 @@ No second reader yet.
 | Change | Why | Why it is as strict |
 |---|---|---|
 | The planted bugs `p1-close-does-not-wait` and `p1-loss-is-silent` were made again. | The lines that they change were renamed. | Each plants the same bug, with the same flags. |
+| `p1-loss-is-silent` also removes the rule that every writer of a fenced session fails. | That rule came later (`7529c2c`), and told the handles after all. The patch then broke P2 and P4 but not P1, so `plant.sh` called it missed, also before the renaming. | It plants the bug that its title names again. The promise that must be reported and the flags are unchanged. |
 | The client's tests of awaited writes, of commits that wait for a create, and of saves that take turns are gone. | So is [what they tested](beside-a-stream.md#three-guesses-that-went). | The check of P2 under many threads remains, as `TestP2ManyThreadsSaveSmallFiles`. It no longer limits the number of commits, which was a check of speed. |
 
 No second reader yet.
