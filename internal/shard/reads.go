@@ -202,7 +202,7 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 		reply.Objects = objects(r, reply.Inode, 0, count, at)
 		return l.guests.pin(request.Header, ino, at)
 	})
-	reply.Leases = g.answer.Finish()
+	reply.Leases, reply.Crowded = g.answer.Finish(), reply.Crowded || g.answer.Crowded()
 	l.permit(ctx, reply.Objects)
 	l.permitPages(ctx, reply.Listings...)
 	return reply, err
@@ -234,7 +234,7 @@ func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.S
 		reply.Objects = objects(r, reply.Inode, request.FirstObject, request.Objects, at)
 		return l.guests.pin(request.Header, ino, at)
 	})
-	reply.Leases = g.answer.Finish()
+	reply.Leases, reply.Crowded = g.answer.Finish(), reply.Crowded || g.answer.Crowded()
 	l.permit(ctx, reply.Objects)
 	l.permitPages(ctx, reply.Listings...)
 	return reply, err

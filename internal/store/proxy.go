@@ -32,6 +32,8 @@ const (
 	proxyIdle  = time.Minute
 	// maxProxyFetches is apart from maxFetches, so that no write waits behind readers for its base.
 	maxProxyFetches = 64
+	// proxyFetchLimit is also how long a fetch can delay the store's shutdown.
+	proxyFetchLimit = 5 * time.Second
 	// fetchWork is what a client pays for making its proxy fetch a version, of any size.
 	fetchWork = time.Millisecond
 )
@@ -94,7 +96,11 @@ func (s *store) readAsProxy(ctx context.Context, id engine.ID, r engine.Range, m
 	}
 	piece, isNew := s.proxy.copies.Claim(id)
 	if isNew {
-		data, sums, err := s.fetchForProxy(ctx, id)
+		// The fetch outlives its caller. Otherwise a busy group would never get a copy through, and
+		// the readers who give up on their proxies would keep it busy.
+		fetching, cancel := context.WithTimeout(context.WithoutCancel(ctx), proxyFetchLimit)
+		data, sums, err := s.fetchForProxy(fetching, id)
+		cancel()
 		s.proxy.copies.Fill(piece, &proxyCopy{data: data, sums: sums}, cap(data), err)
 	}
 	select {

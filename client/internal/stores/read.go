@@ -58,6 +58,9 @@ func (p *Pool) readFromGroup(ctx context.Context, request *pb.ReadRequest, least
 	answers := make(chan answer, len(sources))
 	// In a launch all three are busy, and asking them all would triple their work.
 	delay := max(minHedge+4*p.typical(&p.readTime), p.launching())
+	if p.expectsHot() {
+		delay = max(delay, proxyPatience)
+	}
 	hedge := time.NewTimer(delay)
 	defer hedge.Stop()
 

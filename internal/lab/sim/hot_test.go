@@ -189,3 +189,39 @@ func TestAProxyAsksForAPermitEvenIfItHasTheCopy(t *testing.T) {
 		}
 	})
 }
+
+func TestAProxyKeepsACopyThatCameAfterItsReaderGaveUp(t *testing.T) {
+	directed(t, hotCluster, func(ctx context.Context, c *Cluster, _ func(error)) {
+		const slowness = 700 * time.Millisecond // More than a client gives its proxy.
+		job := newHotJob(ctx, t, c, 200, 1, realm.ObjectSize/4)
+		var mu sync.Mutex
+		fetchers := map[string]bool{}
+		c.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+			if call.Request.Method == wire.Read.ID && strings.HasPrefix(call.From, "store") {
+				mu.Lock()
+				defer mu.Unlock()
+				held := make(chan struct{})
+				time.AfterFunc(slowness, func() { close(held) })
+				fetchers[call.From], fate.HoldRequest = true, held
+			}
+			return fate
+		})
+		fetchersFor := func(readers []*client.Client) map[string]bool {
+			(&hotJob{t, job.assets, readers}).run(ctx)
+			time.Sleep(2 * slowness)
+			mu.Lock()
+			defer mu.Unlock()
+			defer clear(fetchers)
+			return maps.Clone(fetchers)
+		}
+		first, second := fetchersFor(job.readers[:100]), fetchersFor(job.readers[100:])
+		if len(first) == 0 {
+			t.Fatal("nobody read through a proxy")
+		}
+		for store := range second {
+			if first[store] {
+				t.Errorf("%s fetched the asset again", store)
+			}
+		}
+	})
+}

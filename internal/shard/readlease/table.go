@@ -30,6 +30,8 @@ const (
 	// A save makes fewer reads than that between two changes.
 	maxBurst    = 8
 	maxRefusals = 4
+	// A lease that gains so many holders within a second is a sign that a job is being launched.
+	crowdSize = 32
 	// A session may take promptTime to acknowledge a recall. If what it takes beyond that adds
 	// up to more than a term within slowWindow, it gets no term for banTime.
 	promptTime = wire.LeaseTerm / 5
@@ -57,6 +59,9 @@ type Table struct {
 	changing map[wire.ReadLease]*activity
 	// unreported are recalls of leases under which files may be open.
 	unreported []*recall
+	// newcomers counts each contents lease's new holders since countedFrom, which is about a second ago at most.
+	newcomers   map[wire.ReadLease]int
+	countedFrom time.Time
 }
 
 // holder is what the table knows of a session. A session that gets a new one must empty its cache.
@@ -121,6 +126,7 @@ type Answer struct {
 	tick    uint64
 	latest  uint64 // The holder's, before anything was read.
 	noTerm  bool
+	crowded bool
 	granted []wire.ReadLease
 	decided map[wire.ReadLease]bool // Whether each lease that has been asked for was granted.
 }
@@ -198,6 +204,7 @@ func (a *Answer) add(lease wire.ReadLease) bool {
 		}
 		t.granted[lease][h.session] = h
 		t.held++
+		a.crowded = t.drawsCrowdLocked(lease) || a.crowded
 	}
 	h.leases[lease] = max(h.leases[lease], a.tick)
 	a.granted = append(a.granted, lease)
@@ -215,6 +222,22 @@ func (a *activity) isQuietFor(session realm.Session) bool {
 	}
 	return !time.Now().Before(a.quietAt)
 }
+
+// drawsCrowdLocked counts a new holder, and reports whether many others have just come too. Holders
+// that come back after a change do not count, since the change says nothing about their reading.
+func (t *Table) drawsCrowdLocked(lease wire.ReadLease) bool {
+	if lease.IsPlace() || t.changing[lease] != nil {
+		return false
+	}
+	if time.Since(t.countedFrom) > time.Second {
+		t.countedFrom, t.newcomers = time.Now(), map[wire.ReadLease]int{}
+	}
+	t.newcomers[lease]++
+	return t.newcomers[lease] >= crowdSize
+}
+
+// Crowded reports whether the answer grants a lease that many sessions have just begun to hold.
+func (a *Answer) Crowded() bool { return a != nil && a.crowded }
 
 // relents reports whether a session has been refused often enough, and otherwise counts one more refusal.
 func (a *activity) relents(session realm.Session) bool {

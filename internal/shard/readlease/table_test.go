@@ -233,3 +233,25 @@ func TestOnePauseGetsAHolderNoBan(t *testing.T) {
 		want(b, "grants", b.read(shot), 1)
 	})
 }
+
+func TestALeaseThatGainsManyHoldersAtOnceTellsOfACrowd(t *testing.T) {
+	onBench(t, func(b *bench) {
+		crowded := func(session int, lease wire.ReadLease) bool {
+			answer := b.table.Begin(realm.Session(session), &pb.LeaseClaim{Tick: 1}, 0)
+			answer.Grant(lease, allowed)
+			return answer.Crowded()
+		}
+		for session := 1; session <= 2*crowdSize; session++ {
+			time.Sleep(time.Second / 10)
+			if crowded(session, shot) {
+				b.Fatal("ten new holders a second count as a crowd")
+			}
+		}
+		time.Sleep(2 * time.Second)
+		for session := 1; session <= 2*crowdSize; session++ {
+			if got := crowded(session, assets); got != (session >= crowdSize) {
+				b.Errorf("holder %d of a burst is told %t", session, got)
+			}
+		}
+	})
+}

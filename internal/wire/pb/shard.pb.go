@@ -571,7 +571,7 @@ type LookupReply struct {
 	Entry    *Entry                 `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"` // Unset if there is no such name.
 	Inode    *Inode                 `protobuf:"bytes,3,opt,name=inode,proto3" json:"inode,omitempty"` // Unset if it lives on another shard.
 	Objects  []*Object              `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"`
-	Crowded  bool                   `protobuf:"varint,5,opt,name=crowded,proto3" json:"crowded,omitempty"` // Readers wait in line: the stores will be busy too.
+	Crowded  bool                   `protobuf:"varint,5,opt,name=crowded,proto3" json:"crowded,omitempty"` // Many clients want the same: the stores will be busy too.
 	Leases   *Leases                `protobuf:"bytes,6,opt,name=leases,proto3" json:"leases,omitempty"`
 	Dir      *Inode                 `protobuf:"bytes,7,opt,name=dir,proto3" json:"dir,omitempty"`        // Only with leases.
 	Mapped   bool                   `protobuf:"varint,8,opt,name=mapped,proto3" json:"mapped,omitempty"` // The objects are the file's whole map, which a cache may keep.
