@@ -33,7 +33,7 @@ two stores, 1 ms at 10 Gbit/s, and would need a streaming transport and its simu
 | It dies with the write in flight | Its connections fail. | A round trip, and the copies |
 | It is paused then, or cut off from its group | It must answer its peers every 25 ms, even if it has nothing yet. They give up after 90 ms. | Up to 90 ms, once |
 | It is cut off from the client | The client sends a ping behind the bytes, and gives up if that goes unanswered. | 50 ms, plus four usual writes, once |
-| It is slow | The write, or a ping, takes 20 ms more than two usual writes. | That write. The member that was late last does not forward, for 30 s. |
+| It is slow | The write, or a ping, takes 20 ms more than two usual writes. | That write. The member that has been late most often of late does not forward. |
 
 After any failure the client sends the same version to the other members itself. If no store can reach another, all three
 members are soon barred as forwarders, and the client sends three copies as it used to.
@@ -70,6 +70,10 @@ A saturated machine saves large frames about 15% more slowly.
 **A wrong guess.** We took any recent answer as a sign of health. But a store that runs in fits gives all its answers just before it stops
 again, so it was often the only member that had just answered, and was chosen. That is the last row. Since `dc99c2c` only an answer that
 was part of a quorum, or the first to a ping, counts for a store, and one that comes 20 ms after the quorum counts against it.
+
+That left out the store that was late last. On a busy machine others are late too, and they displaced the slow one: the ratios were 1.72, 1.08 and 1.43,
+with longest saves of 134, 139 and 99 ms. Lateness now adds up, and the same runs gave 1.39, 0.62 and 1.35, with 71, 33 and 51 ms.
+Both sets are from a machine that was busy with other work, and their controls range from 0.53 to 1.24.
 
 ## Why the commit does not run beside the stores' sync
 

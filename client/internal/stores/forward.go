@@ -29,18 +29,27 @@ const (
 	// may forward without a ping.
 	freshFor = 25 * time.Millisecond
 	// A store is late if it answers a write lateBy after the quorum, or if a ping to it or a write
-	// through it takes lateBy more than two usual writes. That counts against it for lateFor.
-	lateBy  = 20 * time.Millisecond
-	lateFor = 30 * time.Second
-	// A store that has failed as a forwarder is none for barredFor, and is also counted late.
+	// through it takes lateBy more than two usual writes. Each time adds lateFor to the time for
+	// which it is out of favour, up to maxLateFor.
+	lateBy     = 20 * time.Millisecond
+	lateFor    = 5 * time.Second
+	maxLateFor = time.Minute
+	// A store that has failed as a forwarder is none for barredFor, and out of favour for half of maxLateFor more.
 	barredFor = 10 * time.Second
 	// minGrace and byteTime are the parts of Pool.grace. The latter is that of 1 Gbit/s.
 	minGrace = 25 * time.Millisecond
 	byteTime = 8 * time.Nanosecond
 )
 
-// record is what speaks for or against a store as a forwarder: when each thing last happened.
-type record struct{ answered, late, failed time.Time }
+// record is what speaks for or against a store as a forwarder.
+type record struct {
+	answered, failed time.Time // When it last did.
+	disfavoured      time.Time // Until when. The more often it has been late, the further off this is.
+}
+
+func (r *record) disfavour(more time.Duration) {
+	r.disfavoured = time.Now().Add(min(max(time.Until(r.disfavoured), 0)+more, maxLateFor))
+}
 
 func (p *Pool) amend(store uint32, change func(*record)) {
 	p.mu.Lock()
@@ -52,7 +61,7 @@ func (p *Pool) amend(store uint32, change func(*record)) {
 
 func (p *Pool) noteAnswer(store uint32) { p.amend(store, func(r *record) { r.answered = time.Now() }) }
 
-func (p *Pool) noteLate(store uint32) { p.amend(store, func(r *record) { r.late = time.Now() }) }
+func (p *Pool) noteLate(store uint32) { p.amend(store, func(r *record) { r.disfavour(lateFor) }) }
 
 // noteDelay takes the time of a ping to a store, or of a write that it has forwarded.
 func (p *Pool) noteDelay(store uint32, took time.Duration) {
@@ -62,7 +71,10 @@ func (p *Pool) noteDelay(store uint32, took time.Duration) {
 }
 
 func (p *Pool) bar(store uint32) {
-	p.amend(store, func(r *record) { r.late, r.failed = time.Now(), time.Now() })
+	p.amend(store, func(r *record) {
+		r.failed = time.Now()
+		r.disfavour(maxLateFor / 2)
+	})
 }
 
 // countLarge counts a large write as under way until done is called.
@@ -93,11 +105,11 @@ func (p *Pool) candidates(v *view, group *pb.Group) (all, fresh []*pb.Store) {
 			all = append(all, v.Store(id))
 		}
 	}
-	// Only the store that was late last is left out, since load makes every store late at
-	// times. Two must remain, or a ping would wait if the only one had just been paused.
+	// Only the store that is furthest out of favour is left out, since load makes every store
+	// late at times. Two must remain, or a ping would wait if the only one had just been paused.
 	if len(all) > 2 {
-		slices.SortFunc(all, func(a, b *pb.Store) int { return p.records[b.Id].late.Compare(p.records[a.Id].late) })
-		if now.Sub(p.records[all[0].Id].late) < lateFor {
+		slices.SortFunc(all, func(a, b *pb.Store) int { return p.records[b.Id].disfavoured.Compare(p.records[a.Id].disfavoured) })
+		if p.records[all[0].Id].disfavoured.After(now) {
 			all = all[1:]
 		}
 	}
