@@ -774,3 +774,13 @@ found it. A new link now looks for older ones (`TestPitfallADirectoryThatIsPutBa
 A store that was away for a minute was replaced, and on its return dropped all that it had of the group. It trusted that the members still had
 what they had when it left. If they had lost a version meanwhile, or an operator had given one up, the only copy went. Reading the new placement
 beside the giving up of versions found it. It now asks the members first (`TestAStoreThatHasLeftItsGroupKeepsAndHandsOverTheLastCopy`).
+
+## A launch kept three stores overloaded, and their proxies idle
+
+A proxy's fetch ended when its first reader gave up. Once a group was slow, no proxy ever got a copy, and all readers went back to the group.
+A [launch of 4,000 mounts](job-launch.md#the-stores-collapse) found it. The fetch now outlives its caller (`TestAProxyKeepsACopyThatCameAfterItsReaderGaveUp`).
+
+## Deleting a snapshot that one had just read took half a second
+
+The deletion waited for the deleting client's own promise, and the kernel held up that mount's next `mkdir` in the same `.snap`. The p99 of snapshot requests
+was 0.4 s on an idle farm. The client now gives its promise up (`TestR17AReaderThatDeletesASnapshotWaitsOnlyForOtherReaders`).

@@ -30,7 +30,7 @@ hint dials no further groups. A member serves each version once for each proxy, 
 With 4,000 clients that is 67 times less among 60 stores, and 7 times less among 600.
 
 A client learns of heat in three ways. A member marks a reply as hot. A proxy does so when another client has read the same
-range. And a shard that is crowded makes a client start with its proxy. For a range of 256 KiB or more, a member sends only the
+range. And a shard that [sees a crowd](job-launch.md#the-stores-collapse) makes a client start with its proxy. For a range of 256 KiB or more, a member sends only the
 hint, because the bytes would cost it more than the client's new connection costs the proxy.
 
 `internal/cache` was the client's memory cache. It already fetched each piece once however many waited, so a proxy needed no library.
