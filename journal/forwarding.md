@@ -75,6 +75,9 @@ That left out the store that was late last. On a busy machine others are late to
 with longest saves of 134, 139 and 99 ms. Lateness now adds up, and the same runs gave 1.39, 0.62 and 1.35, with 71, 33 and 51 ms.
 Both sets are from a machine that was busy with other work, and their controls range from 0.53 to 1.24.
 
+On a quiet machine, `c647eaf` gave 0.92, 1.12 and 1.10 with that slow store, and 0.96, 0.87 and 1.00 with a store killed. No save took over 81 ms.
+Those runs also show the price of the hop on loopback. In the twelve phases before any fault, the median of the p50 saves was 11.8 ms, against 10.5 at `197ca94`.
+
 ## Why the commit does not run beside the stores' sync
 
 A commit is what makes data visible, to readers and to snapshots, and it carries two receipts. A commit that was applied before
