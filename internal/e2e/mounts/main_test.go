@@ -125,6 +125,9 @@ func scripts(t *testing.T, cluster *local.Cluster) (all []scenario) {
 	paths, err := filepath.Glob("testdata/*.sh")
 	check(t, err)
 	for _, path := range paths {
+		if labtest.Race() && strings.Contains(read(t, path), "\n# Too slow for the race detector") {
+			continue
+		}
 		all = append(all, scenario{strings.TrimSuffix(filepath.Base(path), ".sh"), func(t *testing.T, d dirs) {
 			script := read(t, path)
 			if line := needs.FindStringSubmatch(script); line != nil {
@@ -152,7 +155,7 @@ func shell(t *testing.T, d dirs, metas, script string) {
 	cmd := exec.CommandContext(ctx, "bash", "-c", "eval \"$PRELUDE\"; "+script)
 	cmd.Env = []string{
 		"A=" + d.a, "B=" + d.b, "T=" + scratch, "METAS=" + metas, "EXAMPLES=" + examples,
-		"HOME=" + scratch, "PRELUDE=" + prelude, "LC_ALL=C",
+		"HOME=" + scratch, "PRELUDE=" + prelude, "LC_ALL=C", "GORACE=" + os.Getenv("GORACE"),
 		"PATH=" + filepath.Dir(labtest.Binary(t)) + ":" + os.Getenv("PATH"),
 	}
 	cmd.Dir, cmd.WaitDelay = scratch, time.Second

@@ -1,7 +1,7 @@
 # Needs: root unshare flock
 # A mount in its own pid namespace cannot see its callers, and gives the same answers.
 mkdir "$T/mnt"
-unshare --pid --kill-child=TERM realmfs mount "$T/mnt" --metas "$METAS" 2>"$T/log" &
+unshare --pid --kill-child=TERM realmfs mount "$T/mnt" --metas "$METAS" &>"$T/log" &
 mount=$!
 trap 'umount -l "$T/mnt"; kill -KILL $mount 2>/dev/null || :' EXIT
 C=$T/mnt/${A##*/}

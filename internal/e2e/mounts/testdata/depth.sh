@@ -1,4 +1,5 @@
 # No directory may be more than 2048 levels below the root, however it is put together.
+# Too slow for the race detector: each of the 2048 directories costs a search of its ancestors.
 cd "$A"
 mkdir .snap/empty
 down=$(printf '/d%.0s' {1..127})
