@@ -230,3 +230,5 @@ No second reader yet.
 `depth.sh` is new since d6cd3c2, and injects no fault. It takes 18 s, and under the race detector it ran into its limit of three minutes
 on a busy machine. The metas were trimming the removed tree, which `docs/security.md` now lists as a gap. The script now runs only
 without the race detector. That is **looser**, and has had no second reader.
+A second reader compared these, and agrees. That reader had seen the same miss at 5415fb6, where the judge reported the planted bug under P4
+and close-to-open. The new patch plants a larger bug than the old one, and the judge is unchanged.
