@@ -146,3 +146,68 @@ about half of it for the machines' tunnels. A mount's threads put about 55 commi
 took 90 ms. A read waits for a round trip to the leader and one more to its followers. Larger machines would hide that, so we kept these.
 
 A save had once taken 3 s while a store was added and removed. In 19 more such changes under load, the longest took 0.32 s.
+
+## The check of 9d65fb2
+
+The commit that was checked is **9d65fb2**. Nothing gave a wrong answer or lost a confirmed write. **Two failures were open then:**
+
+- **On separate machines, walks of a whole tree broke the 5 s limit.** Ten readings of trees of up to 1,000 names
+  took 5.1 to 6.2 s while nothing was faulted. Each name costs several round trips to a leader, and the metas were small and
+  busy. All four runs there failed so.
+- **A killed mount can hang with its callers**, if it dies while it tells the kernel to drop a name. We saw that once,
+  at c1793c2. Aborting its connection freed them ([semantics.md](../docs/semantics.md#when-things-fail)).
+
+| Where | Faults | Snapshots | Rollbacks | Clones | Violations |
+|---|--:|--:|--:|--:|---|
+| Seven clusters on one machine | 1,495 | 26,977 | 7,911 | 1,413 | 0 |
+| One cluster on 11 machines | 16 | 2,832 | 606 | 105 | 10, all of them those walks |
+| Simulation, seeds 1 to 10,000 | 70,787 | 182,029 | 17,250 | 9,271 | 0 |
+| 400 random sequences of calls by path, against a local disk | | | | | 0 |
+
+That does not show that no bug is left. The campaigns just before it found a limping leader that kept its lead, twice, and
+a schedule that a wrong clock stopped, twice. One earlier bug came once in 17,000 links.
+
+**On one machine**, with 32 cores, three or four clusters at a time:
+
+    realmfs torture --duration 9m --seed 901
+    realmfs torture --duration 9m --seed 902 --operator --crowds
+    realmfs torture --duration 9m --seed 903 --tls
+    realmfs torture --duration 9m --seed 904 --tls --operator --crowds
+    realmfs torture --duration 9m --seed 905 --harsh --crowds --metas 5
+    realmfs torture --duration 9m --seed 906 --harsh --tls --operator --metas 4
+    realmfs torture --duration 7m --seed 22 --rounds sick
+
+They checked 1.6 million calls by writers, 72,658 readings of snapshots and 351,055 of live files. While only other clients
+were faulted, 4,284 snapshots were made, the slowest in 74 ms.
+
+| Fault | Count | Fault | Count |
+|---|--:|---|--:|
+| Partition (13 of them for over 30 s) | 456 | Restart, or rolling restart | 67 |
+| Pause (10 for over 30 s) | 209 | Full disk | 63 |
+| Kill | 166 | Hung, slow or failed disk | 62 |
+| Power cut | 147 | Corrupt bytes | 34 |
+| Empty or old disk | 113 | An operator's fence | 34 |
+| Lost packets, or connections reset | 93 | Slow process | 29 |
+| Drain or removal of a store, or a new shard | 19 | Drain of a meta | 3 |
+
+**On 11 virtual machines**, 1 to 1.5 ms apart, with TLS: three metas with 2 cores, five stores with 1, and three machines with 4
+cores and two mounts each. In six minutes there were six power cuts that dropped unsynced writes (two followed by an empty disk,
+one of all machines), three partitions, three spells of delayed, lost and reordered packets, two slow disks, and jumps of every
+server's clock by one to three hours. Delays were judged, with `--skew 10ms`. `fsck` was clean, and all space was back 6 s after
+everything was deleted. The load and the judge were those of 82883ca, which changes nothing else.
+
+## Before the check of c647eaf
+
+These were short runs on a machine with a load of 50 to 160. None gave a wrong answer.
+
+| Commit | Run | Faults | Snapshots | Violations |
+|---|---|--:|--:|---|
+| 0222cad | `--seed 1101 --duration 4m --tls --operator --harsh --metas 4` | 129 | 2,060 | 1: the final reading took 130 s |
+| Shortly after | `--seed 1102 --duration 3m --crowds --disk-cache` | 114 | 705 | 1: it took 174 s |
+| 6eb3625 | `--seed 1103 --duration 3m --harsh --disk-cache --rounds storm,grey,full,wake` | 161 | 1,141 | 1: it took 134 s |
+| 4202f88 | `--seed 1104 --duration 2m --disk-cache --rounds wake,full,storm` | 75 | 771 | 0 |
+| 2b23c30 | `--seed 1105 --duration 150s --tls --disk-cache --metas 6 --rounds forced-recovery,full` | 36 | 689 | 0 |
+
+In the first and the third, the median deletion of a snapshot took 0.4 s, and 250 to 320 snapshots were left. A mount that had just read a snapshot
+waited for the timeline's promise to that very mount. Since 5415fb6 it gives that promise up, and the median at c647eaf was 40 to 76 ms.
+We took that for the whole cause, and were wrong: in runs of seven minutes the snapshots piled up again, because reading them is slow too.

@@ -213,7 +213,7 @@ lookup may be answered from the cache, and demands the same position.
 A second reader compared these, and agrees.
 
 The planted bugs `snapshot-goes-while-promised` and `undo-snapshot-is-promised` were refreshed when promises got tokens. They plant the same mistakes.
-No second reader yet.
+A second reader ran both, and their tests failed as they should.
 
 ## Changes that came with the write log's own package
 
@@ -223,12 +223,12 @@ No second reader yet.
 | `p1-loss-is-silent` also removes the rule that every writer of a fenced session fails. | That rule came later (`7529c2c`), and told the handles after all. The patch then broke P2 and P4 but not P1, so `plant.sh` called it missed, also before the renaming. | It plants the bug that its title names again. The promise that must be reported and the flags are unchanged. |
 | The client's tests of awaited writes, of commits that wait for a create, and of saves that take turns are gone. | So is [what they tested](beside-a-stream.md#three-guesses-that-went). | The check of P2 under many threads remains, as `TestP2ManyThreadsSaveSmallFiles`. It no longer limits the number of commits, which was a check of speed. |
 
-No second reader yet.
+A second reader compared these, and agrees. That reader had seen the same miss at 5415fb6, where the judge reported the planted bug under P4
+and close-to-open. The new patch plants a larger bug than the old one, and the judge is unchanged.
 
 ## The test of depth under the race detector
 
 `depth.sh` is new since d6cd3c2, and injects no fault. It takes 18 s, and under the race detector it ran into its limit of three minutes
 on a busy machine. The metas were trimming the removed tree, which `docs/security.md` now lists as a gap. The script now runs only
-without the race detector. That is **looser**, and has had no second reader.
-A second reader compared these, and agrees. That reader had seen the same miss at 5415fb6, where the judge reported the planted bug under P4
-and close-to-open. The new patch plants a larger bug than the old one, and the judge is unchanged.
+without the race detector. That is **looser**. A second reader agrees that it is, and that the slow trimming is a fault of the system which
+is still open. The script runs with its old limit in the ordinary suite.
