@@ -41,11 +41,11 @@ only added a fault, a workload or a rule are left out. "None recorded" means tha
 | Commit | Change | Effect | Second reader |
 |---|---|---|---|
 | b401bd0, 6609c79 | The judge allows ESTALE on an open file that had no name when its mount was fenced. | Looser; the second commit narrowed it | Accepted, later |
-| d46c738 | Writers rest through lulls, and more calls count as confirming. | Less load, and stricter rules | None recorded |
+| d46c738 | Writers rest through lulls, and more calls count as confirming. | Less load, and stricter rules | Accepted, later |
 | bf9a514 | The judge allows errors anywhere on a mount whose write a rollback took, and seven rivals in eight became idle. | Looser, to fit the system | Accepted, once undone |
 | 666e42c | A restore that fails may have happened, if another rollback ended its mount's session. | Looser, to fit the system | Accepted, once undone |
 | 806b047 | The load opens a stage's file before it reads the attributes. | Looser, to fit the system; now undone | Accepted, once undone |
-| c460a6f | Roaming writers do without `chmod`, which could follow an old name. | A case left out, to fit the system; publishers now make it | None recorded |
+| c460a6f | Roaming writers do without `chmod`, which could follow an old name. | A case left out, to fit the system; publishers now make it | Read later: the old rules are as strict. But roaming writers escape the delay limits, the check of fences, P2's single cut and P1's rule for the mount that asks. |
 | a72e07e | The judge allows EIO while a killed mount's threads are dying. | Looser, for an answer of the kernel's | Accepted |
 | 8859c76 | Each cluster has a mount namespace, so that its disks can be mounted again. | The same | Accepted |
 | 5b0e75c, 98bab96, 9071cb5 | A short run in which too little happened could add further seeds, and a call on a snapshot could get ESTALE. | Looser; both undone | Not accepted |
@@ -59,7 +59,7 @@ only added a fault, a workload or a rule are left out. "None recorded" means tha
 | 0610d7a | In the simulation, stores that are down or full no longer excuse a fence. | Stricter | Accepted, later |
 | be2684a | On a simulated network that loses messages, 6 s count towards the 30. A meta's tables no longer rot there. | Looser | Accepted, with reservations |
 | 12b3727, 8501896 | After rot in one meta, the simulation damaged no second one. | Looser, and it hid a bug; undone | Not accepted |
-| 8fabe0a | The check of diffs is waived below a directory that was renamed away. | Corrected | None recorded |
+| 8fabe0a | The check of diffs is waived below a directory that was renamed away. | Corrected | Read later: looser, but a valid correction. One diff in four also came to cover a single name, which changed old seeds' workloads. |
 | 5446c00 | The simulation's checks of health pass over removed stores, and compare digests. | Stricter | Accepted |
 | 2fd0821 | The client's test of a full disk demands that writes wait, where it had demanded EIO. | Follows a change of design | Accepted, later |
 | 1733d15 | The test of open frames ran while no rollback did. | Looser, and it hid a bug; undone | Accepted, once undone |
@@ -181,7 +181,7 @@ The second reader of the wider load tightened three of its rules. Each has a new
 |---|---|
 | No delay was judged on a mapped file, nor for the two writers of a frame that is rendered again. | The usual limits hold, unless the mount that has the file mapped, or the other writer's mount, is faulted. |
 | A full disk excused SIGBUS. | Only a fence or a killed mount does. |
-| A disk that had been full at any time since the open excused ENOSPC from `pwrite`, and from a late writer. | It must be full during the call. |
+| A disk that had been full at any time since the open excused ENOSPC from `pwrite`, and from a late writer. | It must be full during the call, or have been in the 10 s before. |
 
 `msync`, `fsync` and `close` of a mapped file may still get ENOSPC, if a disk was full since the open. The mount first hears of a store when
 the kernel writes it back, so that is the earliest call which can refuse it. `docs/semantics.md` had not said so, and now does.
@@ -189,7 +189,8 @@ the kernel writes it back, so that is the earliest call which can refuse it. `do
 `torture --disk-cache` is new. It gives all mounts but the first a shared cache on disk, and flips bits in that every two seconds. The judge
 is not told, so this excuses nothing. Without the option, a run is as it was.
 
-These changes only add demands. No second reader yet.
+These changes only add demands. Another reader read them, and found them stricter, with every old seed playing the same faults.
+Nothing checks that `--disk-cache` really flipped a bit.
 
 ## Reads are no longer gathered
 
