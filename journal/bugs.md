@@ -784,3 +784,10 @@ A [launch of 4,000 mounts](job-launch.md#the-stores-collapse) found it. The fetc
 
 The deletion waited for the deleting client's own promise, and the kernel held up that mount's next `mkdir` in the same `.snap`. The p99 of snapshot requests
 was 0.4 s on an idle farm. The client now gives its promise up (`TestR17AReaderThatDeletesASnapshotWaitsOnlyForOtherReaders`).
+
+## A local cluster that waited 56 s to start
+
+The farm's test once ran out of its minute, because its nodes started 56 s after the command did. All clusters of a machine choose
+their ports under one lock, which was released by closing its descriptor. A child that is forked meanwhile shares that descriptor until
+it has finished `exec`, and `exec` can wait for a paused mount. The lock is now released explicitly. We inferred this cause from the code,
+and did not reproduce the stall.

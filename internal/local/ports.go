@@ -117,5 +117,9 @@ func lockDir(path string) (unlock func(), err error) {
 		dir.Close()
 		return nil, fmt.Errorf("locking %s: %w", path, err)
 	}
-	return func() { dir.Close() }, nil
+	return func() {
+		// Closing is not enough, since a child that is being started has a copy of the descriptor.
+		_ = syscall.Flock(int(dir.Fd()), syscall.LOCK_UN)
+		dir.Close()
+	}, nil
 }

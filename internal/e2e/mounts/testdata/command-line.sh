@@ -23,8 +23,3 @@ realmfs snapshot delete .snap/first --yes
 fails 'Usage: realmfs snapshot frames PATH NAME' realmfs snapshot frames .
 fails 'did you mean rollback?' realmfs snapshot rolback . first
 fails 'did you mean remove?' realmfs snapshot schedule remov
-
-realmfs snapshot schedule add './a*' --name unmatched --every 1d12h --json >"$T/out" 2>&1
-realmfs snapshot schedule remove . unmatched
-grep 'no directory matches' "$T/out"
-grep '"every_seconds": 129600' "$T/out"

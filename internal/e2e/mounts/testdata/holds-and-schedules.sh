@@ -35,6 +35,12 @@ realmfs snapshot schedule remove . hourly >/dev/null
 is 'There are no schedules.' realmfs snapshot schedule list .
 is '' ls assets/.snap
 
+# Schedules belong to the whole cluster, so only this script may add any.
+realmfs snapshot schedule add './x*' --name unmatched --every 1d12h --json >"$T/out" 2>&1
+realmfs snapshot schedule remove . unmatched
+grep 'no directory matches' "$T/out"
+grep '"every_seconds": 129600' "$T/out"
+
 # A schedule does not tell a stranger what is in a private directory.
 mkdir -m 700 private
 mkdir private/project
