@@ -233,3 +233,8 @@ and close-to-open. The new patch plants a larger bug than the old one, and the j
 on a busy machine. The metas were trimming the removed tree, which `docs/security.md` now lists as a gap. The script now runs only
 without the race detector. That is **looser**. A second reader agrees that it is, and that the slow trimming is a fault of the system which
 is still open. The script runs with its old limit in the ordinary suite.
+
+## A refreshed planted bug
+
+`p5-snapshot-waits-for-writers` follows the new signature of the timeline's `flush`. It still makes every snapshot wait the
+longest time for its writers, and the independent check caught it. The refresh itself has had no second reader.
