@@ -35,25 +35,29 @@ func (c *Cluster) Status(ctx context.Context) (*admin.Report, error) {
 
 // explain adds what the processes tell, of those servers that the cluster still counts on.
 func (c *Cluster) explain(report *admin.Report) {
-	needed := map[string]bool{}
+	needed, troubles := map[string]bool{}, map[string]string{}
 	for _, meta := range report.Metas {
 		needed[meta.Address] = !meta.Draining || meta.Crew >= 0
 	}
 	for _, store := range report.Stores {
-		needed[store.Address] = !store.Drained()
+		needed[store.Address], troubles[store.Address] = !store.Drained(), store.Trouble
 	}
-	var dead []string
+	var dead, because []string
 	for _, node := range c.Nodes(Meta, Store) {
 		switch pid, paused := c.Process(node); {
 		case !needed[c.Address(node)]:
 		case pid == 0:
-			dead = append(dead, node.String())
+			dead, because = append(dead, node.String()), append(because, troubles[c.Address(node)])
 		case paused:
-			report.Ill(admin.Trouble{What: c.Trouble(node)})
+			report.Ill(admin.Trouble{What: c.Trouble(node), Because: troubles[c.Address(node)]})
 		}
 	}
 	if len(dead) > 0 {
-		report.Ill(admin.Trouble{What: "not running: " + admin.Abridge(dead), Advice: fmt.Sprintf("realmfs up --dir %s --detach", c.Dir)})
+		trouble := admin.Trouble{What: "not running: " + admin.Abridge(dead), Advice: fmt.Sprintf("realmfs up --dir %s --detach", c.Dir)}
+		if len(slices.Compact(because)) == 1 {
+			trouble.Because = because[0]
+		}
+		report.Ill(trouble)
 	}
 }
 

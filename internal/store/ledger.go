@@ -57,6 +57,9 @@ type ledger struct {
 	wanted   int                     // Versions in all backlogs.
 	reviews  map[uint32]*review      // Groups to reconcile.
 
+	joined          time.Time
+	nextRoutinePage time.Time // No routine review lists another page before then.
+
 	// When the disk first and last had no room for a copy, since one last fitted.
 	firstRefusal, lastRefusal time.Time
 }
@@ -71,7 +74,7 @@ func newLedger() *ledger {
 
 func (l *ledger) join(reply *pb.JoinReply) {
 	l.mu.Lock()
-	l.self = reply.Id
+	l.self, l.joined = reply.Id, time.Now()
 	l.mu.Unlock()
 	l.hear(&pb.ReportReply{Position: reply.Incarnation, Map: reply.Map})
 }

@@ -32,6 +32,8 @@ type Target struct {
 	Revive func(context.Context) error
 	// Extra connects more clients, which set large scenarios up faster than mounts.
 	Extra func(ctx context.Context, count int) (clients []FS, disconnect func() error, err error)
+	// Progress is told of each phase, or turn of one, as it ends.
+	Progress func(*Phase)
 }
 
 // A run is one scenario in progress. Its phases follow one another.
@@ -51,8 +53,10 @@ type run struct {
 	retained shelf // What supervise has made.
 	stock    shelf // What a scenario has made for its own ends.
 
+	freshP99 float64 // Of a save in the first warm-up.
 	recorder *recorder
 	result   *Result
+	round    int // Of the phases that take turns, from 0.
 	ended    chan error
 }
 
@@ -102,6 +106,7 @@ func Run(ctx context.Context, target Target, config Config) (*Result, error) {
 	}
 	r.result.Checked, r.result.Wrong, r.result.Failed = r.recorder.checked.Load(), r.recorder.wrong, r.recorder.failed
 	r.result.Problems = r.recorder.problems
+	r.result.compare()
 	return r.result, err
 }
 
@@ -118,11 +123,7 @@ func (r *run) play(s scenario) error {
 			return fmt.Errorf("%w (on a file system without .snap, pass --snapshots 0)", err)
 		}
 	}
-	if warm := r.config; warm.Warmup > 0 {
-		warm.Duration = warm.Warmup
-		r.measure("warm-up", warm)
-		r.result.Phases = r.result.Phases[:len(r.result.Phases)-1]
-	}
+	r.freshP99 = r.warmUp(r.config)
 	return errors.Join(s.play(r, r.config), r.ctx.Err())
 }
 
@@ -287,7 +288,7 @@ func (p *span) finish() {
 // beside it, and adds it to the result. The phase lasts c.Duration, unless some
 // streams have a count.
 func (r *run) measure(name string, c Config, others ...stream) *Phase {
-	meter := startMeter(r.Dir)
+	meter, machine := startMeter(r.Dir), readProcessors()
 	start := r.recorder.reset()
 	phase := &span{limit: c.Limit}
 	phase.over, phase.cancel = context.WithCancel(r.ctx)
@@ -321,13 +322,16 @@ func (r *run) measure(name string, c Config, others ...stream) *Phase {
 	r.drain(&open)
 
 	result := r.recorder.summarize(name, *phase.end.Load(), c.Series)
-	result.Usage = meter.stop()
+	result.Usage, result.Busy = meter.stop(), readProcessors().busySince(machine)
 	if r.Status != nil {
 		if s, err := r.Status(r.ctx); err == nil && s.Snapshots != nil {
 			result.Status = &Status{s.Healthy, *s.Snapshots, s.TrimBacklog, s.StoredBytes, s.DiskBytes}
 		}
 	}
 	r.result.Phases = append(r.result.Phases, result)
+	if r.Progress != nil {
+		r.Progress(result)
+	}
 	r.checkPostponed()
 	return result
 }

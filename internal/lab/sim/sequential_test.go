@@ -20,8 +20,12 @@ func TestModel(t *testing.T) { runModel(t, 2, (*worker).planAny) }
 func TestRestores(t *testing.T) { runModel(t, 1, (*worker).planForRestores) }
 
 func runModel(t *testing.T, seeds uint64, plan func(*worker) call) {
+	forSeeds(t, seeds, modelTrial(plan))
+}
+
+func modelTrial(plan func(*worker) call) func(*trial) error {
 	const rounds, callsPerRound = 3, 100
-	forSeeds(t, seeds, func(t *trial) error {
+	return func(t *trial) error {
 		ctx, cancel := context.WithTimeout(t.t.Context(), 10*time.Minute)
 		defer cancel()
 		random := t.stream()
@@ -44,7 +48,7 @@ func runModel(t *testing.T, seeds uint64, plan func(*worker) call) {
 			return err
 		}
 		return w.dismantle(ctx)
-	})
+	}
 }
 
 func (w *worker) wander(ctx context.Context, calls int, plan func(*worker) call) error {

@@ -86,6 +86,7 @@ func (v *view) close() {
 // Read returns a range of a version, short only where the version ends. With
 // ErrDamaged, the version no longer counts as sound.
 func (e *Engine) Read(id ID, r Range) (*Piece, error) {
+	e.demand.lastRead.set()
 	v, err := e.view(id, r)
 	if err != nil {
 		return nil, err

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -38,7 +37,7 @@ func (w *Write) needsBase() bool {
 // ErrAbsent and ErrDamaged are about the base.
 func (e *Engine) Write(w *Write) (err error) {
 	if !w.Repair {
-		e.lastWrite.Store(time.Now().UnixNano())
+		e.demand.lastWrite.set()
 	}
 	// A repeat vouches for the bytes anew, so it has to look at them.
 	_, err = e.Verify(w.ID, &Pass{})
@@ -111,6 +110,9 @@ func (e *Engine) writeOn(base *layout, w *Write) error {
 		return ErrNoSpace
 	}
 	defer e.space.admitted(int64(a.size()))
+	if w.Repair {
+		return e.appendLazily(a)
+	}
 	return e.append(a)
 }
 
