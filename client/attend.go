@@ -16,11 +16,10 @@ type interest struct {
 	pins   map[uint64]bool   // Of requests whose replies are not yet dealt with.
 	// active is set by each use. The poll goes on until one passes without any, so
 	// that saving file after file does not start and stop it each time.
-	active    bool
-	consulted bool   // Its read leases have been used since they were last renewed.
-	renewing  bool   // A renewal of the read leases is on its way,
-	renewed   signal // and this is raised at its end.
-	voided    uint64 // The latest that the shard has told of.
+	active   bool
+	renewing bool   // A renewal of the read leases is on its way,
+	renewed  signal // and this is raised at its end.
+	voided   uint64 // The latest that the shard has told of.
 }
 
 func (c *Client) interest(shard realm.Shard) *interest {

@@ -3,11 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/client/internal/objectmap"
@@ -30,14 +27,10 @@ func (n Node) cacheID() metacache.ID { return metacache.ID{Snapshot: n.Snapshot,
 func (c *Client) consult(ctx context.Context, began time.Time, find func() (metacache.Source, bool)) (found bool, err error) {
 	for !c.closed {
 		source, found := find()
-		if !found || source == metacache.Forever {
+		if !found || c.meta.RanSince(source, began) {
 			return found, nil
 		}
 		interest := c.interest(source)
-		interest.consulted = true
-		if c.meta.RanSince(source, began) {
-			return true, nil
-		}
 		if !interest.renewing {
 			interest.renewing = c.spawn(func() { c.renew(source) })
 		}
@@ -46,6 +39,24 @@ func (c *Client) consult(ctx context.Context, began time.Time, find func() (meta
 		}
 	}
 	return false, errClosed
+}
+
+// renew starts a new term with a shard, or else empties that shard's part of the cache.
+// All callers share one renewal, so it outlives any of them.
+func (c *Client) renew(shard realm.Shard) {
+	reply, q, err := inquire(c.ctx, c, wire.Renew, Node{Ino: uint64(realm.FileIno(shard, 0))}, false,
+		func(h *pb.Header) *pb.RenewRequest { return &pb.RenewRequest{Header: h} })
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err == nil {
+		c.accept(q, reply.Leases)
+		c.finish(q)
+	} else {
+		c.meta.Accept(shard, metacache.Request{}, nil)
+	}
+	interest := c.interest(shard)
+	interest.renewing = false
+	interest.renewed.raise()
 }
 
 // giveBack returns a function that tells the shards that this client's terms are over, so that
@@ -111,33 +122,6 @@ func (c *Client) surrender(header *pb.Header, leases []wire.ReadLease) (resume f
 		now := c.stamp()
 		cache.Resume(leases, metacache.Request{Tick: now.tick, At: now.at})
 	}
-}
-
-// setLeasesAside keeps or surrenders each lease that a commit may break. The caller must call
-// resume, with Client.mu held, when that has been answered. The reply is nil if the outcome is unknown.
-func (c *Client) setLeasesAside(request *pb.CommitRequest) (resume func(*pb.CommitReply)) {
-	kept, others := c.meta.Keep(request, c.leasesBrokenBy(request.Steps))
-	request.Header.Kept = wire.EncodeLeases(kept.Leases())
-	resumeOthers := c.surrender(request.Header, others)
-	return func(reply *pb.CommitReply) {
-		now := c.stamp()
-		kept.Resume(reply, c.withoutClosedMark, metacache.Request{Tick: now.tick, At: now.at})
-		resumeOthers()
-	}
-}
-
-// withoutClosedMark returns a record as it will be once the shard has heard that this client has closed
-// the file, if nothing else says that it is being written. A lease can then cover it, because
-// the next writer has to ask for the write lease, which recalls that read lease.
-func (c *Client) withoutClosedMark(record *pb.Inode) *pb.Inode {
-	n := c.inodes[Node{Ino: record.Ino}]
-	stillOpen := n != nil && (n.mark != 0 || n.lease.state != unleased)
-	if stillOpen || !slices.Equal(record.OpenIn, []uint64{uint64(c.session.id)}) {
-		return record
-	}
-	closed := proto.CloneOf(record)
-	closed.OpenIn = nil
-	return closed
 }
 
 // leasesBrokenBy is a guess. For a lease that it misses, the shard sends this client a recall.
@@ -209,7 +193,7 @@ func (c *Client) lookupCached(ctx context.Context, at Place, want intent) (elsew
 	}
 	if node.IsDir() && node.Snapshot == 0 && !want.pin {
 		fresh, err := c.confirmPlaceLocked(ctx, node, began)
-		if n := c.inodes[node]; err == nil && fresh == Recent && (want.passing || c.isRecent(n)) {
+		if n := c.inodes[node]; err == nil && fresh == Recent && c.isRecent(n) {
 			want.use(n)
 			return 0, true, nil
 		}
@@ -231,15 +215,6 @@ func (c *Client) prefetch(ctx context.Context, at Place) {
 	c.mu.Unlock()
 	defer c.mu.Lock()
 	_, _, _ = c.fetchPage(ctx, at.Dir, after, defaultListLimit, dir.Snapshot != 0) // The lookup meets any error itself.
-}
-
-// isPlaced reports whether the client has a place lease on a directory. It then asks about the
-// directory only to learn its times, as each walk through it does, and that needs no listing.
-// It takes Client.mu.
-func (c *Client) isPlaced(dir Node) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.meta.Placed(dir.cacheID()) != nil
 }
 
 // wantsListing takes Client.mu.

@@ -141,7 +141,6 @@ func inquire[Q, R any](
 	for {
 		c.mu.Lock()
 		c.counters.MetaReads++
-		c.meter.Add(c.dirOfLocked(node), oneCall)
 		q := query{stamp: c.stamp(), shard: node.shard(), cache: c.meta, snapshot: node.Snapshot}
 		header := c.header(q.shard, c.session)
 		if node.Snapshot == 0 && !c.session.ended && (pin || !c.config.NoReadLeases) {

@@ -32,7 +32,6 @@ import (
 	"github.com/realmfs/realmfs/internal/cache"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
-	"github.com/realmfs/realmfs/internal/wire/activity"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
@@ -42,9 +41,6 @@ const (
 	DefaultCacheBytes    = 128 << 20
 	defaultDirtyBytes    = 64 << 20
 	defaultCacheDirBytes = 10 << 30
-
-	// MaxInlineBytes is the highest Config.InlineBytes.
-	MaxInlineBytes = realm.MaxInline
 )
 
 // Config says where the cluster is, and how much memory a client may use.
@@ -62,9 +58,6 @@ type Config struct {
 	// ForwardAbove is the size above which a write leaves the client once, and the stores pass
 	// it on. A smaller one is sent to all three of its stores. It is 0 for 256 KiB.
 	ForwardAbove int
-	// InlineBytes is the size up to which a file's contents go into the commit, and are kept by
-	// its shard and by no store. It is at most MaxInlineBytes. With 0, all contents go to the stores.
-	InlineBytes int64
 	// NoReadLeases makes every call by path ask the shards. It is for a virtual machine whose
 	// clocks stand still while it is paused, and which could not tell that its leases have ended.
 	NoReadLeases bool
@@ -105,13 +98,11 @@ type Client struct {
 	beatAt   time.Time // When the last heartbeat that is over, answered or not, began.
 	space    Space
 	saves    []byte // For the next heartbeat.
-	meter    *activity.Meter
 	counters Counters
-	changed  signal         // The session, or the room in its log, has changed.
-	ticks    uint64         // See stamp.
+	changed  signal // The session, or the room in its log, has changed.
+	ticks    uint64 // See stamp.
+	waiters  waiters
 	silent   map[*File]bool // Handles that lost a write and have yet to say so.
-	// crossedAt is the tick at which a commit that may have crossed shards was last answered.
-	crossedAt uint64
 
 	inodes    map[Node]*inode
 	names     map[name]named
@@ -125,16 +116,13 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	if config.CacheBytes < 0 || config.DirtyBytes < 0 {
 		return nil, fmt.Errorf("a client's memory limits cannot be negative: %w", syscall.EINVAL)
 	}
-	if config.InlineBytes < 0 || config.InlineBytes > MaxInlineBytes {
-		return nil, fmt.Errorf("a commit can carry files of 0 to %d bytes, not %d: %w", MaxInlineBytes, config.InlineBytes, syscall.EINVAL)
-	}
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.DirtyBytes = cmp.Or(config.DirtyBytes, defaultDirtyBytes)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	c := &Client{
 		config: config, cache: cache.New[rangeKey, []byte](config.CacheBytes),
 		poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
-		silent: map[*File]bool{}, meter: activity.NewMeter(time.Now()),
+		silent: map[*File]bool{},
 		inodes: map[Node]*inode{}, names: map[name]named{}, meta: newMetaCache(config),
 		interests: map[realm.Shard]*interest{},
 	}

@@ -18,7 +18,7 @@ func (h logHost) Send(commit *writelog.Commit) {
 	c, s := h.client, h.session
 	c.counters.Commits++
 	sent := c.stamp()
-	request := &pb.CommitRequest{Header: c.header(commit.Shard, s), Number: commit.Number, Steps: commit.Steps, Local: commit.Local, Lane: commit.Lane}
+	request := &pb.CommitRequest{Header: c.header(commit.Shard, s), Number: commit.Number, Steps: commit.Steps, Local: commit.Local}
 	for i, e := range commit.Entries {
 		if len(e.Releases) > 0 {
 			markUnfinished(commit.Steps[i].GetChanges(), e.Releases, commit.Number)
@@ -29,18 +29,17 @@ func (h logHost) Send(commit *writelog.Commit) {
 			c.interest(commit.Shard).pins[sent.tick] = true
 		}
 	}
-	resume := c.setLeasesAside(request)
+	resume := c.surrender(request.Header, c.leasesBrokenBy(request.Steps))
 	c.spawn(func() { c.runCommit(s, commit, request, sent, resume) })
 }
 
 // runCommit repeats a commit until it has a final answer, and gives that to the log.
-// It calls resume, under Client.mu, when the answer has come, or with nil after an error.
-// It takes Client.mu.
-func (c *Client) runCommit(s *session, commit *writelog.Commit, request *pb.CommitRequest, sent stamp, resume func(*pb.CommitReply)) {
+// It calls resume, under Client.mu, when the answer has come. It takes Client.mu.
+func (c *Client) runCommit(s *session, commit *writelog.Commit, request *pb.CommitRequest, sent stamp, resume func()) {
 	reply, err := ask(s.ctx, c, wire.Commit, commit.Shard, request)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	resume(reply)
+	resume()
 	if err == nil && !s.ended {
 		c.counters.Steps += uint64(len(reply.Outcomes))
 		err = s.log.Answered(commit, reply.Outcomes, func(e *writelog.Entry, step *pb.Step, outcome *pb.Outcome) error {
@@ -50,9 +49,6 @@ func (c *Client) runCommit(s *session, commit *writelog.Commit, request *pb.Comm
 			c.committedLocked(e, step.GetChanges(), outcome, sent)
 			return nil
 		})
-	}
-	if !commit.Local {
-		c.crossedAt = c.stamp().tick
 	}
 	if refusals := commit.Refusals(); err == nil && refusals > 0 {
 		c.mu.Unlock()
@@ -125,7 +121,6 @@ func (c *Client) advanceLocked(n *inode, ch *writelog.Change, outcome *pb.Outcom
 	next.Generation, next.Size, next.Mtime = generation, ch.Size, ch.Mtime
 	next.Allocated = min(next.Allocated+ch.Written, ch.Size)
 	next.Mode = wire.ModeAfter(ch.Drop, next.Mode, next.Gid)
-	next.Uid, next.Gid, next.Atime = valueOr(ch.Set.UID, next.Uid), valueOr(ch.Set.GID, next.Gid), valueOr(ch.Set.Atime, next.Atime)
 	n.record = next
 	c.doubt(n)
 }

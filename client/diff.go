@@ -7,9 +7,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/compare"
-	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -27,11 +25,8 @@ const (
 	Renamed = compare.Renamed
 )
 
-// DiffOptions say what a diff shows. The functions may be nil.
+// DiffOptions say what a diff shows. Both may be nil.
 type DiffOptions struct {
-	// Exact lists all that a program needs to turn a copy of the old tree into the new, with
-	// a Detail for each change. It is for a directory, and from the older snapshot to the newer.
-	Exact bool
 	// MayList hides all that is below the directories that it refuses.
 	MayList func(dir Attr) bool
 	// Progress is told how many names have been looked at.
@@ -84,16 +79,13 @@ func (c *Client) Diff(ctx context.Context, at Place, from, to uint64, options Di
 		return nil, err
 	}
 	backwards := to != 0 && to < from
-	if options.Exact && (backwards || at.Name != "") {
-		return nil, syscall.EINVAL
-	}
 	if backwards {
 		from, to = to, from
 	}
-	shown := compare.Options{Exact: options.Exact, Progress: options.Progress}
+	shown := compare.Options{Progress: options.Progress}
 	if options.MayList != nil {
 		shown.MayList = func(dir *pb.Inode) bool {
-			return options.MayList(Attr{Node: Node{Ino: dir.Ino}, Mode: dir.Mode, UID: dir.Uid, GID: dir.Gid, ACL: wire.StoredACL(dir, acl.AccessName)})
+			return options.MayList(Attr{Node: Node{Ino: dir.Ino}, Mode: dir.Mode, UID: dir.Uid, GID: dir.Gid})
 		}
 	}
 	var changes []Change

@@ -20,8 +20,8 @@ type OpenOptions struct {
 	// Flags are those of package os: the access mode, O_CREATE, O_EXCL, O_TRUNC
 	// and O_SYNC. Appending is a property of each write.
 	Flags int
-	// These are for a new file, as in Spec.
-	Mode, Umask, UID, GID uint32
+	// Mode, UID and GID are for a new file.
+	Mode, UID, GID uint32
 	// Check, if set, sees an existing file before anything is changed, and can
 	// refuse it.
 	Check func(*File, Attr) error
@@ -48,8 +48,8 @@ type File struct {
 	closed          bool
 	lost            error     // Set for good once it has lost a write or a lock.
 	writes, flushed uint64    // How many changes it has logged, and how many are confirmed.
-	releasedEarly   bool      // An operation on its file has given up the lease for it.
 	unconfirmed     int64     // Bytes written since the last confirmation.
+	streamSince     time.Time // When those came to be more than streamBytes.
 	toldKernel      time.Time // When a Flush or a write-back last failed.
 	reads           readPattern
 	mirror          *Mirror
@@ -189,17 +189,11 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	return f, nil
 }
 
-// CreateUnnamed makes a file that has no name, as O_TMPFILE does. Link can give it one, in any
-// directory. Otherwise it goes when it is closed, or when this client's session ends.
-func (c *Client) CreateUnnamed(ctx context.Context, dir Node, options OpenOptions) (*File, error) {
-	return c.create(ctx, Place{Dir: dir}, options)
-}
-
-// create makes a file and takes its lease, in one commit. The name is empty only for CreateUnnamed.
+// create makes a file and takes its lease, in one commit.
 func (c *Client) create(ctx context.Context, at Place, options OpenOptions) (*File, error) {
 	request := &pb.Make{
-		Mode: syscall.S_IFREG | options.Mode&^syscall.S_IFMT, Umask: options.Umask, Uid: options.UID, Gid: options.GID,
-		Lease: options.has(os.O_WRONLY | os.O_RDWR), Unnamed: at.Name == "",
+		Mode: syscall.S_IFREG | options.Mode&^syscall.S_IFMT, Uid: options.UID, Gid: options.GID,
+		Lease: options.has(os.O_WRONLY | os.O_RDWR),
 	}
 	var f *File
 	began := time.Now()
@@ -268,12 +262,9 @@ func (f *File) confirmLocked(ctx context.Context, done bool) error {
 	if err := f.checkLocked(); err != nil {
 		return err
 	}
-	if f.flushed < writes {
-		c.meter.Add(n.dir(), oneCall)
-	}
 	c.reviewLocked(n)
 	began := time.Now()
-	err := c.barrierForLocked(ctx, waiter{file: n.Ino(), streams: f.unconfirmed > streamBytes})
+	err := c.barrierLocked(ctx)
 	f.waited += time.Since(began)
 	err = cmp.Or(f.failureLocked(), err)
 	if err == nil {
@@ -293,14 +284,14 @@ func (f *File) Flush(ctx context.Context) error {
 }
 
 func (f *File) flushLocked(ctx context.Context) error {
-	if err := f.checkSurelyLocked(ctx); err != nil || f.flushed == f.writes && !f.inode.hasSharedChanges() {
+	if err := f.checkSurelyLocked(ctx); err != nil || f.flushed == f.writes && !f.inode.hasMappedChanges() {
 		return err
 	}
 	return f.confirmLocked(ctx, true)
 }
 
-func (n *inode) hasSharedChanges() bool {
-	return slices.ContainsFunc(n.changes, (*writelog.Change).Shared)
+func (n *inode) hasMappedChanges() bool {
+	return slices.ContainsFunc(n.changes, func(ch *writelog.Change) bool { return ch.Mapped })
 }
 
 // Close is Flush, and then ends the handle and its locks, whatever the error.

@@ -27,7 +27,7 @@ func (f *FS) walk(ctx context.Context, p string) (Place, error) {
 	names := strings.Split(path.Clean("/" + p)[1:], "/")
 	at := Place{Dir: Root, Name: names[0]}
 	for _, next := range names[1:] {
-		attr, err := f.client.lookupAny(ctx, at, intent{passing: true})
+		attr, err := f.client.Lookup(ctx, at)
 		if err != nil {
 			return Place{}, err
 		}

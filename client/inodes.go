@@ -9,7 +9,6 @@ import (
 
 	"github.com/realmfs/realmfs/client/internal/objectmap"
 	"github.com/realmfs/realmfs/client/internal/writelog"
-	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -178,12 +177,11 @@ func (c *Client) attr(n *inode) Attr {
 		Node: n.node, Mode: r.Mode, UID: r.Uid, GID: r.Gid, Links: r.Links, Rdev: r.Rdev,
 		Size: r.Size, Allocated: min(r.Allocated, r.Size), Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
 		Generation: n.era + r.Generation, Writing: r.Writer != 0 || len(r.OpenIn) > 0, Expires: n.expiry(),
-		ACL: wire.StoredACL(r, acl.AccessName), version: c.versionOf(n),
+		version: c.versionOf(n),
 	}
 	for _, ch := range n.changes {
 		attr.Mode = wire.ModeAfter(ch.Drop, attr.Mode, attr.GID)
-		attr.Size, attr.Mtime, attr.Ctime, attr.Dirty = ch.Size, ch.Mtime, max(attr.Ctime, ch.Ctime), true
-		attr.UID, attr.GID, attr.Atime = valueOr(ch.Set.UID, attr.UID), valueOr(ch.Set.GID, attr.GID), valueOr(ch.Set.Atime, attr.Atime)
+		attr.Size, attr.Mtime, attr.Ctime, attr.Dirty = ch.Size, ch.Mtime, max(attr.Ctime, ch.Mtime), true
 		// An estimate, but never 0 for a file with data, which tools take for a hole.
 		attr.Allocated = min(attr.Allocated+ch.Written, ch.Size)
 	}

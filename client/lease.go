@@ -104,7 +104,6 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 		return
 	}
 	c.mu.Lock()
-	c.meter.Add(n.dir(), oneCall)
 	sent, claim := c.stamp(), s.nextClaim
 	s.nextClaim, s.claims = claim+1, append(s.claims, claim)
 	shard := n.node.shard()

@@ -3,13 +3,10 @@ package client
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -17,7 +14,6 @@ import (
 const (
 	defaultListLimit = 1024
 	maxParallelStats = 16
-	maxStatBatch     = 256
 )
 
 // Entry is a name in a listing.
@@ -119,46 +115,18 @@ func (c *Client) pageOf(ctx context.Context, dir Node, listing *pb.ListReply, se
 func (c *Client) fillAttrs(ctx context.Context, entries []Entry) error {
 	var group errgroup.Group
 	group.SetLimit(maxParallelStats)
-	for _, batch := range c.batchMissing(entries) {
-		group.Go(func() error { return c.fillBatch(ctx, batch) })
+	for i := range entries {
+		if entry := &entries[i]; entry.Attr == nil {
+			group.Go(func() error {
+				attr, err := c.Stat(ctx, entry.Node, Latest)
+				if err == nil {
+					entry.Attr = &attr
+				} else if errors.Is(err, syscall.ESTALE) {
+					return nil
+				}
+				return err
+			})
+		}
 	}
 	return group.Wait()
-}
-
-// batchMissing groups the entries that lack attributes by the call that can bring them. A file that
-// was moved or linked keeps its inode where it was made, and in a snapshot one call brings all those
-// of a shard. A directory has a call of its own, which also brings its listing. It takes Client.mu.
-func (c *Client) batchMissing(entries []Entry) (batches [][]*Entry) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	byShard := map[realm.Shard][]*Entry{}
-	for i := range entries {
-		switch entry := &entries[i]; {
-		case entry.Attr != nil:
-		case entry.Node.Snapshot == 0 || entry.Node.IsDir() || c.meta.File(entry.Node.cacheID()) != nil:
-			batches = append(batches, []*Entry{entry})
-		default:
-			byShard[entry.Node.shard()] = append(byShard[entry.Node.shard()], entry)
-		}
-	}
-	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
-		batches = slices.AppendSeq(batches, slices.Chunk(byShard[shard], maxStatBatch))
-	}
-	return batches
-}
-
-// fillBatch asks for the others of a batch along with the first, and then finds them in the cache.
-func (c *Client) fillBatch(ctx context.Context, batch []*Entry) error {
-	var others []uint64
-	for _, entry := range batch[1:] {
-		others = append(others, entry.Node.Ino)
-	}
-	for _, entry := range batch {
-		err := c.stat(ctx, entry.Node, intent{others: others, use: func(n *inode) { entry.Attr = new(c.attr(n)) }})
-		if err != nil && !errors.Is(err, syscall.ESTALE) {
-			return err
-		}
-		others = nil
-	}
-	return nil
 }

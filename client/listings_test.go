@@ -2,11 +2,8 @@ package client_test
 
 import (
 	"fmt"
-	"path"
 	"testing"
 	"time"
-
-	"github.com/realmfs/realmfs/client"
 )
 
 func TestSmallDirectoriesCostOneCallEachAtMost(t *testing.T) {
@@ -77,69 +74,5 @@ func TestAListingHasTheLatestMaps(t *testing.T) {
 		time.Sleep(quiet)
 		w.holds(w.a, "textures/0", []byte("old"))
 		w.holds(w.a, "textures/1", []byte("new"))
-	})
-}
-
-func TestFilesThatWereMovedBetweenShardsComeWithOneCallInASnapshot(t *testing.T) {
-	run(t, func(w *world) {
-		from, to := w.twoShards()
-		for i := range 40 {
-			name := fmt.Sprint("/", i)
-			w.save(w.b, from+name, []byte(name))
-			w.ok(w.b.FS().Rename(w.ctx, from+name, to+name, 0))
-		}
-		w.mkdir(w.b, to+"/.snap/s")
-		dir := w.stat(w.a, to+"/.snap/s").Node
-		w.equal("reads", w.cost(func() {
-			page, err := w.a.List(w.ctx, dir, "", 0, true)
-			w.ok(err)
-			w.equal("entries", len(page.Entries), 40)
-			for _, entry := range page.Entries {
-				f, err := w.a.OpenNode(w.ctx, entry.Attr.Node, client.OpenOptions{})
-				w.ok(err)
-				w.shows(f, []byte("/"+entry.Name))
-				w.ok(f.Close(w.ctx))
-			}
-		}).MetaReads, 2)
-	})
-}
-
-func TestASnapshotIsReadAheadFromTheFirstFileOfADirectory(t *testing.T) {
-	run(t, func(w *world) {
-		w.mkdir(w.b, "shot")
-		for i := range 5 {
-			w.mkdir(w.b, fmt.Sprint("shot/dir", i))
-			w.save(w.b, fmt.Sprint("shot/empty", i), nil)
-			w.save(w.b, fmt.Sprint("shot/frame", i), []byte("pixels"))
-		}
-		w.mkdir(w.b, "shot/.snap/s")
-		w.holds(w.a, "shot/.snap/s/frame0", []byte("pixels"))
-		w.equal("fetches", w.a.Counters().CacheMisses, 1+4)
-	})
-}
-
-func TestTakingASnapshotDoesNotListIt(t *testing.T) {
-	run(t, func(w *world) {
-		const files, bytesForAFile = 20, 400
-		w.assets("shot", files)
-		w.mkdir(w.a, "shot/.snap/first")
-		before := w.a.Counters().CachedMetadataBytes
-		w.mkdir(w.a, "shot/.snap/second")
-		w.atMost("bytes cached", uint64(w.a.Counters().CachedMetadataBytes-before), files*bytesForAFile/4)
-		w.holds(w.a, "shot/.snap/second/7", []byte("old"))
-	})
-}
-
-func TestAWalkThroughLeasedDirectoriesDoesNotAskForTheirTimes(t *testing.T) {
-	run(t, func(w *world) {
-		const deep = "a/b/c/d/e/f/g/h"
-		w.assets(deep, 1)
-		w.holds(w.a, deep+"/0", []byte("old"))
-		for dir := path.Dir(deep); dir != "."; dir = path.Dir(dir) {
-			w.save(w.b, dir+"/new", nil) // That recalls the lease on the contents, and leaves the one on the place.
-		}
-		time.Sleep(time.Minute)
-		// Each shard on the way may need a call to renew its term.
-		w.atMost("reads", w.cost(func() { w.holds(w.a, deep+"/0", []byte("old")) }).MetaReads, 4)
 	})
 }

@@ -108,7 +108,7 @@ func (f *File) unlock(ctx context.Context, lock Lock) error {
 	if c.session.ended {
 		return nil
 	}
-	err := c.followLocked(ctx, c.session, f.lockOperation(lock, false, new(Lock), func() { f.noteLock(lock) }).newEntry(), waiter{file: f.inode.Ino()})
+	err := c.followLocked(ctx, c.session, f.lockOperation(lock, false, new(Lock), func() { f.noteLock(lock) }).newEntry())
 	if errors.Is(err, errAgain) {
 		return nil
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -51,8 +50,6 @@ type operation struct {
 	apply   func(*pb.Outcome, stamp) error
 	pins    bool // The inode that it makes must stay until it is open.
 	crosses bool // It is expected to need other shards, though its step does not show that.
-	// endsSave says that it changes a file's attributes, which programs mostly do after their last write.
-	endsSave bool
 	// entry is its latest in a log, or nil. Client.mu guards it.
 	entry *writelog.Entry
 }
@@ -65,12 +62,11 @@ func (op *operation) newEntry() *writelog.Entry {
 }
 
 // followLocked puts an entry at the end of the log, and waits until it is over.
-func (c *Client) followLocked(ctx context.Context, s *session, e *writelog.Entry, who waiter) error {
+func (c *Client) followLocked(ctx context.Context, s *session, e *writelog.Entry) error {
 	s.log.Append(e)
 	if !e.Over() {
-		if !who.streams {
-			defer s.log.NoteWait(who.file)()
-		}
+		c.waiters.enter()
+		defer c.waiters.leave()
 		if err := c.await(ctx, e.Done()); !e.Over() {
 			e.Orphan()
 			return err
@@ -80,40 +76,21 @@ func (c *Client) followLocked(ctx context.Context, s *session, e *writelog.Entry
 }
 
 // barrierLocked waits until all writes so far are committed.
-func (c *Client) barrierLocked(ctx context.Context) error { return c.barrierForLocked(ctx, waiter{}) }
-
-// barrierForLocked is barrierLocked for a caller of whom something is known.
-func (c *Client) barrierForLocked(ctx context.Context, who waiter) error {
+func (c *Client) barrierLocked(ctx context.Context) error {
 	if err := c.refuseIfStuckLocked(ctx); err != nil {
 		return err
 	}
 	if c.session.ended {
 		return nil
 	}
-	if err := c.followLocked(ctx, c.session, writelog.NewBarrier(), who); !errors.Is(err, errAgain) {
+	if err := c.followLocked(ctx, c.session, writelog.NewBarrier()); !errors.Is(err, errAgain) {
 		return err
 	}
 	return nil
 }
 
 // submit logs an operation and waits for its outcome. It takes Client.mu.
-//
-// If a paused holder of a read lease is in the way, the shard postpones the operation, which then
-// waits outside the log. After two terms it insists, in case new holders keep getting in its way.
 func (c *Client) submit(ctx context.Context, op *operation) error {
-	for began := time.Now(); ; {
-		op.step.MayPostpone = op.step.GetSetLock() == nil && time.Since(began) < 2*wire.LeaseTerm
-		if err := c.offer(ctx, op); !errors.Is(err, wire.Postponed) {
-			return err
-		}
-		if wire.Sleep(ctx, wire.PostponeTime) != nil {
-			return interrupted(ctx)
-		}
-	}
-}
-
-// offer is one attempt of submit. It takes Client.mu.
-func (c *Client) offer(ctx context.Context, op *operation) error {
 	op.step.Time = time.Now().UnixNano()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -125,11 +102,7 @@ func (c *Client) offer(ctx context.Context, op *operation) error {
 		if err != nil {
 			return err
 		}
-		c.countStepLocked(op.step)
-		if op.endsSave {
-			c.endSaveWithLocked(s, wire.InodeOf(op.step))
-		}
-		if err := c.followLocked(ctx, s, op.newEntry(), waiter{file: realm.Ino(op.step.GetSetAttr().GetIno())}); !errors.Is(err, errAgain) {
+		if err := c.followLocked(ctx, s, op.newEntry()); !errors.Is(err, errAgain) {
 			return err
 		}
 	}

@@ -75,9 +75,8 @@ func TestAHandleThatSyncsAgainKeepsItsLease(t *testing.T) {
 func TestASmallFrameWithItsHeaderIsStagedOnce(t *testing.T) {
 	run(t, func(w *world) {
 		f := w.open(w.a, "frame", create)
-		w.write(f, 0, noise(1, mib/2))
-		w.write(f, mib/2, noise(2, mib/2))
-		time.Sleep(100 * time.Millisecond)
+		w.write(f, 0, noise(1, mib))
+		time.Sleep(time.Millisecond)
 		w.write(f, 0, []byte("header"))
 		w.ok(f.Close(w.ctx))
 		w.equal("versions staged", w.a.Counters().StagedObjects, 1)

@@ -16,10 +16,8 @@ import (
 type intent struct {
 	pin      bool
 	uncached bool   // The shard must be asked.
-	passing  bool   // The caller only goes through this directory, so its times may be old.
 	objects  uint32 // How much of the object map, from start.
 	start    uint64
-	others   []uint64 // In a snapshot: more inodes of the same shard, which are only to be cached.
 	// use is given the inode under Client.mu, while it is still pinned.
 	use func(*inode)
 }
@@ -29,12 +27,9 @@ func (c *Client) stat(ctx context.Context, node Node, want intent) error {
 	if done, err := c.statCached(ctx, node, want); done {
 		return err
 	}
-	listings := node.IsDir() && !want.uncached && !c.isPlaced(node) && c.wantsListing(node)
+	listings := node.IsDir() && !want.uncached && c.wantsListing(node)
 	reply, q, err := inquire(ctx, c, wire.Stat, node, want.pin, func(h *pb.Header) *pb.StatRequest {
-		return &pb.StatRequest{
-			Header: h, Snapshot: node.Snapshot, Ino: node.Ino, FirstObject: want.start, Objects: want.objects,
-			Listings: listings, Others: want.others,
-		}
+		return &pb.StatRequest{Header: h, Snapshot: node.Snapshot, Ino: node.Ino, FirstObject: want.start, Objects: want.objects, Listings: listings}
 	})
 	if err != nil {
 		return err
@@ -43,12 +38,11 @@ func (c *Client) stat(ctx context.Context, node Node, want intent) error {
 	defer c.mu.Unlock()
 	defer c.finish(q)
 	file := metacache.File{Inode: reply.Inode}
-	if reply.Mapped || want.objects == objectmap.PageObjects && want.start == 0 {
+	if want.objects == objectmap.PageObjects && want.start == 0 {
 		file.Objects, file.Mapped = reply.Objects, true
 	}
 	answer := c.accept(q, reply.Leases)
 	answer.File(file)
-	answer.Files(reply.Others)
 	answer.Listings(reply.Listings)
 	return c.deliver(ctx, node, reply.Inode, reply.Objects, q.stamp, want)
 }
@@ -114,11 +108,7 @@ func (c *Client) lookupAtShard(ctx context.Context, at Place, want intent) (else
 	answer.Listings(reply.Listings)
 	answer.Name(at.Dir.Ino, at.Name, reply.Entry)
 	answer.File(metacache.File{Inode: reply.Dir})
-	file := metacache.File{Inode: reply.Inode, Objects: reply.Objects, Mapped: reply.Mapped}
-	if q.snapshot == 0 && file.Inode != nil {
-		file.Inode = c.withoutClosedMark(file.Inode)
-	}
-	answer.File(file)
+	answer.File(metacache.File{Inode: reply.Inode, Objects: reply.Objects, Mapped: reply.Mapped})
 	if reply.Dir != nil {
 		c.absorb(c.inode(at.Dir), reply.Dir, q.stamp)
 	}
@@ -158,12 +148,7 @@ func checkLookup(at Place) error {
 }
 
 // Lookup returns what a name leads to now. It also finds .snap, and what is in it.
-func (c *Client) Lookup(ctx context.Context, at Place) (Attr, error) {
-	return c.lookupAny(ctx, at, intent{})
-}
-
-// lookupAny is Lookup, for a caller with an intent.
-func (c *Client) lookupAny(ctx context.Context, at Place, want intent) (attr Attr, err error) {
+func (c *Client) Lookup(ctx context.Context, at Place) (attr Attr, err error) {
 	err = checkLookup(at)
 	switch {
 	case err != nil:
@@ -173,8 +158,7 @@ func (c *Client) lookupAny(ctx context.Context, at Place, want intent) (attr Att
 	case at.Dir.SnapDir:
 		return c.lookupSnapshot(ctx, at)
 	}
-	want.use = func(n *inode) { attr = c.attr(n) }
-	err = c.lookup(ctx, at, want)
+	err = c.lookup(ctx, at, intent{use: func(n *inode) { attr = c.attr(n) }})
 	return attr, err
 }
 

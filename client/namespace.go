@@ -17,11 +17,8 @@ func (c *Client) operation(step *pb.Step, touched func(), succeeded func(*pb.Out
 		if outcome.Errno != 0 {
 			return syscall.Errno(outcome.Errno)
 		}
-		// These records show the step, so they are exempt from the doubts just cast. But they
-		// may lack a step across shards that was in flight beside it.
-		if sent.tick > c.crossedAt {
-			sent.tick = c.stamp().tick
-		}
+		// These records show the step, so they are exempt from the doubts just cast.
+		sent.tick = c.stamp().tick
 		for _, record := range outcome.Inodes {
 			c.absorb(c.inode(Node{Ino: record.Ino}), record, sent)
 		}
@@ -58,7 +55,6 @@ func (c *Client) checkLive(node Node) error {
 // Spec describes a new node.
 type Spec struct {
 	Mode     uint32 // As in mknod(2). Without a type, it is a regular file.
-	Umask    uint32 // It is ignored if the directory has a default ACL.
 	UID, GID uint32
 	Rdev     uint32
 	Target   string // Of a symbolic link.
@@ -75,7 +71,7 @@ func (c *Client) Make(ctx context.Context, at Place, spec Spec) (Attr, error) {
 			if err != nil {
 				return Attr{}, err
 			}
-			return c.statNewSnapshot(ctx, Node{Snapshot: snapshot.Sequence, Ino: at.Dir.Ino})
+			return c.Stat(ctx, Node{Snapshot: snapshot.Sequence, Ino: at.Dir.Ino}, Latest)
 		}
 	case syscall.S_IFLNK:
 		if spec.Target == "" {
@@ -87,7 +83,7 @@ func (c *Client) Make(ctx context.Context, at Place, spec Spec) (Attr, error) {
 	default:
 		return Attr{}, syscall.EINVAL
 	}
-	request := &pb.Make{Mode: spec.Mode, Umask: spec.Umask, Uid: spec.UID, Gid: spec.GID, Rdev: spec.Rdev}
+	request := &pb.Make{Mode: spec.Mode, Uid: spec.UID, Gid: spec.GID, Rdev: spec.Rdev}
 	if spec.Mode&syscall.S_IFMT == syscall.S_IFLNK {
 		request.Target = []byte(spec.Target)
 	}
@@ -98,15 +94,8 @@ func (c *Client) Make(ctx context.Context, at Place, spec Spec) (Attr, error) {
 	return made, nil
 }
 
-func (c *Client) checkMake(at Place, request *pb.Make) error {
-	if request.Unnamed {
-		return c.checkLive(at.Dir)
-	}
-	return c.checkChange(at, syscall.EEXIST)
-}
-
 func (c *Client) make(ctx context.Context, at Place, request *pb.Make, pin bool, made func(*operation, *inode, *pb.Outcome)) error {
-	if err := c.checkMake(at, request); err != nil {
+	if err := c.checkChange(at, syscall.EEXIST); err != nil {
 		return err
 	}
 	request.Place = at.encode()
@@ -118,9 +107,7 @@ func (c *Client) make(ctx context.Context, at Place, request *pb.Make, pin bool,
 			}
 			n := c.inode(Node{Ino: outcome.Inodes[0].Ino})
 			c.absorb(n, outcome.Inodes[0], sent)
-			if !request.Unnamed {
-				c.remember(at.key(), n.node, sent)
-			}
+			c.remember(at.key(), n.node, sent)
 			made(op, n, outcome)
 			return nil
 		})
@@ -214,6 +201,44 @@ func (c *Client) Rename(ctx context.Context, from, to Place, flags RenameFlags) 
 	op := c.operation(step, func() { c.forget(from.key()); c.forget(to.key()) }, nil)
 	op.crosses = c.leadsAway(from) || c.leadsAway(to)
 	return c.submit(ctx, op)
+}
+
+// AttrChange lists attributes to set. Those that are nil stay.
+type AttrChange struct {
+	Mode, UID, GID *uint32
+	Size           *uint64
+	Atime, Mtime   *int64
+}
+
+// SetAttr changes attributes, after all that was written before.
+func (c *Client) SetAttr(ctx context.Context, node Node, change AttrChange) (Attr, error) {
+	if err := c.checkLive(node); err != nil {
+		return Attr{}, err
+	}
+	if change.Size != nil {
+		if err := c.truncate(ctx, node, *change.Size); err != nil {
+			return Attr{}, err
+		}
+	}
+	if change != (AttrChange{Size: change.Size}) || change.Size == nil {
+		request := &pb.SetAttr{
+			Ino: node.Ino, Mode: own(change.Mode), Uid: own(change.UID), Gid: own(change.GID),
+			Atime: own(change.Atime), Mtime: own(change.Mtime), Drop: privilegesToDrop(ctx),
+		}
+		step := &pb.Step{Op: &pb.Step_SetAttr{SetAttr: request}}
+		if err := c.submit(ctx, c.operation(step, func() { c.doubt(c.inode(node)) }, nil)); err != nil {
+			return Attr{}, err
+		}
+	}
+	return c.statChanged(ctx, node)
+}
+
+// own copies a value, since a step may outlive its caller.
+func own[T any](value *T) *T {
+	if value == nil {
+		return nil
+	}
+	return new(*value)
 }
 
 func (c *Client) truncate(ctx context.Context, node Node, size uint64) error {

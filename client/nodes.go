@@ -4,7 +4,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -59,8 +58,6 @@ type Attr struct {
 	Mode, UID, GID, Links, Rdev uint32 // Mode is as in stat(2).
 	Size, Allocated             uint64
 	Atime, Mtime, Ctime         int64 // In nanoseconds since 1970.
-	// ACL is the access control list, or is empty. Its entries that repeat the mode have no permissions.
-	ACL acl.List
 	// Generation names the committed contents. Unless Dirty is set, the same
 	// inode and generation mean the same bytes.
 	Generation uint64
@@ -75,9 +72,6 @@ type Attr struct {
 
 // IsDir reports whether the node is a directory.
 func (a Attr) IsDir() bool { return a.Node.IsDir() }
-
-// Access returns all that decides who may use the node.
-func (a Attr) Access() acl.File { return acl.File{Mode: a.Mode, UID: a.UID, GID: a.GID, List: a.ACL} }
 
 // checkRegular returns why the node cannot be opened as a file, or nil.
 func (a Attr) checkRegular() error {

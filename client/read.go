@@ -11,7 +11,6 @@ import (
 	"github.com/realmfs/realmfs/internal/cache"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
-	"github.com/realmfs/realmfs/internal/wire/activity"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -43,13 +42,12 @@ func (r *readPattern) observe(offset, length uint64) uint64 {
 // part is one object's share of a read.
 type part struct {
 	oplog.View
-	base *pb.Object // Nil if no byte has to come from the stores.
+	base *pb.Object // Nil if no committed byte shows.
 }
 
 // readPlan is a read as of one moment. It needs no lock, and no more metadata.
 type readPlan struct {
 	parts  []part
-	dir    uint64 // For the meter.
 	length int
 	stream bool
 	// ahead is the objects to fetch: those of the parts, and then some.
@@ -109,7 +107,7 @@ func (f *File) plan(ctx context.Context, offset uint64, length int, retry bool) 
 				return nil, err
 			}
 		}
-		plan := &readPlan{dir: n.dir(), length: int(min(uint64(length), max(n.size(), offset)-offset)), stream: run >= streamAfter}
+		plan := &readPlan{length: int(min(uint64(length), max(n.size(), offset)-offset)), stream: run >= streamAfter}
 		var known bool
 		if index, known = plan.divide(n, offset); known {
 			if plan.stream && len(plan.parts) > 0 {
@@ -137,10 +135,7 @@ func (plan *readPlan) divide(n *inode, offset uint64) (missing uint64, known boo
 			if !known {
 				return index, false
 			}
-			p.Keep = min(p.Keep, int(object.GetLength()))
-			if wire.IsInline(object) {
-				p.Dirty = p.Dirty.Over(object.Data[:p.Keep]).Within(p.From, p.To)
-			} else if p.NeedsBase() {
+			if p.Keep = min(p.Keep, int(object.GetLength())); p.NeedsBase() {
 				p.base = object
 			}
 		}
@@ -162,7 +157,7 @@ func (plan *readPlan) lookAhead(n *inode, objects uint64) {
 func (c *Client) smallSiblings(file Node) (small []*pb.Object) {
 	room := c.config.CacheBytes / 4
 	for _, object := range c.meta.ReadAhead(file.cacheID()) {
-		if !wire.IsInline(object) && object.Length <= streamAfter && int64(object.Length) <= room {
+		if object.Length <= streamAfter && int64(object.Length) <= room {
 			small, room = append(small, object), room-int64(object.Length)
 		}
 	}
@@ -175,12 +170,12 @@ func (c *Client) carryOut(ctx context.Context, plan *readPlan, p []byte) error {
 	pieces := make([]*cachedRange, len(plan.ahead))
 	asked := 0
 	for _, object := range plan.siblings {
-		c.fetch(plan.dir, object, 0, realm.ObjectSize)
+		c.fetch(object, 0, realm.ObjectSize)
 	}
 	for i, part := range plan.parts {
 		for ; plan.stream && asked < min(len(plan.ahead), i+1+maxAhead); asked++ {
 			if object := plan.ahead[asked]; object != nil {
-				pieces[asked] = c.fetch(plan.dir, object, 0, realm.ObjectSize)
+				pieces[asked] = c.fetch(object, 0, realm.ObjectSize)
 			}
 		}
 		buffer := p[:part.To-part.From]
@@ -189,7 +184,7 @@ func (c *Client) carryOut(ctx context.Context, plan *readPlan, p []byte) error {
 			at := part.From + filled
 			piece := pieces[i]
 			if piece == nil {
-				piece = c.fetchBlock(plan.dir, part.base, at)
+				piece = c.fetchBlock(part.base, at)
 			}
 			if err := c.receive(ctx, piece.Done); err != nil {
 				return err
@@ -225,16 +220,16 @@ func pieceKey(object *pb.Object, offset, length int) rangeKey {
 
 // fetchBlock returns a piece that holds one byte of an object, and few others
 // unless they are cached already.
-func (c *Client) fetchBlock(dir uint64, object *pb.Object, at int) *cachedRange {
+func (c *Client) fetchBlock(object *pb.Object, at int) *cachedRange {
 	if object.Length <= streamAfter || c.cache.Find(pieceKey(object, 0, realm.ObjectSize)) != nil {
-		return c.fetch(dir, object, 0, realm.ObjectSize)
+		return c.fetch(object, 0, realm.ObjectSize)
 	}
-	return c.fetch(dir, object, at-at%blockSize, blockSize)
+	return c.fetch(object, at-at%blockSize, blockSize)
 }
 
 // fetch returns a range of a version, which may still be on its way. Others may
 // come to wait for it too, so the fetch outlives its caller. It takes Client.mu.
-func (c *Client) fetch(dir uint64, object *pb.Object, offset, length int) *cachedRange {
+func (c *Client) fetch(object *pb.Object, offset, length int) *cachedRange {
 	piece, isNew := c.cache.Claim(pieceKey(object, offset, length))
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -244,7 +239,7 @@ func (c *Client) fetch(dir uint64, object *pb.Object, offset, length int) *cache
 	}
 	c.counters.CacheMisses++
 	if !c.spawn(func() {
-		data, err := c.load(dir, object, offset, length)
+		data, err := c.load(object, offset, length)
 		c.cache.Fill(piece, data, cap(data), err)
 	}) {
 		c.cache.Fill(piece, nil, 0, errClosed)
@@ -252,15 +247,10 @@ func (c *Client) fetch(dir uint64, object *pb.Object, offset, length int) *cache
 	return piece
 }
 
-// load gets a range of a version from the cache on disk, or else from the stores. It takes Client.mu.
-func (c *Client) load(dir uint64, object *pb.Object, offset, length int) ([]byte, error) {
+// load gets a range of a version from the cache on disk, or else from the stores.
+func (c *Client) load(object *pb.Object, offset, length int) ([]byte, error) {
 	v, least := object.Version, min(length, int(object.Length)-offset)
-	fromStores := func() ([]byte, error) {
-		c.mu.Lock()
-		c.meter.Add(dir, activity.Counts{ReadBytes: uint64(max(least, 0))})
-		c.mu.Unlock()
-		return c.stores.Read(c.ctx, v, offset, length, least)
-	}
+	fromStores := func() ([]byte, error) { return c.stores.Read(c.ctx, v, offset, length, least) }
 	if c.disk == nil {
 		return fromStores()
 	}

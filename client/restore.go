@@ -179,7 +179,7 @@ func (c *Client) overtake(ch *writelog.Change) {
 	for _, author := range ch.Authors {
 		author.(*File).lost = errVoided
 	}
-	if ch.Shared() {
+	if ch.Mapped { // The stores may have been made through any handle's mapping.
 		ch.Inode.(*inode).overtaken = c.position.Load()
 	}
 }

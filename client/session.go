@@ -106,11 +106,9 @@ func (c *Client) beatSoon() {
 
 // keepSession sends heartbeats, and replaces a session that has ended.
 func (c *Client) keepSession() {
-	c.mu.Lock()
-	nonce, own := newNonce(), uint64(c.session.id)
-	c.mu.Unlock()
-	timer := time.NewTimer(wire.UntilOwnMoment(own, wire.HeartbeatEvery, time.Now()))
+	timer := time.NewTimer(wire.HeartbeatEvery)
 	defer timer.Stop()
+	nonce := newNonce()
 	for last := time.Now().Add(-beatGap); ; {
 		select {
 		case <-timer.C:
@@ -120,7 +118,7 @@ func (c *Client) keepSession() {
 			return
 		}
 		last = time.Now()
-		timer.Reset(wire.UntilOwnMoment(own, wire.HeartbeatEvery, last))
+		timer.Reset(wire.HeartbeatEvery)
 		if c.beat() {
 			ctx, cancel := context.WithTimeout(c.ctx, 2*beatLimit)
 			if c.openSession(ctx, nonce) == nil {
@@ -138,7 +136,7 @@ func (c *Client) beat() (reopen bool) {
 	started := time.Now()
 	c.mu.Lock()
 	s, reason := c.session, c.session.reason
-	request := &pb.HeartbeatRequest{Stuck: c.stuckLocked(), Saves: c.saves, Activity: c.meter.Report(started)}
+	request := &pb.HeartbeatRequest{Stuck: c.stuckLocked(), Saves: c.saves}
 	c.saves = nil
 	if !s.ended || request.Stuck {
 		request.Session, request.Pass = uint64(s.id), s.pass
@@ -210,12 +208,6 @@ func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*
 	return reply, nil
 }
 
-// takesChangesLocked reports whether the session can take a change without waiting.
-func (c *Client) takesChangesLocked() bool {
-	return !c.closed && !c.stuckLocked() && c.barred == nil &&
-		!c.session.ended && time.Since(c.beatAt) < pausedAfter && !c.mayBeFencedLocked()
-}
-
 // admitLocked waits for a session that can take changes.
 func (c *Client) admitLocked(ctx context.Context) (*session, error) {
 	for {
@@ -229,7 +221,7 @@ func (c *Client) admitLocked(ctx context.Context) (*session, error) {
 			continue
 		case c.barred != nil:
 			return nil, c.barred
-		case c.takesChangesLocked():
+		case !c.session.ended && time.Since(c.beatAt) < pausedAfter && !c.mayBeFencedLocked():
 			return c.session, nil
 		}
 		c.beatSoon()

@@ -25,7 +25,6 @@ type Snapshot struct {
 	Held      bool   // It cannot be deleted,
 	HeldBy    uint32 // by this user's wish.
 	Scheduled bool   // A schedule took it.
-	Origin    uint64 // See SnapshotOptions.
 }
 
 func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
@@ -36,7 +35,6 @@ func describe(snapshot *pb.Snapshot, from uint64) Snapshot {
 	return Snapshot{
 		Name: name, Sequence: snapshot.GetSequence(), Dir: snapshot.GetDir(), Created: time.Unix(0, snapshot.GetCreated()), UID: snapshot.GetUid(),
 		Held: snapshot.GetHold() != nil, HeldBy: snapshot.GetHold().GetUid(), Scheduled: snapshot.GetSchedule() != 0,
-		Origin: snapshot.GetOrigin(),
 	}
 }
 
@@ -56,8 +54,6 @@ type SnapshotOptions struct {
 	UID uint32
 	// Flush is how long other clients get to commit what they have not confirmed.
 	Flush time.Duration
-	// Origin is kept with the snapshot. A program that copies snapshots notes there which one this is a copy of.
-	Origin uint64
 }
 
 // CreateSnapshot takes a snapshot of a directory, or of the one whose .snap is
@@ -67,7 +63,7 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Node, name string, opti
 		return Snapshot{}, errno
 	}
 	c.awaitFinished(ctx)
-	snapshot := &pb.Snapshot{Dir: dir.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID, Origin: options.Origin}
+	snapshot := &pb.Snapshot{Dir: dir.Ino, Name: []byte(name), Created: time.Now().UnixNano(), Uid: options.UID}
 	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		// A repeat must not start the wait for writers afresh.
 		for until := time.Now().Add(options.Flush); ; {
@@ -84,12 +80,6 @@ func (c *Client) CreateSnapshot(ctx context.Context, dir Node, name string, opti
 		return Snapshot{}, err
 	}
 	return describe(reply.Snapshot, dir.Ino), nil
-}
-
-// statNewSnapshot asks for no listing, because taking a snapshot is not reading it.
-func (c *Client) statNewSnapshot(ctx context.Context, top Node) (attr Attr, err error) {
-	err = c.stat(ctx, top, intent{uncached: true, use: func(n *inode) { attr = c.attr(n) }})
-	return attr, err
 }
 
 // DeleteSnapshot deletes one of a directory's own snapshots. One that is held gives EPERM.

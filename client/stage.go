@@ -4,10 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/realmfs/realmfs/client/internal/oplog"
 	"github.com/realmfs/realmfs/client/internal/stores"
 	"github.com/realmfs/realmfs/client/internal/writelog"
-	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -21,9 +19,6 @@ func (h logHost) Stage(job *writelog.Job) func() {
 	c.spawn(func() {
 		defer cancel()
 		staged, err := c.runJob(ctx, s, job)
-		if err != nil {
-			job.Write.Preload.End()
-		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if err != nil && ctx.Err() == nil {
@@ -34,15 +29,6 @@ func (h logHost) Stage(job *writelog.Job) func() {
 	return cancel
 }
 
-// Preload needs the object's line of the map, since an overwrite should go to the group that has the base.
-func (h logHost) Preload(of writelog.Inode, index uint64, written oplog.Extents) *stores.Preload {
-	base, known := of.(*inode).objects.Get(index)
-	if !known {
-		return nil
-	}
-	return h.client.stores.StartPreload(h.session.ctx, &h.session.versions, of.Ino().Shard(), base.GetVersion(), written)
-}
-
 // runJob runs without Client.mu.
 func (c *Client) runJob(ctx context.Context, s *session, job *writelog.Job) (*stores.Staged, error) {
 	n, w := job.Inode.(*inode), job.Write
@@ -51,15 +37,8 @@ func (c *Client) runJob(ctx context.Context, s *session, job *writelog.Job) (*st
 		return nil, err
 	}
 	w.Context, w.Base, w.Keep = n.context.Load, base.GetVersion(), min(w.Keep, int(base.GetLength()))
-	if wire.IsInline(base) {
-		w.Extents = w.Extents.Over(base.Data[:w.Keep]) // No store has these bytes.
-	}
 	if w.Extents.Covers(0, w.Keep) {
 		w.Keep = 0
-	}
-	if w.Keep == 0 && job.FileSize <= uint64(c.config.InlineBytes) {
-		w.Preload.End() // The file may have been larger at first.
-		return stores.Inline(w.Extents), nil
 	}
 	if job.Earlier != nil {
 		if err := c.receive(ctx, job.Earlier.Done()); err != nil {

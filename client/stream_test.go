@@ -112,39 +112,6 @@ func saveBesideAStream(w *world, perObject time.Duration, writeSize int) {
 	}
 }
 
-// The saves go on from before the stream until its end, and the stores are slow throughout.
-func TestASaveIsNotHeldUpByTheStartOfAStream(t *testing.T) {
-	for _, perObject := range []time.Duration{10 * time.Millisecond, 100 * time.Millisecond} {
-		t.Run(fmt.Sprint(perObject, " a MiB"), func(t *testing.T) {
-			run(t, func(w *world) {
-				w.Net.SetConditions(simnet.Conditions{Delay: 500 * time.Microsecond})
-				w.slowStaging(perObject)
-				data := make([]byte, mib)
-				save := func() {
-					w.save(w.a, "frame.tmp", data)
-					w.ok(w.a.FS().Rename(w.ctx, "frame.tmp", "frame", 0))
-				}
-				alone := takes(save)
-				stream := w.open(w.a, "cache", create)
-				var done atomic.Bool
-				streaming := background(func() (err error) {
-					defer done.Store(true)
-					for i := 0; i < 20 && err == nil; i++ {
-						err = appendInPieces(w.ctx, stream, data)
-					}
-					return err
-				})
-				save() // The first wait of all meets the window of a stream that was alone.
-				for i := 0; !done.Load(); i++ {
-					time.Sleep(perObject * time.Duration(1+2*i) / 5)
-					w.within(3*alone, save)
-				}
-				w.ok(streaming())
-			})
-		})
-	}
-}
-
 func TestAStreamThatIsAloneKeepsItsWindow(t *testing.T) {
 	run(t, func(w *world) {
 		stream, piece := w.openStream(), make([]byte, mib)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/wire/activity"
 )
 
 const (
@@ -32,7 +31,7 @@ type Write struct {
 	More bool
 	// Patience is the silence after which it clearly won't. Zero means 100 ms.
 	Patience time.Duration
-	// Caller names the calling thread, for Returned and SetAttrBy.
+	// Caller names the calling thread, for Returned.
 	Caller uint64
 	// WriteBack says that the kernel is writing out a mapping. No program waits
 	// for the answer, so an error does not count as the report of a loss.
@@ -118,16 +117,14 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		err = errFenced // The page may hold stores that were made through a fenced handle's mapping.
 	case offset+uint64(len(w.Data)) > realm.MaxFileSize:
 		err = syscall.EFBIG
-	case c.stores.Full() && !s.log.InSplitWrite(f):
-		// The rest of a write() that has begun goes into the stores' margin, or snapshots would hold half of it.
+	case c.stores.Full():
 		err = syscall.ENOSPC
 	default:
 		was := n.size()
 		ch := s.log.Write(n, f, offset, w.Data, copies)
 		ch.DropPrivileges(privilegesToDrop(ctx))
-		ch.Mapped, ch.Caller = ch.Mapped || w.WriteBack, w.Caller
+		ch.Mapped = ch.Mapped || w.WriteBack
 		f.noteChangeLocked(s, was)
-		c.meter.Add(n.dir(), activity.Counts{WrittenBytes: uint64(len(w.Data))})
 		s.log.PieceLogged(piece, offset)
 		c.splitWrites.Store(int64(s.log.SplitWrites()))
 		s.log.CutIfLong()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"syscall"
 
-	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -27,13 +26,6 @@ func (c *Client) xattrs(ctx context.Context, node Node, fresh Freshness) (xattrs
 
 // GetXattr returns the value of an extended attribute, or ENODATA.
 func (c *Client) GetXattr(ctx context.Context, node Node, name string, fresh Freshness) ([]byte, error) {
-	if name == acl.AccessName {
-		attr, err := c.Stat(ctx, node, fresh)
-		if err == nil && attr.ACL == "" {
-			err = syscall.ENODATA
-		}
-		return []byte(attr.ACL.WithMode(attr.Mode)), err
-	}
 	xattrs, err := c.xattrs(ctx, node, fresh)
 	if err != nil {
 		return nil, err
@@ -101,18 +93,6 @@ func (c *Client) SetXattr(ctx context.Context, node Node, name string, value []b
 	})
 }
 
-// SetACL sets the access or the default ACL, given its attribute's name, or removes it if the value is
-// empty. An access ACL also sets the mode, and a caller outside the file's group must clear setgid with it.
-func (c *Client) SetACL(ctx context.Context, node Node, name string, value []byte, clearSetgid bool) error {
-	list, err := acl.Parse(value)
-	if err != nil {
-		return err
-	} else if !acl.IsName(name) {
-		return syscall.EINVAL
-	}
-	return c.changeXattr(ctx, node, &pb.SetXattr{Xattr: &pb.Xattr{Name: []byte(name), Value: []byte(list)}, ClearSetgid: clearSetgid})
-}
-
 // RemoveXattr removes an extended attribute, or gives ENODATA.
 func (c *Client) RemoveXattr(ctx context.Context, node Node, name string) error {
 	return c.changeXattr(ctx, node, &pb.SetXattr{Xattr: &pb.Xattr{Name: []byte(name)}, Remove: true, MustExist: true})
@@ -127,7 +107,5 @@ func (c *Client) changeXattr(ctx context.Context, node Node, request *pb.SetXatt
 	}
 	request.Ino = node.Ino
 	step := &pb.Step{Op: &pb.Step_SetXattr{SetXattr: request}}
-	op := c.operation(step, func() { c.doubt(c.inode(node)) }, nil)
-	op.endsSave = true
-	return c.submit(ctx, op)
+	return c.submit(ctx, c.operation(step, func() { c.doubt(c.inode(node)) }, nil))
 }

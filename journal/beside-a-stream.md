@@ -47,7 +47,7 @@ with the whole loopback behind one queue of 2 Gbit/s. Three copies then leave ab
 
 The target was 3 times, and with slow stores the p99 misses it. The slow saves are those that meet the stream's first 64 MiB,
 which were a sixth of this stream. A build in which a file was a stream after 2 MiB gave 1.85, 1.30 and 1.96, on a busy machine.
-We kept 64 MiB, since that build would make every large frame rest whenever another save meets it. [That threshold has since gone](#a-window-that-is-bounded-by-time).
+We kept 64 MiB, since that build would make every large frame rest whenever another save meets it. We did not measure that harm.
 
 In the simulation (`client/stream_test.go`), an established stream made a save 5 to 56 times slower before, at 4 to 300 ms a MiB. It now
 makes it at most 3 times slower.
@@ -66,31 +66,9 @@ thread's burst of writes was about to end, and slept until then (`3a65249`). Fil
 
 The guesses lose 8% on the mix. By the medians they win 12% on the one shape that they were made for, within their own spread. So they went.
 
-## A window that is bounded by time
-
-Since `e3b0848`, a file yields from its third object on, and the stores' speed decides how much. When a call has to wait for another file's writes, the window
-shuts. It opens again by half an object for each that is staged within 8 ms. So on fast stores a large frame soon has its window back, and on slow ones it stages one `write` at a time.
-A program that saves one frame after another never waits for another file, and is not slowed. Streams do not yield to each other's closes.
-
-Three runs each, in turn, on the quiet machine. [The commands and runs](results/saves-on-loopback.txt) are kept. The phases are short, so a p99 with slow stores is the longest of 30 to 80 saves.
-
-| | After 64 MiB | By time | By time, with no rest |
-|---|---|---|---|
-| Slow stores, a stream of 250 MiB: p99 save over that alone | 10.6, 7.6, 9.7 | **2.5, 1.9, 2.2** | 3.4, 3.6, 6.1 |
-| the stream, MiB/s | 48, 48, 48 | 43, 47, 47 | 59, 60, 58 |
-| Fast stores, 600 MiB: p99 save over that alone | 2.7, 2.1, 2.2 | 1.8, 2.0, 1.9 | |
-| the stream, MiB/s | 146, 144, 132 | 173, 190, 183 | |
-| `mixed`, frames of 100 KiB to 100 MiB: p99 save, ms | 186, 120, 117 | 161, 144, 171 | 152, 110, 188 |
-| `large-frames`, MiB/s | 691, 690, 657 | 599, 643, 616 | |
-
-**The rest stays.** It is a guess that the waiting program has more to do. On the mix it neither wins nor loses beyond the noise, and without it the target of 3 is missed.
-Saturated large frames lost a tenth. The rule about streams' closes was added for that, and was not measured by itself.
-
-**A stream that is alone** had to drain in 8 ms too, which is less than one object takes to reach stores 2 ms away over 1 Gbit/s. Its window therefore stayed at the least, 3 MiB, and it got 94 MB/s.
-We first let objects queue for 12 ms beyond the quickest, and got 91 to 113: the stores' times vary by more than that. They may now queue for twice the quickest's time, from 12 to 50 ms, which gave 121.
-
 ## What is not covered
 
-- The first save after a quiet second meets the whole window once, and that one can take more than 3 times as long.
+- A file is a stream only after 64 MiB without an `fsync`. Below that it may be a frame, and the largest frames are the slowest saves.
+- The first save after a quiet second meets the whole window once.
 - A `write` is whole in a snapshot, so a save waits for all of one, up to 32 MiB.
 - A save of a few bytes still waits for one of the stream's objects, which may be many times its own time.

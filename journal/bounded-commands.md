@@ -86,32 +86,8 @@ On real processes, truncating a file of 50,000 objects that a snapshot held took
 
 The end of a session frees 8 MiB of records at once, which is a few thousand ordinary files. The rest stay leased until they are swept.
 
-**What was still not bounded then.** The start of a rollback voids all leases in its directory in one command, because its undo snapshot is the very
+**What is still not bounded.** The start of a rollback voids all leases in its directory in one command, because its undo snapshot is the very
 next event and must show which were void. A file with many links that were shared in different snapshots is searched link by link.
-
-## The start of a rollback
-
-A client could hold 65,536 files open, each with 128 KiB of extended attributes, and wait for a supervisor's rollback. That one command would
-rewrite 8 GiB on every replica. We weighed three cures, and built the last.
-
-| Option | Verdict |
-|---|---|
-| Refuse a rollback that would be too heavy | An honest farm holds 200,000 files open, and a hostile client could block all rollbacks. |
-| Void lazily, after the undo snapshot | The comparison finds a void lease by its rewritten inode, so the rewrite must come before that snapshot. |
-| Freeze, void in paced commands, then take the undo snapshot | It costs one more round to the shards and one more timeline entry. |
-
-No file can be opened for writing in a frozen tree, so the leader finds them all in one pass (`internal/shard/void.go`). A write that is
-confirmed before its lease is void lands before the undo snapshot. One case needed care: a commit across shards that is prepared before the voiding
-and decided after the snapshot. The undo snapshot therefore aborts all earlier attempts, as the freeze does. Its test fails without that line.
-
-## Deep trimming, and many links
-
-Trimming counted records, but a record in a removed tree costs a search on disk for each ancestor. It now counts the steps of those searches.
-We had rejected counting inside a command, because caches differ between replicas. These steps depend on the records alone.
-
-A file with a link in each of many directories, each with a snapshot of its own, had their shared ancestors searched once for each link. The search
-now remembers how far back it has covered each directory. Moves of the ancestors can still force it to climb again. We tried three orders of search on paper,
-and found a history of moves that defeats each. A fixed bound would need a limit on snapshots or on links, which would hurt honest users more.
 
 ## Inherited snapshots
 

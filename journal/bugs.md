@@ -791,57 +791,3 @@ The farm's test once ran out of its minute, because its nodes started 56 s after
 their ports under one lock, which was released by closing its descriptor. A child that is forked meanwhile shares that descriptor until
 it has finished `exec`, and `exec` can wait for a paused mount. The lock is now released explicitly. We inferred this cause from the code,
 and did not reproduce the stall.
-
-## A file's former owner could still chmod it
-
-After a `chown` on one mount, another mount let the old owner change the mode, and refused the new one. A lookup that finds new attributes
-invalidates the kernel's first, and the kernel then discards the lookup's answer. It asks again before most checks, but `chmod`, `chown` and
-`setfacl` use the owner that it has. The random comparison of several users with a local disk found it, in one sequence of 100. A file that
-is not open now gets a new node when its owner has changed. A directory or an open file gets the answer without the invalidation. That leaves
-a narrow race for those two: if an answer from before the `chown` reaches the kernel during this very lookup, this one call is judged by the
-old attributes. `users.sh` has the test.
-
-## A rollback of one name could freeze a tree for ever
-
-A client says which inode has the name that it rolls back, and that is checked once the undo snapshot exists. If it named a directory above the
-name, the rollback froze that directory, and the undo snapshot waited for the freeze to end. New fields in the protocol changed what the test with
-nonsense requests draws, and its seed 3 then found this. The timeline now refuses such a request with ESTALE.
-
-## A snapshot waited behind its own client's create
-
-A create waits for up to a term if a paused client holds a read lease on its directory. The leader held that commit, and a session has only one in
-flight at a shard. The client's later writes queued behind it, and so did its snapshot, which must hold them. On real processes the snapshot took 457 ms.
-The leader now [postpones](read-leases.md#late-holders) such a change, and the same snapshot took 10 ms.
-Test: `TestR17AChangeThatWaitsForAHolderHoldsUpNeitherItsClientsSnapshotNorItsClose`.
-
-## A count of blocks stayed too high under a read lease
-
-The sweep after a large truncation lowers a file's count of allocated bytes, and recalls nothing. A client that leased the file during the sweep kept
-the old `st_blocks` for good. No lease now covers a file until its sweep is over. Test: `TestR17NoLeaseCoversAFileThatIsBeingSwept`.
-
-## A rebuilt index lacked patched versions
-
-Compaction moves a blob to the end of the log. A rebuild then met a version before the bytes that it shares, and dropped it. Repair
-fetched it again, so it was lost only if all three stores rebuilt together. The replay now enters such versions at its end
-(`TestALostIndexLosesNothing`).
-
-## A full cluster cut a write in two
-
-The kernel sends a `write` of over 1 MiB in pieces. If the cluster became full between two, the second got ENOSPC, the call returned short, and
-snapshots held its first part. `realmfs torture --rounds long-outage,full --duration 4m` reported that under P2 and P4. A write that has
-begun is now finished (`TestAWriteThatHasBegunIsNotCutShortWhenTheClusterFillsUp`). A quota can still cut a write short in the same way.
-
-## One operation across shards held up a whole mount
-
-A `mkdir`, an `rmdir` or a rename between shards kept every other commit of its mount waiting. On a busy mount, removing a tree broke the judge's limit of 5 s.
-[Lanes](lanes.md) mend it, and `client/crossing_test.go` has the test.
-
-## Overloaded stores never recovered
-
-With 608 stores on one-core machines, 50 s of too many large frames left every store at 100% for as long as we watched. Each write that got stuck moved to another group, and each move cost
-three to six TLS handshakes. [A client now tells an overload from a failure](overloaded-stores.md) (`TestAClientDoesNotDeepenAnOverloadOfManyStores`).
-
-## A replay of the archived log could fall behind for ever
-
-The leader sent one file of its archive in each call. With small files and a lossy network it made them faster than it sent them. `TestRandomFaultsWithAnArchive`
-found this before the feature was released, on seeds 1 and 85. A call now spans files ([more](an-absent-meta.md)).

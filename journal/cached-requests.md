@@ -45,7 +45,7 @@ overloaded: trust the ratios. Each cell has the median time, and then the mount'
 The first column is an older commit, so other changes share in its rows for saves.
 
 **The spinning reader is gone.** It won nothing on this mix, and cost 4 to 16% more CPU for a save. Runs that were not paired had
-shown it a fifth faster for writes of 4 KiB, so we nearly kept it. It spun only after a write. Polling after other requests [does win](polling-and-snapshots.md).
+shown it a fifth faster for writes of 4 KiB, so we nearly kept it.
 
 **The reader still waits in Go's poller.** A blocking `read` takes two system calls for a request instead of five, and saved a sixth
 of the task's CPU. But the blocked thread holds one of the mount's two processors, and every kind of save cost 13 to 44% more CPU.
@@ -76,7 +76,7 @@ differences show the noise. With 125 mounts on 4 cores of the overloaded machine
   renews them. The trace had 28 such requests in 9,000.
 - **`READDIRPLUS` stays.** A mount must choose it for all directories or none, and snapshots gain from it. A live directory of 200
   names takes at most four requests either way.
-- **A release hands over** if the file may have many pages, because the kernel may drop them all inside the answer.
+- **A release hands over.** The kernel may drop all of a file's pages inside the answer.
 - **One mount answers cached requests on one core at a time.** Eight threads that call `stat` got 9,300 answers a second, against 6,500 before.
   Several readers would meet at the client's one mutex.
 - **Reads through `O_RDWR` still pass the kernel's cache by.** FUSE has one flag for a handle's reads and writes together, and

@@ -211,98 +211,3 @@ These were short runs on a machine with a load of 50 to 160. None gave a wrong a
 In the first and the third, the median deletion of a snapshot took 0.4 s, and 250 to 320 snapshots were left. A mount that had just read a snapshot
 waited for the timeline's promise to that very mount. Since 5415fb6 it gives that promise up, and the median at c647eaf was 40 to 76 ms.
 We took that for the whole cause, and were wrong: in runs of seven minutes the snapshots piled up again, because reading them is slow too.
-
-## The check of c647eaf
-
-The commit that was checked is **c647eaf**. The checker had written none of it, except for a fix of two lines and some stricter rules of the judge.
-Nothing gave a wrong answer or lost a confirmed write. **Four of the nine runs failed on a time limit, and both causes are open:**
-
-- **The final reading ran out of its two minutes in three of eight clusters** (seeds 2002, 2003 and 2007). The load reads each snapshot before it
-  deletes it, and that fell behind, so 210 to 360 were left. Three mounts then read them all, one name at a time, at a steady 1.2 to 1.4 ms a name. That
-  took 134 to 175 s. All of those readings were judged, but those clusters skipped `fsck` and the checks of the audit and of leaks. The machine
-  was crowded, with a load of 90 to 135 on 32 cores, and we have no run of this commit on a quiet one. The kernel now asks the mount about every step of
-  the path to a snapshot, which makes about nine requests for each file that the load reads.
-  That reading [has since been made cheaper](polling-and-snapshots.md#the-fault-test), and the three seeds passed on another crowded machine. So did the old code, on the two that we tried.
-- **On separate machines, removing a tree broke the 5 s limit nine times.** Each removal spent 5.0 to 6.1 s while neither a server nor its mount was faulted. The load
-  removes one name at a time, and the median `unlink` took 108 ms on those busy mounts. Two of the nine count against P5, since another mount was cut off
-  meanwhile, but they took no longer than the others. *Reading* a tree, which took up to 6.2 s at the last check, broke no limit this time.
-  The cause has [since been mended](lanes.md). In six minutes of the same load without faults, the longest removal then took 3.1 s.
-
-| Where | Faults | Snapshots | Rollbacks | Clones | Violations |
-|---|--:|--:|--:|--:|---|
-| Eight clusters on one machine | 1,024 | 20,726 | 3,780 | 665 | 3, all of them the final reading |
-| One cluster on 11 machines | 14 | 3,518 | 565 | 106 | 9, all of them those removals |
-| Simulation, 300 seeds of `TestFaults` | 2,132 | 5,467 | 477 | 266 | 0 |
-| Simulation, 410 seeds of its eight other tests | | | | | 0 |
-
-That does not show that no bug is left. This check is smaller than [the last](#the-check-of-9d65fb2), and much of the code is only hours old.
-One earlier bug came once in 17,000 links.
-
-**On one machine**, four clusters at a time. Each line is `realmfs torture --duration 7m` with these options, and was run once:
-
-| Seed | Options | Faults | Snapshots | Final reading | Violations |
-|--:|---|--:|--:|--:|--:|
-| 2001 | | 180 | 2,076 | 102 s | 0 |
-| 2002 | `--tls --operator --crowds` | 172 | 1,786 | 175 s | 1 |
-| 2003 | `--harsh --crowds --metas 5 --disk-cache` | 196 | 2,088 | 167 s | 1 |
-| 2004 | `--harsh --tls --operator --metas 4` | 218 | 2,417 | 54 s | 0 |
-| 2005 | `--rounds full,wake,clients --disk-cache` | 94 | 2,088 | 33 s | 0 |
-| 2006 | `--rounds sick,stuck-drain --tls` | 18 | 4,476 | 17 s | 0 |
-| 2007 | `--rounds crew-outage,forced-recovery --metas 6` | 134 | 955 | 134 s | 1 |
-| 2008 | `--rounds hung-store,full-newcomers` | 12 | 4,840 | 20 s | 0 |
-
-They checked 823,292 calls by writers, 51,867 readings of snapshots, 252,992 of live files, 417,724 of libraries by path and 36,599 of
-mapped files. There were 62 writers that woke after a fence, and 38 forced recoveries. While only other clients were faulted, 3,056 snapshots were
-made, the slowest in 516 ms.
-
-**On 11 virtual machines**, 1 to 3 ms apart, with TLS: three metas with 2 cores, five stores with 1, and three machines with 4
-cores and two mounts each. In six minutes there were six power cuts that dropped unsynced writes (two followed by an empty disk,
-one of all machines), three partitions (one long enough to fence two mounts), two spells of delayed, lost and reordered packets, two slow disks and a
-paused meta. The metas' clocks also jumped by two hours and back, which excused nothing. Delays were judged, with `--skew 10ms`.
-The load left about 1,000 snapshots. We stopped a final reading of one at a time after more than 200 s, and one with `--readers 16` took 55 s. Both were judged.
-`fsck` was clean, and all space was back 6 s after everything was deleted.
-
-The simulation's seeds start at 30001.
-
-All 26 planted bugs of `torture` were caught: eighteen at 5415fb6, and eight at c647eaf. Of the 37 in the read leases we ran eight, and each was caught.
-
-## Before the check of 4ab6956
-
-These runs tried the new workloads on the code of that hour. None gave a wrong answer.
-
-| Run | Machine | Faults | Snapshots | Violations |
-|---|---|--:|--:|---|
-| `--seed 3101 --duration 3m --crowds` | Shared | 55 | 2,054 | 0 |
-| `--seed 3102 --duration 50s --tools --restore` | Shared | 23 | 780 | 20, from [a mistake in the new judge](test-changes.md#torture---tools---restore-and---index-disks) |
-| `--seed 3103 --duration 5m --tools --restore --crowds` | Shared | 101 | 2,110 | 3: reading or removing a tree took up to 11 s |
-| `--seed 3104 --duration 5m --tools --harsh --tls --operator --metas 4` | Shared | 207 | 2,241 | 13: the same, up to 20 s |
-| `--seed 3105 --duration 2m --tools --index-disks --restore --rounds storm,blackout` | Shared | 112 | 675 | 0 |
-| `--seed 3110 --duration 6m --tools --harsh --tls --operator --metas 4` | 8 cores | 124 | 3,327 | 1: removing a tree took 6.7 s |
-| `--seed 3111 --duration 6m --tools --restore --index-disks --crowds` | 8 cores | 156 | 3,124 | 0 |
-| `--seed 3112 --duration 6m --tools --rounds full,wake,clients,fences --disk-cache` | 8 cores | 108 | 2,401 | 0 |
-| `--seed 3113 --duration 6m --tools --rounds crew-outage,forced-recovery --metas 6` | 8 cores | 110 | 856 | 0 |
-| `--seed 3114 --duration 6m --tools --restore --harsh --tls --metas 6 --index-disks` | 8 cores | 227 | 2,406 | 0 |
-| `--seed 3120 --duration 7m --tools --crowds --index-disks --rounds wake,fences,long-storm,hard-case` | Shared | 243 | 3,448 | 1, from a second mistake in the new judge |
-| `--seed 3121 --duration 30s --tools --rounds storm,wake` | Shared | 23 | 465 | 0 |
-| `--seed 3122 --duration 70s --tools --rounds storm,wake,flapping` | Shared | 40 | 751 | 0 |
-
-Seeds 3103 and 3104 ran side by side, and broke their limits within the same half minute. Reading a live file took three to six times as long in both, and the machine's load was near 190 on 32 cores.
-In seed 3110 the tree was a copy that `sync` had made, with 157 names, and the median `unlink` took 34 ms. The judge counts the removal of a tree as one call. We left that rule as it is, so `--tools` can fail so again.
-
-**The benchmark across a restore.** `realmfs bench` reports wrong answers if the cluster is restored under it. We made it print the history of each file that it complained of. There were 41 complaints, all about a snapshot
-taken after the restore. In 40 the snapshot had a file that had been removed after the backup's cut, and in one it lacked a file that had been saved after the cut. A restore is meant to undo both.
-
-## The clocks of the 11 machines
-
-At 4ab6956 the record of the 11 machines had two violations at `--skew 10ms`. We had taken that figure from the last check, without measuring. The clocks were then
-found to be 18.1 ms ahead and 12.4 ms behind the first client's, 13 minutes after the machines had started. We judged the same record in each of these ways:
-
-| The record's times | `--skew` | Violations |
-|---|--:|---|
-| As recorded | 10 ms | 2, about 12 ms after a create |
-| As recorded | 31 ms | 0 |
-| Less the measured differences, as constants | 10 ms | 1, early in the run and in the other direction |
-| Less differences that grow steadily from the machines' start | 10 ms, and 2 ms | 0 |
-
-The third line made us suspect drift. Six other machines, started together with these, drifted apart by 4 to 16 parts in a million, and their differences were what that gives since their start.
-We did not measure the clients' own clocks during the run, so the last line rests on that likeness. A future run should measure them before and after.

@@ -13,7 +13,7 @@ bugs in them. Every bug below was found by reading. The simulation found none of
 | A schedule takes one snapshot and deletes others in one command, which waited for the readers of those. So did the rest of its round. | Such a deletion goes on in the background. | `TestR17AScheduleWaitsForNoReaderOfWhatExpires` |
 | An aborted rollback deleted its undo snapshot while that was promised to a reader. | It is not promised until the rollback has ended. | `TestTheUndoSnapshotOfAnAbortedRollbackIsGoneAtOnce` |
 | A holder that renewed and never acknowledged held up a writer in one directory after another, until it was banned. | It gets no new term while it ignores a recall. | `TestAHolderThatNeverAcknowledgesDelaysAWriterOnce` |
-| A holder that acknowledged just within half a term was never banned. | The time beyond 0.1 s is added up, and more than a term in a minute gets the ban. [Short terms](read-leases.md#late-holders) have since replaced it. | `TestAHolderThatAcknowledgesLateDelaysAWriterOnce` |
+| A holder that acknowledged just within half a term was never banned. | The time beyond 0.1 s is added up, and more than a term in a minute gets the ban. | `TestAHolderThatAcknowledgesLateIsBanned` |
 | The recalls of a holder that acknowledged nothing grew without bound. | It is granted nothing more beyond a limit. | `TestAHolderThatAcknowledgesNothingTakesBoundedMemory` |
 | A leader that had just stepped down could grant a lease on what its own pending proposal changes. | It grants nothing once its leadership has ended. | None: a test cannot stop a read at that point. |
 

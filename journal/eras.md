@@ -35,7 +35,7 @@ The crew's own count of forced recoveries had the same flaw, and follows the clo
 ## Refusing or mending
 
 We could have refused to go on when shards and timeline differ in more than sessions and snapshots. But every `mkdir` is an operation across
-groups, so under any load that would have been every time, and there was no backup to offer as the way out. So the groups are mended.
+groups, so under any load that would have been every time, and there is no backup to offer as the way out. So the groups are mended.
 
 We let the names in directories decide, not the timeline's tree. If the timeline is the one that went back, its tree would drop whole
 directories that the shards still have. One rule then covers every direction: compare the groups as they are now, and never ask who is ahead.

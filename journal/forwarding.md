@@ -21,8 +21,7 @@ A client names only a store's number, and a store accepts only a fellow member's
 
 **The unit is the object.** An object takes 8 ms to leave a client at 1 Gbit/s, and several are in flight, so the stores pass one on
 while the next arrives. Only a frame's last object pays for the hop. Smaller pieces could save at most that one transfer between
-two stores, 1 ms at 10 Gbit/s, and would need a streaming transport and its simulation. We did not build that, but an object that is still
-filling now [goes ahead in parts](preloading.md).
+two stores, 1 ms at 10 Gbit/s, and would need a streaming transport and its simulation. We did not build that.
 
 **The forwarder serves both others.** In a line of three, a paused store in the middle would stop the quorum. Here only the forwarder can.
 
@@ -79,6 +78,9 @@ Both sets are from a machine that was busy with other work, and their controls r
 On a quiet machine, `c647eaf` gave 0.92, 1.12 and 1.10 with that slow store, and 0.96, 0.87 and 1.00 with a store killed. No save took over 81 ms.
 Those runs also show the price of the hop on loopback. In the twelve phases before any fault, the median of the p50 saves was 11.8 ms, against 10.5 at `197ca94`.
 
-## What came later
+## Why the commit does not run beside the stores' sync
 
-[Preloading](preloading.md) takes the ping and the hop off a save's path. That page also says why the commit does not run beside the stores' sync.
+A commit is what makes data visible, to readers and to snapshots, and it carries two receipts. A commit that was applied before
+the syncs could show data that a power cut then takes away. To be safe it would have to stay hidden until a second entry in the
+shard's log confirmed it, and that entry would follow the syncs just as the commit does now. Nothing would be gained, so we did not build it.
+Full objects were already sent while the program is still writing.

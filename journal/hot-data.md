@@ -27,8 +27,7 @@ Only the last was built. The others were ruled out by the arithmetic.
 
 The proxy belongs to the client and not to the version. So a hint about one version helps with the next, and a client that has its
 hint dials no further groups. A member serves each version once for each proxy, where it served it once for each client.
-With 4,000 clients that is 67 times less among 60 stores, and 7 times less among 600. That turned out to be too little, so small reads now
-[share 64 proxies](overloaded-stores.md#too-many-proxies).
+With 4,000 clients that is 67 times less among 60 stores, and 7 times less among 600.
 
 A client learns of heat in three ways. A member marks a reply as hot. A proxy does so when another client has read the same
 range. And a shard that [sees a crowd](job-launch.md#the-stores-collapse) makes a client start with its proxy. For a range of 256 KiB or more, a member sends only the

@@ -66,8 +66,6 @@ The history checker found no wrong answer in any run.
 
 ## What is left
 
-The first two of these have since been [dealt with](saves-beside-a-launch.md).
-
 - **The first seconds of a launch.** All clients ask one leader for the same directories, 7,700 times a second, and saves on that machine wait for seconds. The process used
   only 2.6 of its 8 cores, so we suspect the machine's network, as in [earlier launches](the-whole-farm.md). A leader could admit first reads at a limited rate.
 - **Renewals.** A busy client renews twice a second with each shard that it uses. That is 9,000 calls a second for each such shard, and it doubles or triples the others' p99.

@@ -20,8 +20,6 @@ inodes. A directory that crosses the edge of a quota just starts another count o
 it rests. Moving them all out took 30 ms, and the figure was right 1.2 s later. It grows with the shard,
 not with the tree, so a shard of ten million would take about half a minute, and allow too much meanwhile.
 
-Later the sums came to be stored after all, so that a new leader need not count: see [more metadata than memory](more-than-memory.md#quotas).
-
 ## Who refuses
 
 The leader refuses names, by a mark on the step, since its followers don't know the usage. Bytes are

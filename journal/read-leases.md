@@ -22,7 +22,7 @@ a new leader, or one whose table is full, makes clients fetch their metadata aga
 
 **The leader holds a change; it does not answer "later".** "Later" would let a close overtake a create that waits for a paused reader. But it
 is an outcome that must go through the log, and the client must take the step out of its own log again. Holding costs that close at most
-0.5 s, and only if a reader of that very directory has just stopped. We took the simpler side, and [later had to take the other](#late-holders).
+0.5 s, and only if a reader of that very directory has just stopped. We took the simpler side.
 
 **The machine checks the recalls.** The leader decides what to recall before it proposes, from a state that may have moved on by the time
 that the command is applied. An unlink, for one, changes an inode that the request does not name. Instead of locking all that a command might
@@ -31,7 +31,6 @@ The leader's guess can then be cheap and wrong. It is wrong for the removal of a
 
 **A client surrenders what its own change breaks.** It drops those leases before it sends the change and names them in it, so a save waits
 for no recall of its own. Updating the cache instead would save a lookup in a private directory, but needs rules for every way in which the update can race.
-A client that is alone in a directory [now does that](keeping-leases.md).
 
 **A file is covered through its first link, at its own shard.** The plan left out hard links and files that had moved to another shard's
 directory, and published trees are full of both. A lease named by a shard and a directory covers them with no new kind.
@@ -46,25 +45,6 @@ proposes deletions, so it can wait before them. It recalls nothing and only lets
 a follower, to make sure that it still leads. Each lookup of a save in a busy shot is such a read. Now any barrier or commit of the last 0.1 s
 stands in for the second trip, and a successor waits 0.125 s before it serves. That wait is the price, at every change of leader. Both sides
 were built: `9c564e6` always asks, and `f52451c` trusts.
-
-## Late holders
-
-**A change that a late holder holds up is postponed.** Holding it also held up its client's snapshots, against P5. "Later" turned out to need nothing
-new in the client's log. It is an ordinary refusal, with the errno ERESTART, so it goes through the shard's log or the timeline's decision like any
-other, and a repeated request gets the same answer. The caller sleeps for 20 ms outside the log and offers its step again. That costs up to 25 small
-entries for a change that meets a paused holder. The leader first waits for 25 ms, which is enough for a healthy holder. After two terms the client lets the leader hold the change.
-
-The kernel keeps the directory locked while its create waits. A first lookup of that directory's `.snap` on that mount therefore still waits, for 467 ms in
-our test. Only a new inode for the directory would avoid the lock, and that would detach working directories and mount points.
-
-**A late holder gets short terms.** It used to be banned once its delays added up to a term, so it could cost a writer three terms, and a new session
-began afresh. A ban at the first delay would punish every node that was ever paused, since without leases each step of a path is a call. So a late
-holder keeps its leases and its cache, and its terms last 20 ms for a minute. An honest one pays a renewal every 18 ms while it is busy.
-A hostile one costs a writer one term, and then 20 ms for each change. Fifteen saves beside it now take under 0.85 s in all, where the limit was 1.5 s.
-
-The same holds for the sessions that its credential opens in that minute. We spare those that were open already, because a whole farm may share
-one credential. So a hostile client that opened several sessions beforehand can spend a term with each. It can also acknowledge every recall just
-within 0.1 s, which an overloaded node does too.
 
 ## Wrong guesses
 

@@ -43,7 +43,7 @@ has everything that it holds judged at each start anyway, since its disk may be 
 
 Replay is also the way to rebuild a damaged index. Compaction copies a version's description along
 with the bytes that it brought, so most versions come back. One that only borrowed bytes may not,
-and repair fetches it. [Spinning disks](spinning-disks.md#the-index-on-another-disk) has more on rebuilding.
+and repair fetches it.
 
 ## What is counted
 

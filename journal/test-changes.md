@@ -234,155 +234,7 @@ on a busy machine. The metas were trimming the removed tree, which `docs/securit
 without the race detector. That is **looser**. A second reader agrees that it is, and that the slow trimming is a fault of the system which
 is still open. The script runs with its old limit in the ordinary suite.
 
-Later, trimming came to count the depth of its records, and we ran the script under the race detector again. It passed in 107 s on a quiet machine, and ran into its
-limit on a busy one. The time now goes into the rollback of 2,048 levels, which takes 12 s without the detector. So the script is again left out there, as it was at the last check.
-
-## Three tests that raced with the system
-
-Each failed on a busy machine, and none has a new limit or a weaker demand.
-
-- `TestFsckFindsRotInASnapshotAndTheStoreRepairsIt`: the store's first scrub, 5 s after its start, could mend the flipped bit before `fsck` looked. If the store's log shows that, the test
-  flips a bit once more. `fsck` must still report exactly one damaged copy.
-- `TestANewLeaderEvensNothingOutJustAfterAMaintenance` failed in a third of its runs. The leader still had a report in which the drained store held its groups, and gave those back. The test now waits for the next report.
-- `TestReviewingFrames` chose the directory "b" from the list of the page before, which has "below". It now waits for the new list.
-
-## A renamed constant, and a new field
-
-`p2-split-interleaved-writes` follows the renaming of a constant. Three tests that print a diff expect the empty new field of its changes.
-
-## The planted bug in a rollback's leases
-
-`r16-leases-survive` follows the voiding of leases into `internal/shard/void.go`. It still leaves every writer in the tree its lease.
-
 ## A refreshed planted bug
 
 `p5-snapshot-waits-for-writers` follows the new signature of the timeline's `flush`. It still makes every snapshot wait the
 longest time for its writers, and the independent check caught it. The refresh itself has had no second reader.
-
-## Backups
-
-`studio.clear`, in the simulation's `recovery_seeds_test.go`, is split in two, so that `TestBackups` can use its first half, `removeAll`.
-It makes the same calls in the same order. The list of an administrator's methods in `internal/lab/hostile/roles_test.go` has three more.
-
-## The simulation's workers also punch holes and use files without a name
-
-`calls_test.go` draws three more kinds of call: a punch, an open without a name, and a link to an open file (`calls_holes_test.go`). They are new
-features, and no test had failed. No call was removed, and no check or limit changed. A seed now gives another sequence of calls.
-
-## The delay before a store is replaced became a setting
-
-| Change | Why | Why it is as strict |
-|---|---|---|
-| `hung-store`, and the simulation's tests in `repair_test.go` and `scale_test.go`, say `placement.TrialOutAfter` for `placement.OutAfter`. | The constant became a setting, of ten minutes by default. | The new constant is the same 60 s. Every local cluster and every simulated one starts its metas with it. So these tests, `long-outage`, `full-newcomers` and the seeds keep their delay, limits and timing. |
-
-## Late holders of read leases get short terms instead of a ban
-
-`TestAHolderThatAcknowledgesLateIsBanned` in `internal/lab/hostile` is now `TestAHolderThatAcknowledgesLateDelaysAWriterOnce`. Its load is the same, and
-its limit for 15 saves has fallen from 1.5 s to 0.85 s. The planted bug `slow-holders-are-not-banned` has become `late-holders-keep-full-terms`, and again
-lets a holder be late without end. `refused-change-recalls`, `no-margin-for-drift`, `written-files-are-covered` and `change-does-not-wait` follow the code
-around them. The last now also removes the postponement, which is the other way in which a change waits. `short-term-is-ignored` and
-`held-change-is-not-postponed` are new. We applied all seven, and the test that each names failed.
-
-## Stored usage of quotas, and the archived log
-
-The planted bug `quotas-are-not-loaded` follows the new `loadQuotas`. A shard that restarts still forgets its quotas. The audit, which the simulation
-and `fsck` run, now also compares each quota's stored usage with the inodes. `TestRandomFaultsWithAnArchive` is new, and `TestRandomFaults` is unchanged.
-
-## Changes that came with inline objects and lanes
-
-| Change | Why | Why it is as strict |
-|---|---|---|
-| `TestInlineFaults`, `TestInlineModel` and `TestInlineRestores` are new. `runModel` is split in two, and a trial has a hook for its clients' configuration. | Clients can now put tiny files into their commits. | The older tests leave that off, so their calls, seeds and checks are the same. |
-| The simulation's census counts no version for an inline object. | Such an object has none. | Every version is still counted, and the object still counts as a record. |
-| `TestBackups` syncs its clients before it deletes everything. | Seed 7 failed with ENOTEMPTY. A create that the load had given up was waiting for a shard's new leader, and was committed after the test had listed its directory. A call that is given up may take effect later, so the test was wrong. | It adds a wait, and removes no check. Every removal must still succeed. |
-| The two tests of `internal/e2e/mounts/fence_test.go` mount with `--inline 0`. Two tests of `paused_test.go` write 4,097 bytes in place of one. | They hold up a write by pausing the stores, which a tiny write no longer needs. | The write is held up as before, and the checks are the same. |
-
-`realmfs torture` and its judge are unchanged. Its mounts have the default, so its files of up to 4 KiB now live on the metas.
-
-Two planted bugs follow the code that backups moved. `r16-copies-are-not-counted` still sets a version's count of names to 1, now in
-`records/versions.go`. `schedules-stop-at-failover` has only new context lines.
-
-## Preloading
-
-No fault test or judge changed. `TestASmallFrameWithItsHeaderIsStagedOnce` in `client` wrote a whole object in one call, which the kernel never does, and its
-header 1 ms later. It passed because of a timer of 5 ms, which is gone. It now writes the object in two halves and the header 100 ms later, and still demands one version.
-`roles_test.go` lists the new call. The simulation's trials that lower `ForwardAbove` now preload too, so a seed gives another sequence of calls.
-
-## Renewals that are passed on, and the farm
-
-No judge changed. The planted bugs `prepared-names-are-read` and `slow-reads-never-finish` follow the code that moved, and plant the same bugs. `deposed-leader-renews-a-batch` is new.
-
-The farm has new loads: large frames, a schedule with reviewers, and rollbacks. They draw from streams of their own, so a plan without them makes the same calls at the same times, apart from one more `mkdir` at its start.
-A scheduled snapshot is given to the judge as a request that began in the second of its name and was never answered. So the judge demands every write that was confirmed before that second, and none from after the first reading.
-
-The first long run with these loads failed, because all 400 reviewers were on the first four client machines. Three of those ran out of memory: 125 mounts with full caches of 128 MiB need all of their 16 GiB.
-The reviewers are now dealt out to all machines. There are as many, and they read the same snapshots as often.
-
-## Top
-
-No fault test or judge changed. `roles_test.go` lists the new call `Top` for supervisors, and `top_test.go` is new in `hostile` and in `sim`.
-
-## `torture --tools`, `--restore` and `--index-disks`
-
-These options only add workloads, faults and rules. Without them a seed plays the same faults, and its writers make the same calls.
-Every reading now also records which call set a file's owner and times. That is 0 for the older writers, and the judge demands that it be.
-`finish` and `largeWriter` are each split in two, with the same steps and limits. Under `--restore`, the check that nothing leaks comes after the restores and the release of the backups.
-
-Five planted bugs are new. `backup-retains-nothing` first counted as missed: it was expected under `backups`, but the restored cluster never becomes healthy, which is reported under `recovery`. It now names both.
-
-The new rules failed on their first run, and the judge was wrong. After a restore it took the readings of stages and reels for those of the shared directories.
-It now judges stages by their own model and leaves reels out, so **restored holds and schedules are not judged**.
-Seed 3120 then failed because `linkat` of a file without a name gave ESTALE just after an operator had fenced its mount. The documents say that a fenced client loses such files,
-and the judge has always allowed it. But the model had already counted the name that the failed call would have given. It now looks at the file as it was before that call. That record was not judged again, and a hand-made history tests the rule.
-
-The checker wrote all this. [Its second reading](#a-second-reading-of-the-checkers-own-changes) is below.
-
-## A second reading of the changes since 34e1abb
-
-The checker read `git diff 34e1abb` for the fault tests, the judges and the planted bugs, and had written none of those changes.
-
-| Change | Verdict |
-|---|---|
-| `TrialOutAfter` for `OutAfter` | As strict. Both are 60 s. No fault test uses the new default of ten minutes on real processes. |
-| The test of a late holder | Stricter. Its upper limit is 0.85 s for 1.5 s, and its load and lower limit are the same. |
-| Punches and unnamed files among the simulation's calls | As strict. The older calls keep their weights, and each is drawn a little less often. |
-| The census counts no version for an inline object | As strict. The object's bytes are still read and compared. |
-| `TestBackups` syncs before it deletes | As strict. The documents allow a call that was given up to take effect later, so the test was wrong. |
-| `--inline 0` in the tests of fences, and 4,097 bytes in those of paused stores | As strict for what they test. The loss of an inline write in a fence is left to `torture`. |
-| `torture` is unchanged, though most of its files are now inline | Its rules are as strict, but **fewer of its writes reach the stores**. Enough do for `p4-store-does-not-sync` and `store-never-clones` to be caught. |
-| `studio.clear`, `runModel`, the lists of roles, the printed diffs and `SnapshotOptions` | As strict. Each follows a change of the code, and demands the same. |
-| `posixtest` includes `Tmpfile`, and `users.sh` has more cases | Stricter. |
-| `depth.sh` ran under the race detector, and is left out there again | The same as at 34e1abb. It is **looser** than it was in between, and it was taken out after a failure. It injects no fault. |
-| The test of rot flips a second bit if the scrub has mended the first | As strict. It does so only if the store has logged the damage, and `fsck` must then find exactly one damaged copy. |
-| The test of a maintenance waits for the store's next report; the console's test waits for its list | As strict. Each wait comes before the part that is tested, and the demands are the same. |
-| The benchmark's fault scenarios take turns, and wait for health in between. This was not recorded. | They measure time, and judge no promise. The harm is the same. |
-| The farm's reviewers are dealt out to all machines | This changed a workload after a failure, which was of the test's own machines. The servers get the same load, and the judge is the same. |
-| `TestEntriesForEachFile` logs reads | As strict. |
-| The refreshed planted bugs | Each plants the same mistake. `change-does-not-wait` now removes both ways of waiting, as its title needs. |
-| The earlier refresh of `p5-snapshot-waits-for-writers` | The same bug, with the same flags and promise: every snapshot waits for `maxFlush`. |
-| The pause of 1 s after the metas are killed, in `TestCopiesAreNumberedAboveThoseOfEveryLostEra` | As strict. Without it, the old disks hear from the dead metas' later era and set their data aside, so the test stops before it compares any number. The comparison is unchanged. |
-
-## Keeping read leases
-
-No fault test or judge changed. The planted bug `own-change-keeps-the-cache` has only a new context line. `TestEntriesForEachFile` now also logs the reads at a shard.
-
-## A listing keeps all of a snapshot's sequence
-
-Seeds 2007 and 4010 failed at 4ab6956: the judge said that a schedule had let go one of its last three snapshots. The listings in the record show that it had not.
-The load recorded only the low 32 bits of each sequence. A forced recovery makes sequences jump, and this one crossed a multiple of 2^32, so the newest snapshots counted as the oldest.
-The test was wrong. It now records all 64 bits, and the rule is unchanged. We did not run those seeds again. We put the lost bit back into their records, and judged those once more.
-
-Seed 50006 of `TestInlineFaults` fails because `closeAfterLoss` takes another writer's report of a loss for the effect of its own flush. The test is wrong, and has not been changed yet.
-
-## A second reading of the checker's own changes
-
-Somebody who wrote none of them read these, and finds each as strict as before.
-
-- The failed `linkat` of a file without a name. The rule is the old one: ESTALE needs a fault of that mount since the file lost its last name. It now applies to the state before the call, and a story shows that it fails without such a fault.
-- The split of `largeWriter`. It makes the same calls in the same order, with the same sizes.
-- The sequences in a listing. The rule is unchanged, and the record no longer cuts them to 32 bits.
-- The split of `finish`. The steps and their limit are the same, and a restore only adds to them.
-- The judge of restores. It is new, and demands one moment of the backup's time. It does not judge restored holds and schedules.
-- `backup-retains-nothing` may be reported under `recovery`. That is wider than its first line, but the bug is new, and the run still has to fail.
-
-That reader did not read the new workloads and rules of `--tools`, which only add demands.

@@ -77,7 +77,7 @@ In `ac3fceb` a file of up to 4 KiB lives in its shard's object map, and no store
 
 A lone tiny file is 30% quicker, where we had guessed a fifth, and a crowd of them 6%. But the work moves from the
 stores, of which there are hundreds, to the metas, which spend half as much again. No frame is that small, and data would
-have a second place, which the checks of the stores do not cover. It was removed, and [came back later](copying-small-files.md#inline-objects).
+have a second place, which the checks of the stores do not cover. It was removed.
 
 ## 4. A log that alternates between shards
 

@@ -19,37 +19,17 @@ groups:
 
       # From the timeline, which also knows of a store that runs but is cut off.
       - alert: RealmfsStoreDown
-        expr: max by (address) (realmfs_cluster_store_down - realmfs_cluster_store_maintenance) == 1
+        expr: max by (address) (realmfs_cluster_store_down) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "The store at {{ $labels.address }} is silent."
-
-      - alert: RealmfsDomainDown
-        expr: sum(max by (address) (realmfs_cluster_store_spared)) > 0
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} stores are silent with their whole failure domain, and nothing replaces them until an operator acts."
-
-      - alert: RealmfsMaintenance
-        expr: sum(max by (address) (realmfs_cluster_store_maintenance)) > 0
-        labels: {severity: info}
-        annotations:
-          summary: "{{ $value }} stores are in maintenance, and are not replaced if they are silent."
 
       - alert: RealmfsRecoveryPending
         expr: realmfs_cluster_recovery_pending == 1
         labels: {severity: warning}
         annotations:
           summary: "Metadata may have been lost, and the stores delete nothing until an operator accepts that."
-
-      # A cluster that has no backup reports the time 0.
-      - alert: RealmfsBackupIsOld
-        expr: time() - max(realmfs_cluster_last_backup_timestamp_seconds) > 26 * 3600
-        for: 1m
-        labels: {severity: warning}
-        annotations:
-          summary: "The metadata has no backup from the last 26 hours."
 
       - alert: RealmfsNodeNotReady
         expr: realmfs_ready == 0

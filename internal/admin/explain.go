@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/realmfs/realmfs/internal/placement"
 )
@@ -20,9 +19,7 @@ type cause int
 
 const (
 	well cause = iota
-	spared
 	away
-	maintained
 	beingReplaced
 	replaced
 	hung
@@ -37,20 +34,10 @@ const (
 
 // causes has the words for one store, and for several.
 var causes = [...]struct{ one, several, response, advice string }{
-	spared: {
-		"is away with its whole failure domain", "are away with their whole failure domain",
-		"clients use the other copies; no new ones are made unless you ask, since so many disks seldom fail together",
-		"check the power and the network there; if that will take long, have the data copied: realmfs stores drain",
-	},
 	away: {
 		"does not answer", "do not answer",
-		"clients use the other copies",
+		fmt.Sprintf("clients use the other copies; after %.0f s of silence, new copies are made elsewhere", placement.OutAfter.Seconds()),
 		"check the machine and its network, and start what has stopped",
-	},
-	maintained: {
-		"is away for maintenance", "are away for maintenance",
-		"clients use the other copies, and no new ones are made until",
-		"start what has stopped by then; 'realmfs stores drain' has the copies made at once",
 	},
 	beingReplaced: {
 		"is away, and not yet replaced", "are away, and not yet replaced",
@@ -64,7 +51,7 @@ var causes = [...]struct{ one, several, response, advice string }{
 	},
 	hung: {
 		"has a disk that does not answer", "have disks that do not answer",
-		"clients use the other copies",
+		fmt.Sprintf("clients use the other copies; after %.0f s, new copies are made elsewhere", placement.OutAfter.Seconds()),
 		"check the disk and the kernel's log; 'realmfs stores drain' has the copies made at once",
 	},
 	outOfRoom: {
@@ -109,62 +96,19 @@ func (s *survey) explainStores(cluster *placement.Map) {
 		switch c {
 		case copying:
 			trouble.Response = fmt.Sprintf("%d copies to go, those of weakened groups first", s.MissingCopies)
-		case replaced, spared:
+		case replaced:
 			trouble.Advice += " " + s.arguments(stores)
-		case away, hung:
-			trouble.Response += s.outlook(stores)
-		case maintained:
-			trouble.Response += " " + FirstMaintenanceEnd(stores).Format(time.RFC3339)
 		}
 		if only := stores[0]; len(stores) == 1 && only.State == Silent {
 			trouble.What += " (" + only.Why + ")"
 		} else if len(stores) == 1 {
 			trouble.What += " (at " + only.Address + ")"
 		}
-		if c == copying || c == checking || c == untold {
-			trouble.Because = s.absence()
-		}
-		for i := range s.Stores {
-			if s.Stores[i].cause == c {
-				s.Stores[i].Trouble = trouble.What
-			}
-		}
 		s.Ill(trouble)
 	}
 	s.explainExposure(cluster)
 	s.explainRoom(cluster)
 	s.explainMoves(cluster)
-}
-
-// absence returns the What of a trouble about stores that do not answer, or "". The repair that
-// follows is put down to it, so that one dead store reads as one problem.
-func (s *survey) absence() string {
-	for _, store := range s.Stores {
-		if store.State == Silent && store.Trouble != "" {
-			return store.Trouble
-		}
-	}
-	return ""
-}
-
-// outlook says what will become of silent stores.
-func (s *survey) outlook(stores []StoreReport) string {
-	if s.OutAfterSeconds == 0 {
-		return "" // The timeline did not answer.
-	}
-	text := fmt.Sprintf("; after %d s of silence, new copies are made elsewhere", s.OutAfterSeconds)
-	all := byDomain(s.Stores)
-	for domain, these := range byDomain(stores) {
-		if len(these) > 1 && len(these) == len(all[domain]) {
-			return text + ", but for a whole failure domain only if you ask"
-		}
-	}
-	return text
-}
-
-// FirstMaintenanceEnd returns the earliest end of maintenance among stores that are all in maintenance.
-func FirstMaintenanceEnd(stores []StoreReport) time.Time {
-	return slices.MinFunc(stores, func(a, b StoreReport) int { return a.MaintenanceUntil.Compare(b.MaintenanceUntil) }).MaintenanceUntil
 }
 
 // explainRoom says what a lack of space keeps from happening.
@@ -193,7 +137,6 @@ func (s *survey) explainRoom(cluster *placement.Map) {
 			What:     fmt.Sprintf("%d of %d replica groups have no store with room for their third copy", unplaced, len(cluster.Groups)),
 			Response: "their repair begins as soon as there is one",
 			Advice:   "add stores, or delete files or snapshots",
-			Because:  s.absence(),
 		})
 	}
 }
@@ -225,8 +168,6 @@ func (s *survey) explainExposure(cluster *placement.Map) {
 		trouble := Trouble{What: fmt.Sprintf("%d of %d replica groups lack %d of their 3 stores", lacking[count], len(cluster.Groups), count), Response: response}
 		if count > 1 {
 			trouble.Advice = "bring those stores back at once, and do not wipe their disks"
-		} else {
-			trouble.Because = s.absence()
 		}
 		s.Ill(trouble)
 	}
@@ -254,17 +195,16 @@ func (s *survey) explainMoves(cluster *placement.Map) {
 		s.Ill(trouble)
 	}
 	if repairs > 0 {
-		s.Ill(Trouble{What: fmt.Sprintf("%d of %d replica groups are being repaired", repairs, len(cluster.Groups)), Because: s.absence()})
+		s.awaits("%d of %d replica groups are being repaired", repairs, len(cluster.Groups))
 	}
 	if s.MovingGroups > repairs {
 		s.Ill(Trouble{
 			What:     fmt.Sprintf("%d of %d replica groups are being moved", s.MovingGroups-repairs, len(cluster.Groups)),
 			Response: "the old copies stay until the new ones are complete",
-			Because:  s.absence(),
 		})
 	}
 	if s.MovingGroups == 0 && !s.settled && len(cluster.Groups) > 0 {
-		s.Ill(Trouble{What: "replica groups are about to be formed or moved", Because: s.absence()})
+		s.awaits("replica groups are about to be formed or moved")
 	}
 }
 

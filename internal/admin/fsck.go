@@ -35,8 +35,6 @@ type FsckOptions struct {
 	Patience time.Duration
 	// Quick reads no file data, so it finds only the damage that the stores know of.
 	Quick bool
-	// Progress, if set, is given a sentence about the check every few seconds.
-	Progress func(string)
 }
 
 // FsckReport is what Fsck found. It is clean if it has no problems.
@@ -53,8 +51,6 @@ type FsckReport struct {
 	GivenUp  uint64   `json:"given_up"` // Versions. They are no problem any more.
 	Problems []string `json:"problems"`
 	Unlisted int      `json:"unlisted_problems"`
-	// Retained counts the copies that nobody needs, and that stay until a restored backup is accepted.
-	Retained int `json:"retained"`
 	// LostFiles are those that use a version which is lost or has been given up.
 	LostFiles []LostFile `json:"lost_files"`
 	// Away names the stores that did not answer, and may have some of the lost versions.
@@ -103,20 +99,15 @@ type finding struct {
 type fsck struct {
 	router *wire.Router
 	quick  bool
-	// restored is set while the stores keep all that was written after a restored backup.
-	restored bool
-	stores   map[uint32]string // What to call them; changed only between passes.
+	// givenUp holds the shards that have versions which were given up.
+	givenUp map[uint32]bool
+	stores  map[uint32]string // What to call them; changed only between passes.
 
 	mu       sync.Mutex
 	report   FsckReport
 	silent   map[uint32]bool             // Stores that have been reported and are not asked again.
 	listed   map[uint32]uint64           // How many copies each store showed in the first pass.
 	suspects map[uint32]map[finding]bool // By group.
-	givenUp  map[uint32]bool             // The shards that have versions which were given up.
-
-	stage          stage
-	audits         map[uint32]share // By shard.
-	expectedCopies uint64
 }
 
 // Fsck checks a running cluster, busy or not: that the shards' records agree
@@ -137,13 +128,11 @@ func Fsck(ctx context.Context, network wire.Network, metas []string, options Fsc
 	f := &fsck{
 		router: router, quick: options.Quick, givenUp: map[uint32]bool{}, stores: map[uint32]string{},
 		report: FsckReport{Problems: []string{}, LostFiles: []LostFile{}, Away: []string{}},
-		silent: map[uint32]bool{}, listed: map[uint32]uint64{}, suspects: map[uint32]map[finding]bool{}, audits: map[uint32]share{},
+		silent: map[uint32]bool{}, listed: map[uint32]uint64{}, suspects: map[uint32]map[finding]bool{},
 	}
-	defer f.showProgress(ctx, options.Progress)()
 	if err := f.firstPass(ctx); err != nil {
 		return nil, err
 	}
-	f.enter(rechecking)
 	deadline := time.Now().Add(cmp.Or(options.Patience, DefaultPatience))
 	for pause := 50 * time.Millisecond; len(f.suspects) > 0 && time.Now().Before(deadline); pause = min(2*pause, time.Second) {
 		if err := cmp.Or(wire.Sleep(ctx, pause), f.recheck(ctx)); err != nil {
@@ -163,26 +152,21 @@ func (f *fsck) firstPass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := f.checkShards(ctx, view); err != nil {
-		return err
+	for shard := range f.router.Cluster().Shards {
+		if err := f.audit(ctx, view.header(shard+1)); err != nil {
+			return fmt.Errorf("auditing shard %d: %w", shard+1, err)
+		}
 	}
-	if err := f.checkCatalog(ctx); err != nil {
-		return fmt.Errorf("checking the snapshots: %w", err)
-	}
-	// The shards may have taken hours, in which groups have moved.
-	if view, err = f.look(ctx); err != nil {
+	if err := f.checkNames(ctx, view.position); err != nil {
 		return err
 	}
 	// Asked first, so that a paused store costs seconds and not a scanLimit.
-	for _, copies := range f.countCopies(ctx, view) {
-		f.update(func() { f.expectedCopies += copies })
-	}
-	f.enter(comparingCopies)
+	f.countCopies(ctx, view)
 	var groups errgroup.Group
 	groups.SetLimit(groupsAtOnce)
 	for _, group := range view.Groups {
 		groups.Go(func() error {
-			found, err := f.compare(ctx, view, group, true)
+			found, err := f.compare(ctx, view, group, nil, true)
 			f.suspect(found)
 			return err
 		})
@@ -210,16 +194,11 @@ func (f *fsck) recheck(ctx context.Context) error {
 	for id, suspects := range f.suspects {
 		outsiders := map[uint32]bool{}
 		for suspect := range suspects {
-			if suspect.flaw == leaked {
-				outsiders[suspect.store] = true
-			}
+			outsiders[suspect.store] = suspect.flaw == leaked
 		}
-		found, err := f.compare(ctx, view, view.Group(id), false)
+		found, err := f.compare(ctx, view, view.Group(id), outsiders, false)
 		if err != nil {
 			return err
-		}
-		for store := range outsiders {
-			found = append(found, f.strays(ctx, view.Store(store), view.Group(id))...)
 		}
 		again := map[finding]bool{}
 		for _, finding := range found {
@@ -244,11 +223,40 @@ func (v view) header(shard uint32) *pb.Header { return &pb.Header{Shard: shard, 
 
 func (f *fsck) look(ctx context.Context) (view, error) {
 	status, err := ask(ctx, f.router, wire.TimelineStatus, realm.Timeline, &pb.Empty{})
-	f.restored = reportRecovery(status.GetRecovery(), nil).AwaitsAcceptanceOfBackup()
 	for _, store := range status.GetMap().GetStores() {
 		f.stores[store.GetId()] = fmt.Sprintf("store %d (%s)", store.GetId(), store.GetAddress())
 	}
 	return view{new(placement.Map).With(status.GetMap()), status.GetPosition()}, err
+}
+
+func (f *fsck) audit(ctx context.Context, header *pb.Header) error {
+	reply, err := scanShard(ctx, f.router, wire.Audit, header, &pb.AuditRequest{Header: header})
+	if err != nil {
+		return err
+	}
+	f.report.Records += reply.Records
+	f.report.GivenUp += reply.GivenUp
+	f.givenUp[header.Shard] = reply.GivenUp > 0
+	for _, problem := range reply.Problems {
+		f.problem("shard %d: %s", header.Shard, problem)
+	}
+	return nil
+}
+
+// scanShard makes a call that reads all of a shard. It finds the leader itself, since
+// the router gives up on a call that takes long.
+func scanShard[Q, R any](ctx context.Context, router *wire.Router, method wire.Method[Q, R], header *pb.Header, request *Q) (*R, error) {
+	ctx, cancel := context.WithTimeout(ctx, scanLimit)
+	defer cancel()
+	for backoff := (wire.Backoff{}); ; {
+		if _, err := ask(ctx, router, wire.Leader, realm.Shard(header.Shard), header); err != nil {
+			return nil, err
+		}
+		reply, err := method.Call(ctx, router.Node, router.Leader(realm.Shard(header.Shard)), request)
+		if err == nil || !wire.Passing(err) || backoff.Wait(ctx) != nil {
+			return reply, err
+		}
+	}
 }
 
 // countCopies returns how many versions each store of the map says that it has.
@@ -264,6 +272,139 @@ func (f *fsck) countCopies(ctx context.Context, view view) []uint64 {
 		}
 	})
 	return counts
+}
+
+// compare lists one group at the shards and then at its stores, and at those
+// outsiders that are suspected of holding some of it. The first pass also reads
+// and counts the copies.
+func (f *fsck) compare(ctx context.Context, view view, group *pb.Group, outsiders map[uint32]bool, first bool) ([]finding, error) {
+	named, err := f.named(ctx, view, group.GetId())
+	if err != nil {
+		return nil, err
+	}
+	var found []finding
+	anywhere, unnamed := map[version]bool{}, map[version][]uint32{}
+	for _, id := range placement.Holders(group) {
+		held, ok := f.inventory(ctx, view.Store(id), group.GetId(), first)
+		maps.Copy(anywhere, held)
+		for v := range held {
+			if !named[v] {
+				unnamed[v] = append(unnamed[v], id)
+			}
+		}
+		for v := range named {
+			if ok && !held[v] && slices.Contains(group.GetMembers(), id) {
+				found = append(found, finding{missing, id, v})
+			}
+		}
+	}
+	for v := range named {
+		if !anywhere[v] {
+			found = append(found, finding{lost, 0, v})
+		}
+	}
+	for id, suspected := range outsiders {
+		if suspected {
+			found = append(found, f.strays(ctx, view.Store(id), group)...)
+		}
+	}
+	released, staged, err := f.judge(ctx, view, unnamed)
+	if first {
+		f.update(func() { f.report.Versions += len(named); f.report.Staged += staged })
+	}
+	return append(found, released...), err
+}
+
+// strays returns what a store holds of a group that it has no part in.
+func (f *fsck) strays(ctx context.Context, store *pb.Store, group *pb.Group) (found []finding) {
+	if slices.Contains(placement.Holders(group), store.GetId()) {
+		return nil
+	}
+	held, _ := f.inventory(ctx, store, group.GetId(), false)
+	for v := range held {
+		found = append(found, finding{leaked, store.GetId(), v})
+	}
+	return found
+}
+
+func (f *fsck) named(ctx context.Context, view view, group uint32) (map[version]bool, error) {
+	named := map[version]bool{}
+	for shard := range f.router.Cluster().Shards {
+		request := &pb.NamedRequest{Header: view.header(shard + 1), Group: group}
+		for more := true; more; {
+			reply, err := ask(ctx, f.router, wire.Named, realm.Shard(shard+1), request)
+			if err != nil {
+				return nil, err
+			}
+			for _, v := range reply.Versions {
+				named[keyOf(v)], request.After = true, v
+			}
+			more = reply.More
+		}
+	}
+	return named, nil
+}
+
+// inventory returns a store's sound copies of a group, or false if it is silent.
+func (f *fsck) inventory(ctx context.Context, store *pb.Store, group uint32, verify bool) (map[version]bool, bool) {
+	held := map[version]bool{}
+	for request := (&pb.InventoryRequest{Group: group, Verify: verify && !f.quick}); ; {
+		reply, ok := callStore(ctx, f, store, wire.Inventory, request, scanLimit)
+		if !ok {
+			return nil, false
+		}
+		for _, v := range reply.Versions {
+			held[keyOf(v)] = true
+		}
+		for _, v := range reply.Damaged {
+			delete(held, keyOf(v))
+			if verify {
+				// No race explains a wrong checksum, so it is told even if repair is quick.
+				f.update(func() { f.report.Damaged++ })
+				f.problem("%s had a damaged copy of %v", f.stores[store.GetId()], keyOf(v))
+			}
+		}
+		if request.After = reply.Resume; request.After == nil {
+			break
+		}
+	}
+	if verify {
+		f.update(func() { f.report.Copies += len(held); f.listed[store.GetId()] += uint64(len(held)) })
+	}
+	return held, true
+}
+
+// judge asks the shards about versions that they had not named, given with
+// their holders. Those committed since are neither released nor staged.
+func (f *fsck) judge(ctx context.Context, view view, unnamed map[version][]uint32) (released []finding, staged int, err error) {
+	byShard := map[uint32][]*pb.Version{}
+	for v := range unnamed {
+		byShard[v.shard] = append(byShard[v.shard], v.message())
+	}
+	for shard, versions := range byShard {
+		for page := range slices.Chunk(versions, wire.MaxVersionsPerPage) {
+			// A version of a shard that does not exist can never be named.
+			verdicts := slices.Repeat([]pb.JudgeReply_Verdict{pb.JudgeReply_RELEASED}, len(page))
+			if shard >= 1 && shard <= f.router.Cluster().Shards {
+				reply, err := ask(ctx, f.router, wire.Judge, realm.Shard(shard), &pb.JudgeRequest{Header: view.header(shard), Versions: page})
+				if err != nil {
+					return nil, 0, err
+				}
+				copy(verdicts, reply.Verdicts)
+			}
+			for i, v := range page {
+				for _, store := range unnamed[keyOf(v)] {
+					switch verdicts[i] {
+					case pb.JudgeReply_RELEASED:
+						released = append(released, finding{leaked, store, keyOf(v)})
+					case pb.JudgeReply_STAGED:
+						staged++
+					}
+				}
+			}
+		}
+	}
+	return released, staged, nil
 }
 
 // callStore rides out a short outage. After a longer one it reports the store,
@@ -294,10 +435,6 @@ func callStore[Q, R any](ctx context.Context, f *fsck, store *pb.Store, method w
 func (f *fsck) suspect(found []finding) {
 	f.update(func() {
 		for _, one := range found {
-			if one.flaw == leaked && f.restored {
-				f.report.Retained++
-				continue
-			}
 			if f.suspects[one.version.group] == nil {
 				f.suspects[one.version.group] = map[finding]bool{}
 			}

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
 
@@ -14,11 +15,23 @@ import (
 // Each shard's audit compares its entries with its own copies of the directory tree and of
 // the table of snapshots. This file has the checks of names that need two groups.
 
-// checkCrossings looks for the inodes that a shard's entries name on other shards. One
-// replica lists those entries, and the request is kept up to date with how far it has come.
-func (f *fsck) checkCrossings(ctx context.Context, address string, request *pb.CrossingsRequest) error {
-	for {
-		page, err := callReplica(ctx, f.router.Node, address, wire.Crossings, request)
+// checkNames starts from a position that the timeline has reached.
+func (f *fsck) checkNames(ctx context.Context, position uint64) error {
+	for shard := range f.router.Cluster().Shards {
+		if err := f.checkCrossings(ctx, &pb.Header{Shard: shard + 1, Position: position}); err != nil {
+			return fmt.Errorf("checking the entries of shard %d: %w", shard+1, err)
+		}
+	}
+	if err := f.checkCatalog(ctx); err != nil {
+		return fmt.Errorf("checking the snapshots: %w", err)
+	}
+	return nil
+}
+
+// checkCrossings looks for the inodes that a shard's entries name on other shards.
+func (f *fsck) checkCrossings(ctx context.Context, header *pb.Header) error {
+	for request := (&pb.CrossingsRequest{Header: header}); ; {
+		page, err := ask(ctx, f.router, wire.Crossings, realm.Shard(header.Shard), request)
 		if err != nil {
 			return err
 		}

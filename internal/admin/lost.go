@@ -51,7 +51,7 @@ func (f *fsck) explainLosses(ctx context.Context) error {
 	}
 	for _, id := range slices.Sorted(maps.Keys(away)) {
 		f.report.Away = append(f.report.Away, f.stores[id])
-		if !view.Store(id).GetOut() && !view.Store(id).GetSpared() {
+		if !view.Store(id).GetOut() {
 			f.report.expected = append(f.report.expected, f.stores[id])
 		}
 	}
@@ -148,8 +148,8 @@ func lostFile(name []byte, uses []*pb.LocateReply_Use) LostFile {
 // CanGiveUp says why it is too early to give up what the report found lost, if it is.
 func (r *FsckReport) CanGiveUp() error {
 	if len(r.expected) > 0 {
-		return fmt.Errorf("%s may still have those versions: start what has stopped, or wait until the cluster no longer expects it, "+
-			"which takes the end of any maintenance, and the silence that 'realmfs stores out-after' shows", Abridge(r.expected))
+		return fmt.Errorf("%s may still have those versions: start what has stopped, or wait until the cluster has taken it out, after %.0f s of silence",
+			Abridge(r.expected), placement.OutAfter.Seconds())
 	}
 	return nil
 }
@@ -173,20 +173,4 @@ func GiveUp(ctx context.Context, network wire.Network, metas []string, report *F
 		}
 	}
 	return nil
-}
-
-// scanShard makes a call that reads all of a shard. It finds the leader itself, since
-// the router gives up on a call that takes long.
-func scanShard[Q, R any](ctx context.Context, router *wire.Router, method wire.Method[Q, R], header *pb.Header, request *Q) (*R, error) {
-	ctx, cancel := context.WithTimeout(ctx, scanLimit)
-	defer cancel()
-	for backoff := (wire.Backoff{}); ; {
-		if _, err := ask(ctx, router, wire.Leader, realm.Shard(header.Shard), header); err != nil {
-			return nil, err
-		}
-		reply, err := method.Call(ctx, router.Node, router.Leader(realm.Shard(header.Shard)), request)
-		if err == nil || !wire.Passing(err) || backoff.Wait(ctx) != nil {
-			return reply, err
-		}
-	}
 }

@@ -38,10 +38,6 @@ type RecoveryReport struct {
 	Began    time.Time `json:"began"`
 	Over     bool      `json:"over"`
 	Accepted bool      `json:"accepted"` // Until then the stores delete nothing.
-	// Backup is the one that was restored, or 0 after a forced recovery.
-	Backup uint64 `json:"backup,omitempty"`
-	// BackupReleased means that the stores may have deleted some of that backup's file data.
-	BackupReleased bool `json:"backup_released,omitempty"`
 
 	RemovedNames     uint64 `json:"removed_names"`
 	FoundInodes      uint64 `json:"found_inodes"`
@@ -57,19 +53,12 @@ func reportRecovery(r *pb.Recovery, stopped []*pb.TimelineStatus_Restore) *Recov
 	}
 	report := &RecoveryReport{
 		Era: r.Era, Began: time.Unix(0, r.Time).UTC(), Over: r.Stage == pb.Recovery_OVER, Accepted: !r.Pending,
-		Backup: r.Backup, BackupReleased: r.BackupReleased,
 		RemovedNames: r.RemovedNames, FoundInodes: r.FoundInodes, DeletedSnapshots: r.DeletedSnapshots, StoppedRestores: uint64(len(stopped)),
 	}
 	for _, job := range stopped {
 		report.Stopped = append(report.Stopped, reportRestore(job))
 	}
 	return report
-}
-
-// AwaitsAcceptanceOfBackup reports whether the cluster serves a restored backup, and the
-// stores still keep the data of all that came after it. The report may be nil.
-func (r *RecoveryReport) AwaitsAcceptanceOfBackup() bool {
-	return r != nil && r.Backup != 0 && r.Over && !r.Accepted
 }
 
 // Changes says what was done to make the groups agree.
@@ -88,14 +77,6 @@ func (s *survey) noteRecovery(status *pb.TimelineStatus) {
 			Response: "clients wait until the timeline and every shard agree again",
 			Advice:   "if a shard has no leader, start its crew, or force that to recover too",
 		})
-	case s.Recovery.AwaitsAcceptanceOfBackup() && s.Recovery.BackupReleased:
-		s.Ill(Trouble{
-			What:     fmt.Sprintf("backup %d had been released before it was restored, so file data may be missing", s.Recovery.Backup),
-			Response: "reads of missing data fail, and the stores delete nothing",
-			Advice:   "restore a newer backup; if there is none, 'realmfs fsck' lists the files concerned; then run 'realmfs accept-recovery'",
-		})
-	case s.Recovery.AwaitsAcceptanceOfBackup() && len(s.Recovery.Stopped) == 0:
-		// A backup is consistent, and the operator has already agreed to what it loses.
 	case !s.Recovery.Accepted:
 		s.Ill(Trouble{
 			What: fmt.Sprintf("the recovery of %s, which may have lost confirmed changes, has not been accepted (%s)",

@@ -64,17 +64,9 @@ type Report struct {
 	Position      uint64 `json:"position"`
 	ReplicaGroups int    `json:"replica_groups"`
 	MovingGroups  int    `json:"moving_groups"` // Those that a new member is still copying.
-	// OutAfterSeconds is the silence after which a store's data is copied elsewhere, or 0 if that is not known.
-	OutAfterSeconds int64 `json:"out_after_seconds"`
 
 	// Recovery is the latest from a loss of metadata, or nil.
 	Recovery *RecoveryReport `json:"recovery,omitempty"`
-
-	// Backups are those whose file data the stores keep, and LastBackup the newest that is complete, or nil.
-	Backups    []BackupReport `json:"backups"`
-	LastBackup *BackupReport  `json:"last_backup"`
-	// BackupBytes is the part of StoredBytes that only backups need.
-	BackupBytes uint64 `json:"backup_bytes"`
 
 	Restores []RestoreReport `json:"restores"` // Rollbacks and clones that are under way.
 
@@ -116,8 +108,6 @@ type Trouble struct {
 	What     string `json:"what"`
 	Response string `json:"response,omitempty"` // What the cluster is doing about it.
 	Advice   string `json:"advice,omitempty"`   // What an operator can do.
-	// Because is the What of an earlier trouble, if this one follows from that or only adds to it.
-	Because string `json:"because,omitempty"`
 }
 
 func (t Trouble) String() string {
@@ -158,7 +148,7 @@ type survey struct {
 // make a cluster look healthy.
 func Status(ctx context.Context, network wire.Network, target Target) (*Report, error) {
 	s := &survey{Report: Report{Healthy: true, Troubles: []Trouble{}, Problems: []string{}}, target: target, node: wire.NewNode(network)}
-	s.Restores, s.Backups = []RestoreReport{}, []BackupReport{}
+	s.Restores = []RestoreReport{}
 	if err := s.askMetas(ctx); err != nil {
 		return nil, err
 	}
@@ -382,9 +372,8 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 			Advice: "start more with 'realmfs store'",
 		})
 	}
-	s.settled, s.OutAfterSeconds = a.reply.Settled, a.reply.OutAfter.GetNanoseconds()/int64(time.Second)
+	s.settled = a.reply.Settled
 	s.noteRecovery(a.reply)
-	s.noteBackups(a.reply.Backups)
 	s.noteRestores(a.reply.Restores)
 	return cluster
 }
@@ -407,7 +396,6 @@ func (s *survey) askShards(ctx context.Context) (uninformed []uint32) {
 			continue
 		}
 		s.TrimBacklog += a.reply.TrimBacklog
-		s.BackupBytes += a.reply.BackupBytes * placement.Replicas
 		s.Inodes += a.reply.Inodes
 		s.OldRecords += a.reply.OldRecords
 		s.ContextClones += a.reply.ContextClones

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -18,14 +17,11 @@ type StoreReport struct {
 	Address string `json:"address"`
 	Domain  string `json:"domain"`
 	State   State  `json:"state"`
-	Why     string `json:"why,omitempty"`     // Unless it is up.
-	Trouble string `json:"trouble,omitempty"` // The What of the trouble that covers it.
+	Why     string `json:"why,omitempty"` // Unless it is up.
 	Full    bool   `json:"full"`
 	// Groups counts the replica groups that rely on it.
 	Groups   int  `json:"groups"`
 	Draining bool `json:"draining"`
-	// MaintenanceUntil is zero unless the store is in maintenance.
-	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
 
 	CapacityBytes uint64 `json:"capacity_bytes"`
 	StoredBytes   uint64 `json:"stored_bytes"`
@@ -115,10 +111,6 @@ func (s *survey) askStores(ctx context.Context, cluster *placement.Map, uninform
 
 func silence(store *pb.Store, groups int) cause {
 	switch {
-	case store.GetSpared():
-		return spared
-	case !store.GetOut() && store.GetMaintenanceUntil() != 0:
-		return maintained
 	case !store.GetOut():
 		return away
 	case groups > 0:
@@ -156,9 +148,5 @@ func (s *survey) addStore(store *pb.Store, status *pb.StoreStatus) *StoreReport 
 		MissingCopies: status.GetMissing(), Repaired: status.GetRepaired(), Clones: status.GetClones(),
 		latelyFull: status.GetLatelyFull(),
 	})
-	report := &s.Stores[len(s.Stores)-1]
-	if until := store.GetMaintenanceUntil(); until != 0 {
-		report.MaintenanceUntil = time.Unix(0, until).UTC()
-	}
-	return report
+	return &s.Stores[len(s.Stores)-1]
 }

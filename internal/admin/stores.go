@@ -8,8 +8,6 @@ import (
 	"strconv"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -68,7 +66,7 @@ func SelectStores(ctx context.Context, network wire.Network, metas []string, sel
 // It calls progress whenever the number of groups that rely on them changes. If
 // the context ends first, the cluster carries on by itself.
 func (s *Stores) Drain(ctx context.Context, progress func(groups int)) error {
-	if err := s.arrange(ctx, &pb.ArrangeStoresRequest{What: pb.ArrangeStoresRequest_DRAIN}); err != nil {
+	if err := s.arrange(ctx, pb.ArrangeStoresRequest_DRAIN); err != nil {
 		return err
 	}
 	for last := 0; ; {
@@ -95,52 +93,19 @@ func (s *Stores) Drain(ctx context.Context, progress func(groups int)) error {
 
 // Undrain lets the stores have groups again.
 func (s *Stores) Undrain(ctx context.Context) error {
-	return s.arrange(ctx, &pb.ArrangeStoresRequest{What: pb.ArrangeStoresRequest_UNDRAIN})
+	return s.arrange(ctx, pb.ArrangeStoresRequest_UNDRAIN)
 }
 
 // Remove takes drained stores out of the cluster for good.
 func (s *Stores) Remove(ctx context.Context) error {
-	return s.arrange(ctx, &pb.ArrangeStoresRequest{What: pb.ArrangeStoresRequest_REMOVE})
-}
-
-// BeginMaintenance keeps the stores' data from being copied elsewhere for some time,
-// however long they are silent. It returns when that time ends.
-func (s *Stores) BeginMaintenance(ctx context.Context, length time.Duration) (time.Time, error) {
-	status, err := ask(ctx, s.router, wire.TimelineStatus, realm.Timeline, &pb.Empty{})
-	if err != nil {
-		return time.Time{}, err
-	}
-	until := time.Unix(0, status.Time).Add(length).UTC()
-	return until, s.arrange(ctx, &pb.ArrangeStoresRequest{What: pb.ArrangeStoresRequest_MAINTAIN, MaintenanceUntil: until.UnixNano()})
-}
-
-// EndMaintenance lets the stores' silence count again, including the silence so far.
-func (s *Stores) EndMaintenance(ctx context.Context) error {
-	return s.arrange(ctx, &pb.ArrangeStoresRequest{What: pb.ArrangeStoresRequest_MAINTAIN})
-}
-
-// OutAfter returns the silence after which a store's data is copied elsewhere. Unless
-// change is 0, it sets that first.
-func OutAfter(ctx context.Context, network wire.Network, metas []string, change time.Duration) (time.Duration, error) {
-	router, err := connect(ctx, network, metas)
-	if err != nil {
-		return 0, err
-	}
-	status, err := ask(ctx, router, wire.TimelineStatus, realm.Timeline, &pb.Empty{})
-	setting := status.GetOutAfter()
-	// A value that comes from the metas' flag has not been set, even if it is the right one.
-	for err == nil && change != 0 && (setting.GetNanoseconds() != int64(change) || setting.GetChanges() == 0) {
-		setting, err = ask(ctx, router, wire.SetOutAfter, realm.Timeline, &pb.OutAfter{Nanoseconds: int64(change), Changes: setting.GetChanges()})
-	}
-	return time.Duration(setting.GetNanoseconds()), err
+	return s.arrange(ctx, pb.ArrangeStoresRequest_REMOVE)
 }
 
 // arrange asks for a change until the map shows it.
-func (s *Stores) arrange(ctx context.Context, what *pb.ArrangeStoresRequest) error {
+func (s *Stores) arrange(ctx context.Context, what pb.ArrangeStoresRequest_What) error {
 	for slices.ContainsFunc(s.IDs, func(id uint32) bool { return !placement.Arranged(s.cluster.Store(id), what) }) {
-		request := proto.CloneOf(what)
-		request.Stores, request.MapPosition = s.IDs, uint64(s.cluster.Position)
-		if request.What == pb.ArrangeStoresRequest_DRAIN {
+		request := &pb.ArrangeStoresRequest{What: what, Stores: s.IDs, MapPosition: uint64(s.cluster.Position)}
+		if what == pb.ArrangeStoresRequest_DRAIN {
 			if err := s.findEmptyGroups(ctx, request); err != nil {
 				return err
 			}

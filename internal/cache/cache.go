@@ -1,4 +1,4 @@
-// Package cache keeps file data, object maps and pictures in memory, by version. A version's bytes never
+// Package cache keeps file data and object maps in memory, by version. A version's bytes never
 // change, so nothing here can go stale: entries leave only to make room, least
 // recently used first. However many readers want a piece, it is fetched once.
 package cache

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os/exec"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -24,12 +22,11 @@ type benchTarget struct {
 	metas      []string
 	credential string
 	clients    int
-	revive     string
 }
 
 func newBench() *cobra.Command {
 	var target benchTarget
-	var asJSON, progress bool
+	var asJSON bool
 	config, _ := bench.Defaults("main")
 	load := benchLoadFlags(&config)
 	cmd := &cobra.Command{
@@ -42,11 +39,6 @@ client. It exits with 1 if an answer was wrong or an operation failed.
 It runs on mounts of any file system, each a separate client; on the mounts of a
 local cluster (--dir), whose processes it then accounts for; or on the client
 library, with no FUSE (--metas). For TLS, start the cluster with 'realmfs up --tls'.
-With mounts of a cluster on other machines, give --metas too: scenarios can then
-wait for trimming, and make their files faster.
-
-A scenario that compares phases plays them in turn, --rounds times, and repeats the
-first as a control. Trust its ratios only if the control is within 1.1 of the first.
 
 Scenarios, which change the defaults shown below (--json shows what was used):
 ` + bench.Catalogue(),
@@ -62,9 +54,6 @@ Scenarios, which change the defaults shown below (--json shows what was used):
 			if err != nil {
 				return err
 			}
-			if progress {
-				measured.Progress = func(phase *bench.Phase) { fmt.Fprintln(cmd.ErrOrStderr(), time.Now().Format(time.TimeOnly), phase) }
-			}
 			result, err := bench.Run(cmd.Context(), measured, config)
 			return errors.Join(err, disconnect(), printBench(cmd, result, asJSON))
 		},
@@ -72,13 +61,11 @@ Scenarios, which change the defaults shown below (--json shows what was used):
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&target.dir, "dir", "", "the `DIR` of a cluster on this machine (by default that of 'realmfs up')")
-	flags.StringSliceVar(&target.metas, "metas", nil, "meta addresses: alone, to use the client library; with mounts, to watch their cluster")
+	flags.StringSliceVar(&target.metas, "metas", nil, "meta addresses, to use the client library and no mount")
 	registerCredential(cmd, &target.credential)
 	flags.IntVar(&target.clients, "clients", 4, "how many clients to start, with --metas")
-	flags.StringVar(&target.revive, "revive", "", "a shell `COMMAND` that restarts a killed node, if 'realmfs up' did not make --dir")
 	flags.StringVar(&target.label, "label", "", "what to call the file system in the output")
 	flags.BoolVar(&asJSON, "json", false, "print JSON")
-	flags.BoolVar(&progress, "progress", false, "print a line on the standard error as each phase ends")
 	flags.AddFlagSet(load)
 	cmd.AddCommand(
 		newBenchFlood(),
@@ -135,8 +122,7 @@ func benchLoadFlags(c *bench.Config) *pflag.FlagSet {
 	f.IntVar(&c.Workers, "workers", c.Workers, "most operations of one kind at once")
 	f.Var((*byteCount)(&c.Size), "size", "size of a frame, and of an asset")
 	f.Var((*byteCount)(&c.MaxSize), "max-size", "draw sizes between --size and this")
-	f.Var((*byteCount)(&c.Chunk), "chunk", "size of each write call, with plain writes")
-	f.Var(&c.Writes, "writes", "plain: every file alike, sizes uniform; mixed: as five real programs open and write, sizes varied")
+	f.Var((*byteCount)(&c.Chunk), "chunk", "size of each write call")
 	f.Var(&c.Mix, "mix", "weights of the ways to save: new, rename, rewrite, overwrite, patch")
 	f.BoolVar(&c.Fsync, "fsync", c.Fsync, "fsync before each close, to compare with systems whose close is not durable")
 	f.Float64Var(&c.Reads, "reads", c.Reads, "asset reads a second")
@@ -149,7 +135,7 @@ func benchLoadFlags(c *bench.Config) *pflag.FlagSet {
 	f.IntVar(&c.Held, "held", c.Held, "files held open for patches")
 	f.IntVar(&c.Assets, "assets", c.Assets, "shared assets, read with Zipf traffic")
 	f.IntVar(&c.Count, "count", c.Count, "the scenario's own scale")
-	f.IntVar(&c.Rounds, "rounds", c.Rounds, "how often a scenario's phases take turns")
+	f.IntVar(&c.Rounds, "rounds", c.Rounds, "how often the phases of churn, big-tree and paused-writer take turns")
 	f.Float64Var(&c.Library, "library", c.Library, "share of a clone storm that comes from the client library, beside the mounts' saves")
 	f.IntVar(&c.Group, "group", c.Group, "whose leader fails: 0 is the timeline, 1 and up are shards")
 	f.Uint64Var(&c.Seed, "seed", c.Seed, "fixes when operations fall due")
@@ -181,14 +167,13 @@ func applyScenario(flags *pflag.FlagSet, scenario string) error {
 func (t benchTarget) open(ctx context.Context, mounts []string) (target bench.Target, disconnect func() error, err error) {
 	disconnect = func() error { return nil }
 	if len(t.metas) > 0 {
-		if err := checkAddresses("--metas", t.metas...); err != nil {
-			return target, nil, err
+		if len(mounts) > 0 {
+			return target, nil, errors.New("give mounts or --metas, not both")
 		}
-		target.Reach(t.metas, t.credential)
-	}
-	if len(t.metas) > 0 && len(mounts) == 0 {
 		target.Dir, target.Label = t.dir, cmp.Or(t.label, "the client library")
-		disconnect, err = target.Connect(ctx, t.metas, t.credential, t.clients)
+		if err = checkAddresses("--metas", t.metas...); err == nil {
+			disconnect, err = target.Connect(ctx, t.metas, t.credential, t.clients)
+		}
 	} else {
 		if len(mounts) == 0 {
 			t.dir = cmp.Or(t.dir, defaultDir())
@@ -204,9 +189,6 @@ func (t benchTarget) open(ctx context.Context, mounts []string) (target bench.Ta
 	// The directory may also be that of another file system's cluster.
 	if cluster, err := local.Open(t.dir); t.dir != "" && err == nil {
 		target.Watch(cluster)
-	}
-	if t.revive != "" {
-		target.Revive = func(ctx context.Context) error { return exec.CommandContext(ctx, "sh", "-c", t.revive).Run() }
 	}
 	return target, disconnect, err
 }

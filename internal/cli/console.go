@@ -16,7 +16,6 @@ import (
 
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/console"
-	"github.com/realmfs/realmfs/internal/console/preview"
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
 
@@ -35,11 +34,8 @@ func newConsole() *cobra.Command {
 		Use:   "console",
 		Short: "Serve the web console",
 		Long: `Serve the web console, until Ctrl-C: the shots and their snapshots on a timeline,
-their frames, diff, hold and rollback, and the cluster's health, space and load.
-'realmfs up' starts one by itself.
-
-It shows pictures of the frames if OpenImageIO's oiiotool is on its PATH. It runs four
-at once, each for at most 30 s and with 4 GiB, on a copy of the frame in $TMPDIR.
+their frames, diff, hold and rollback, and the cluster's health. 'realmfs up' starts
+one by itself.
 
 The address that it prints ends in a token, which is new with each start and gives
 the rights of the console's --credential, or without TLS, all. Beyond loopback it needs
@@ -61,7 +57,7 @@ HTTPS, with a certificate that your browsers trust, or else --insecure.`,
 				return err
 			}
 			defer network.Close()
-			config := console.Config{Network: network, Metas: target.metas, Token: rand.Text(), UID: uint32(os.Getuid()), Tool: preview.Find()}
+			config := console.Config{Network: network, Metas: target.metas, Token: rand.Text(), UID: uint32(os.Getuid())}
 			config.Status = func(ctx context.Context) (*admin.Report, error) {
 				return admin.Status(ctx, network, admin.Target{Metas: target.metas})
 			}

@@ -105,7 +105,7 @@ func (c *creation) run(cmd *cobra.Command) (snapshotReport, error) {
 }
 
 func (c *creation) take() (client.Snapshot, error) {
-	return control.CreateSnapshot(c.dir, *cmp.Or(c.name, new(client.TimeName(time.Now()))), client.SnapshotOptions{Flush: c.flush})
+	return control.CreateSnapshot(c.dir, *cmp.Or(c.name, new(client.TimeName(time.Now()))), c.flush)
 }
 
 func (c *creation) takeWhenComplete(cmd *cobra.Command) (client.Snapshot, error) {

@@ -54,7 +54,7 @@ list is left out.`,
 			if *asJSON {
 				reports := []changeReport{}
 				for _, change := range changes {
-					reports = append(reports, changeReport{change.Kind, change.Path, change.From, change.Dir})
+					reports = append(reports, changeReport(change))
 				}
 				return printJSON(cmd, reports)
 			}

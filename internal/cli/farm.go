@@ -43,8 +43,6 @@ func (f *planFlags) register(cmd *cobra.Command) {
 	flags.IntVar(&f.plan.Lanes, "lanes", 4, "how many saves a client may have under way")
 	flags.StringSliceVar(&f.plan.Mix, "mix", []string{"new", "new", "new", "rename", "rename", "rewrite", "patch"},
 		"the `WAYS` to save, each as likely as the next, of "+farm.Ways)
-	flags.DurationVar(&f.plan.Schedule.Every, "schedule", 0, "have a schedule snapshot each tree of ten clients this often, and review what it takes")
-	flags.IntVar(&f.plan.Schedule.Keep, "keep", 5, "how many snapshots of each tree the schedule keeps")
 	f.plan.Job = bench.UsualJob()
 	registerJob(flags, &f.plan.Job)
 }
@@ -117,7 +115,7 @@ were fenced. The subcommands are the parts, for a farm on many machines (docs/sc
 	cmd.Flags().BoolVar(&options.TLS, "tls", false, "have all the processes use TLS")
 	flags.register(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	cmd.AddCommand(newFarmStores(), newFarmLoad(), newFarmCheck(), newFarmFill(), newFarmProbe(), newFarmClient())
+	cmd.AddCommand(newFarmStores(), newFarmLoad(), newFarmCheck(), newFarmFill(), newFarmClient())
 	return cmd
 }
 
@@ -125,7 +123,6 @@ func registerMachine(cmd *cobra.Command, machine *farm.Machine) {
 	cmd.Flags().StringVar(&machine.Dir, "dir", "", "this machine's `DIR` for data, records and logs")
 	cmd.Flags().StringSliceVar(&machine.Metas, "metas", nil, "the `ADDRESSES` of one or more meta nodes")
 	registerCredential(cmd, &machine.Credential)
-	cmd.Flags().StringArrayVar(&machine.NodeFlags, "pass", nil, "give this `FLAG` to each store or mount, as in --pass=--log-level=debug")
 	cmd.Args = cobra.NoArgs
 	cmd.PreRunE = func(*cobra.Command, []string) (err error) {
 		if machine.Dir == "" || len(machine.Metas) == 0 {
@@ -242,14 +239,8 @@ func checkFarm(cmd *cobra.Command, dirs, faults []string, skew time.Duration, as
 func newFarmFill() *cobra.Command {
 	var config farm.FillConfig
 	cmd := &cobra.Command{
-		Use:   "fill",
-		Short: "Make very many files, to see what each costs",
-		Long: `Make a studio's tree through the client library: shows, sequences, shots, and in each
-shot 4,000 frames in 25 directories, with names such as
-heron/sq120/sh0340/light/diffuse/v012/heron_sq120_sh0340_diffuse_v012.1087.exr.
-
-The files are numbered, and a number always gives the same path. So several machines
-can fill one tree, each with a --first of its own, and 'realmfs farm probe' can find them.`,
+		Use:     "fill",
+		Short:   "Make very many files, to see what each costs",
 		Example: "  realmfs farm fill --metas meta1:7100 --root /fill1 --files 1000000",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -265,31 +256,7 @@ can fill one tree, each with a --first of its own, and 'realmfs farm probe' can 
 	registerCredential(cmd, &config.Credential)
 	cmd.Flags().StringVar(&config.Root, "root", "/fill", "a new `DIR` in the file system")
 	cmd.Flags().IntVar(&config.Files, "files", 100000, "how many")
-	cmd.Flags().IntVar(&config.First, "first", 0, "the number of the first file")
-	cmd.Flags().Var((*byteCount)(&config.Size), "size", "of each file that is not empty")
-	cmd.Flags().IntVar(&config.Every, "every", 1, "only one directory in `N` gets files of that size; the others' are empty")
+	cmd.Flags().Var((*byteCount)(&config.Size), "size", "of each")
 	cmd.Flags().IntVar(&config.Clients, "clients", 16, "how many sessions make them")
-	return cmd
-}
-
-func newFarmProbe() *cobra.Command {
-	var files, lookups int
-	cmd := &cobra.Command{
-		Use:   "probe DIR",
-		Short: "Time lookups of random files that 'farm fill' has made",
-		Long: `Time lookups of random files that 'realmfs farm fill' has made, one after the other and each
-in another shot. DIR is the fill's root in a mount. Use a new mount, which has nothing cached.`,
-		Example: "  realmfs farm probe /mnt/realmfs/fill1 --files 1000000",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			report, err := farm.Probe(cmd.Context(), args[0], files, lookups)
-			if err != nil {
-				return err
-			}
-			return printJSON(cmd, report)
-		},
-	}
-	cmd.Flags().IntVar(&files, "files", 100000, "how many files the fill has made")
-	cmd.Flags().IntVar(&lookups, "lookups", 1000, "how many to look up, at most")
 	return cmd
 }

@@ -25,9 +25,6 @@ data is read. Directory entries must agree with their inodes, with the directory
 tree and with the table of snapshots.
 The exit code is 0 only if there is no problem.
 
-Followers read the shards' records, each on half a core, so that saves are not held
-up. Without --json, a line of progress goes to standard error every five seconds.
-
 fsck changes nothing, but a store repairs a copy that it finds damaged, so a second
 run may be clean.
 
@@ -43,9 +40,6 @@ the files, or write them anew.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return target.run(func(network wire.Network, metas []string) error {
 				options.Quick = options.Quick || giveUp
-				if !asJSON {
-					options.Progress = func(line string) { cmd.PrintErrln(line) }
-				}
 				report, err := admin.Fsck(cmd.Context(), network, metas, options)
 				if err != nil {
 					return err
@@ -116,9 +110,6 @@ func printFsck(cmd *cobra.Command, report *admin.FsckReport) {
 	}
 	cmd.Printf("Checked %d records, %d versions and %d copies, of which %d are not committed yet.\n",
 		report.Records, report.Versions, report.Copies, report.Staged)
-	if report.Retained > 0 {
-		cmd.Printf("%d copies that the restored backup does not need stay until 'realmfs accept-recovery'.\n", report.Retained)
-	}
 	if report.Clean {
 		cmd.Println("No problems.")
 	} else {

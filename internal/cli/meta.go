@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,7 +15,6 @@ import (
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/meta"
 	"github.com/realmfs/realmfs/internal/monitor"
-	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/tuning"
 )
@@ -24,8 +22,6 @@ import (
 func newMeta() *cobra.Command {
 	var flags serverFlags
 	var config meta.Config
-	var cache byteCount
-	keepLog := byteCount(meta.DefaultArchiveBytes)
 	cmd := &cobra.Command{
 		Use:   "meta",
 		Short: "Run a metadata server: replicas of the timeline and of shards",
@@ -47,9 +43,6 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 			if config.Shards < 1 || config.Shards > realm.MaxShards {
 				return fmt.Errorf("--shards must be from 1 to %d", realm.MaxShards)
 			}
-			if err := placement.CheckOutAfter(config.OutAfter); err != nil {
-				return fmt.Errorf("--out-after: %w", err)
-			}
 			network, err := flags.network()
 			if err != nil {
 				return err
@@ -60,10 +53,7 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 				config.Network, config.FS, config.Dir, config.Log = network, vfs.Default, flags.data, log
 				config.Listen, config.Advertise, config.Metas = flags.listen, flags.advertise, flags.metas
 				config.HandOverLimit = meta.DefaultHandOverLimit
-				config.ArchiveBytes = uint64(keepLog)
-				config.CacheBytes = cmp.Or(int64(cache), tuning.MetaCache(1))
 				config.Restart = restarter(log)
-				defer tuning.ReturnMemoryWhenIdle(cmd.Context())()
 				defer tuning.SteerProcessors(cmd.Context(), tuning.MetaProcessors)()
 				defer tuning.SteerGarbage(cmd.Context(), tuning.MetaGarbage)()
 				err := meta.Run(cmd.Context(), config)
@@ -80,10 +70,6 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 	cmd.Flags().IntVar(&config.Seats, "seats", 0, "how many meta nodes hold each shard (default 3, or all of exactly five)")
 	cmd.Flags().BoolVar(&config.Join, "join", false, "join a running cluster as a spare; --metas are then any of its nodes")
 	cmd.Flags().DurationVar(&config.ReplaceAfter, "replace-after", meta.DefaultReplaceAfter, "give a spare the seat of a node that is silent for this long")
-	cmd.Flags().Var(&cache, "cache", "the most memory for cached metadata, at least 64M (default: a quarter of the machine's, or of the cgroup's limit)")
-	cmd.Flags().Var(&keepLog, "keep-log", "the most disk for log that absent meta nodes will catch up from; 8G of the disk, or a fifth, stays free in any case")
-	cmd.Flags().DurationVar(&config.OutAfter, "out-after", placement.DefaultOutAfter,
-		"copy the data of a store that is silent for this long elsewhere; 'realmfs stores out-after' overrides this for the whole cluster")
 	return cmd
 }
 

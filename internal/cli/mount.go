@@ -66,10 +66,7 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags.StringVar(&connect.CacheDir, "cache-dir", "", "also keep file data that was read in `DIR`, on a local disk, where it outlasts the mount")
 	flags.Var((*byteCount)(&connect.CacheDirBytes), "cache-dir-size", "the most that --cache-dir may hold (default 10G)")
 	flags.Var((*byteCount)(&connect.DirtyBytes), "dirty", "memory for writes that are not yet committed (default 64M)")
-	connect.InlineBytes = client.MaxInlineBytes
-	flags.Var((*byteCount)(&connect.InlineBytes), "inline", "keep files of up to this size, 4K at most, on the meta nodes and not on the stores")
 	flags.BoolVar(&connect.NoReadLeases, "no-read-leases", false, "ask the servers at every step of a path; for a virtual machine whose clock stops while it is paused")
-	flags.BoolVar(&config.NoACLs, "no-acls", false, "make paths cheaper to walk: an ACL then only takes rights away, and gives none")
 	flags.StringSliceVarP(&config.Options, "options", "o", nil, "mount `OPTIONS`, such as suid and dev, which are off by default")
 	flags.DurationVar(&m.patience, "connect-timeout", time.Minute, "give up if the cluster has not answered after this long")
 	flags.BoolVar(&m.keepTrying, "keep-trying", false, "mount after that time all the same, and let calls wait for the cluster")
@@ -98,7 +95,6 @@ func (m *mounter) serve(ctx context.Context) error {
 	if m.connect.CacheDir != "" && isWithin(m.connect.CacheDir, m.config.Dir) {
 		return fmt.Errorf("--cache-dir must be on a local disk, and %s is inside the mount", m.connect.CacheDir)
 	}
-	defer tuning.ReturnMemoryWhenIdle(ctx)()
 	defer tuning.SteerProcessors(ctx, tuning.MountProcessors)()
 	host, _ := os.Hostname()
 	m.connect.Name = fmt.Sprintf("%s pid %d %s", host, os.Getpid(), m.config.Dir)

@@ -64,10 +64,9 @@ func newRoot() *cobra.Command {
 	}
 	add("A cluster on this machine:", newUp(), newDown())
 	add("Snapshots:", newSnapshot(), newConsole())
-	add("Copies:", newSync())
 	add("The processes of a cluster:", newInit(), newMeta(), newStore(), newMount())
-	add("Looking after a cluster:", newStatus(), newTop(), newFsck(), newQuota(), newClients(), newAudit(), newCredential(),
-		newShards(), newMetas(), newStores(), newBackup(), newForceRecovery(), newAcceptRecovery())
+	add("Looking after a cluster:", newStatus(), newFsck(), newQuota(), newClients(), newAudit(), newCredential(),
+		newShards(), newMetas(), newStores(), newForceRecovery(), newAcceptRecovery())
 	add("Measuring and testing:", newBench(), newFarm(), newTorture())
 	root.AddCommand(newVersion())
 	return root

@@ -98,9 +98,6 @@ func printTroubles(say func(string, ...any), r *admin.Report, limit int) {
 	if len(r.Troubles) > limit {
 		say("  - and %d more (--all shows them)", len(r.Troubles)-limit)
 	}
-	if r.Recovery.AwaitsAcceptanceOfBackup() {
-		say("Restored from backup %d. The stores free no space until you run 'realmfs accept-recovery'.", r.Recovery.Backup)
-	}
 	var full, drained []string
 	for _, store := range r.Stores {
 		if store.Drained() {
@@ -112,13 +109,9 @@ func printTroubles(say func(string, ...any), r *admin.Report, limit int) {
 	if len(full) > 0 {
 		say("Full, so new data goes elsewhere: %s. Add stores, or delete files or snapshots.", admin.Abridge(full))
 	}
-	if len(full) > 0 && r.BackupBytes > 0 {
-		say("Backups hold %s of deleted data, which a new backup would free.", formatBytes(r.BackupBytes))
-	}
 	if len(drained) > 0 {
 		say("Drained, and ready for 'realmfs stores remove': %s.", admin.Abridge(drained))
 	}
-	printMaintenance(say, r.Stores)
 }
 
 func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all bool) error {
@@ -140,7 +133,6 @@ func printStatus(out io.Writer, r *admin.Report, cluster *local.Cluster, all boo
 	say("Clients\t%s", clients)
 	say("Inodes\t%s%d, and %d old records for snapshots", least, r.Inodes, r.OldRecords)
 	say("Stored\t%s%s with all copies, in %s of disk", least, formatBytes(r.StoredBytes), formatBytes(r.DiskBytes))
-	say("Last backup\t%s", describeLastBackup(r))
 	say("Clones\t%s%d made by stores, and %d skipped because their snapshot was gone", least, r.ContextClones, r.ExpiredClones)
 	say("Corrections\t%s%d clones made late by shards, and %d needless ones released", least, r.LateClones, r.NeedlessClones)
 	say("To trim\t%s%d", least, r.TrimBacklog)

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 
@@ -16,8 +15,8 @@ import (
 
 func newStore() *cobra.Command {
 	var flags serverFlags
-	var domain, indexDir string
-	var capacity, indexCache byteCount
+	var domain string
+	var capacity byteCount
 	cmd := &cobra.Command{
 		Use:   "store",
 		Short: "Run a storage server, which keeps file data",
@@ -26,9 +25,6 @@ func newStore() *cobra.Command {
 It joins the cluster by itself. A cluster needs at least three, and keeps the three
 copies of an object in different failure domains where it can.
 
-If the disk spins, put the index on an SSD with --index. The stores of a machine can
-share that directory. An index that is lost is rebuilt, by reading all the data.
-
 Beyond loopback it needs a server's --credential (see 'realmfs init'), or --insecure.`,
 		Example: `  realmfs store --data /disk1/realmfs --listen :7201 --advertise store7:7201 \
       --metas meta1:7100,meta2:7100 --domain rack3 --credential /etc/realmfs/server.pem`,
@@ -36,23 +32,16 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 			if domain == "" {
 				domain, _, _ = net.SplitHostPort(flags.advertise)
 			}
-			if indexCache == 0 {
-				indexCache = byteCount(tuning.IndexCache())
-			} else if indexCache < store.MinIndexCache {
-				return fmt.Errorf("--index-cache must be at least %s", formatBytes(store.MinIndexCache))
-			}
 			network, err := flags.network()
 			if err != nil {
 				return err
 			}
 			defer network.Close()
 			return flags.run(cmd, monitor.Store(network, &network.Served, flags.advertise), func(log *slog.Logger) error {
-				defer tuning.ReturnMemoryWhenIdle(cmd.Context())()
 				defer tuning.SteerProcessors(cmd.Context(), tuning.StoreProcessors)()
 				err := store.Run(cmd.Context(), store.Config{
 					Network: network, FS: vfs.Default, Dir: flags.data, Log: log,
 					Listen: flags.listen, Advertise: flags.advertise, Metas: flags.metas, Domain: domain, Capacity: int64(capacity),
-					IndexDir: indexDir, IndexCache: int64(indexCache), Shrunk: tuning.ReturnMemory,
 				})
 				if errors.Is(err, store.ErrRemoved) {
 					log.Info("stopping", "reason", err)
@@ -65,7 +54,5 @@ Beyond loopback it needs a server's --credential (see 'realmfs init'), or --inse
 	flags.register(cmd, "`HOST:PORT,...` of some of the meta nodes")
 	cmd.Flags().StringVar(&domain, "domain", "", "the `NAME` of what may fail with this store, such as its rack (default: its host)")
 	cmd.Flags().Var(&capacity, "capacity", "use only this much of the disk, such as 500G")
-	cmd.Flags().StringVar(&indexDir, "index", "", "keep the index in `DIR`, which must exist, instead of beside the data")
-	cmd.Flags().Var(&indexCache, "index-cache", "memory for the index while the store is in use (default: 1/256 of the machine's, from 24M to 1G)")
 	return cmd
 }

@@ -23,7 +23,7 @@ func newStores() *cobra.Command {
 	var flags storesFlags
 	cmd := &cobra.Command{
 		Use:   "stores",
-		Short: "List, drain and remove stores, and announce their maintenance",
+		Short: "List, drain and remove stores",
 		Long: `List, drain and remove stores. 'realmfs store' adds one, and data moves to it by itself.
 
 A store keeps its copies until the new ones are complete. A drain is refused if it
@@ -32,7 +32,6 @@ the command, the drain goes on.`,
 		Example: `  realmfs stores list --metas meta1:7100
   realmfs stores remove store7:7201 --metas meta1:7100
   realmfs stores drain --domain rack3 --metas meta1:7100
-  realmfs stores maintenance begin --domain rack3 --for 2h --metas meta1:7100
   realmfs stores remove store.2     # of the cluster that 'realmfs up' started`,
 	}
 	flags.target.register(cmd)
@@ -42,8 +41,6 @@ the command, the drain goes on.`,
 		flags.change("drain", "Move all data off stores, and wait until it has three copies elsewhere", "Drained", drain),
 		flags.change("undrain", "Call off a drain, and let the stores fill again", "Called off the drain of", undrain),
 		flags.change("remove", "Drain stores, dead or alive, and forget them; those that are running exit", "Removed", drain, forget),
-		newMaintenance(&flags),
-		newOutAfter(&flags),
 	)
 	return cmd
 }
@@ -134,9 +131,6 @@ func printStores(say func(string, ...any), stores []admin.StoreReport) {
 			state += ", draining"
 		case s.Full:
 			state += ", full"
-		}
-		if !s.MaintenanceUntil.IsZero() {
-			state += ", in maintenance"
 		}
 		if s.State != admin.Silent {
 			figures = fmt.Sprintf("%s\t%s\t%d", formatBytes(s.StoredBytes), formatBytes(s.FreeBytes), s.MissingCopies)

@@ -17,10 +17,7 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/supervisor"
 )
 
-const (
-	crowdsHelp = "also save small files in bursts, from many threads at once"
-	toolsHelp  = "also punch holes, set owners, times and ACLs, use O_TMPFILE, save large frames, and send snapshots with sync"
-)
+const crowdsHelp = "also save small files in bursts, from many threads at once"
 
 func newTorture() *cobra.Command {
 	var config faults.Config
@@ -50,7 +47,21 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 			}
 			config.Progress = cmd.ErrOrStderr()
 			run := fmt.Sprintf("Commit %s, %s from seed %d, %v each, in %s", builtFrom(), count(clusters, "cluster"), config.Seed, config.Duration, config.Dir)
-			run += describeOptions(config)
+			if config.TLS {
+				run += ", with TLS"
+			}
+			if config.Operator {
+				run += ", with an operator"
+			}
+			if config.Crowds {
+				run += ", with crowds"
+			}
+			if config.Harsh {
+				run += ", harsh"
+			}
+			if config.DiskCache {
+				run += ", with a cache on disk"
+			}
 			cmd.PrintErrln(run)
 			report, err := faults.Campaign(cmd.Context(), config, clusters)
 			if report == nil {
@@ -69,27 +80,6 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 	return cmd
 }
 
-func describeOptions(config faults.Config) (text string) {
-	for _, option := range []struct {
-		on   bool
-		name string
-	}{
-		{config.TLS, "with TLS"},
-		{config.Operator, "with an operator"},
-		{config.Crowds, "with crowds"},
-		{config.Harsh, "harsh"},
-		{config.DiskCache, "with a cache on disk"},
-		{config.Tools, "with tools"},
-		{config.Restore, "with restores"},
-		{config.IndexDisks, "with index disks"},
-	} {
-		if option.on {
-			text += ", " + option.name
-		}
-	}
-	return text
-}
-
 func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().StringVar(&config.Dir, "dir", "", "where to keep the clusters and records (default: a new temporary directory)")
 	cmd.Flags().Uint64Var(&config.Seed, "seed", 1, "of the load and the faults")
@@ -100,9 +90,6 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().BoolVar(&config.Crowds, "crowds", false, crowdsHelp)
 	cmd.Flags().BoolVar(&config.Harsh, "harsh", false, "also use locks, make disks and links slow or faulty, fence mounts, and drain metas if there is a spare")
 	cmd.Flags().BoolVar(&config.DiskCache, "disk-cache", false, "give all mounts but one a shared cache on disk, and flip bits in it")
-	cmd.Flags().BoolVar(&config.Tools, "tools", false, toolsHelp)
-	cmd.Flags().BoolVar(&config.Restore, "restore", false, "also make backups, and in the end destroy the metas' disks and restore three; not with drains or forced recoveries")
-	cmd.Flags().BoolVar(&config.IndexDisks, "index-disks", false, "keep each store's index on a second disk, and lose either disk alone")
 	cmd.Flags().IntVar(&config.Metas, "metas", 3, "meta processes; four are a crew and a spare")
 }
 
@@ -199,7 +186,6 @@ same time. A mount may be killed and mounted again meanwhile, and so may the loa
 	cmd.Flags().Uint64Var(&config.Seed, "seed", 1, "give each load its own")
 	cmd.Flags().BoolVar(&config.Quotas, "quotas", false, "also set and fill quotas, through the first mount")
 	cmd.Flags().BoolVar(&config.Crowds, "crowds", false, crowdsHelp)
-	cmd.Flags().BoolVar(&config.Tools, "tools", false, toolsHelp)
 	cmd.Flags().BoolVar(&config.Locks, "locks", false, "also raise counters under advisory locks")
 	cmd.Flags().StringVar(&config.RenderNode, "render-node", "", "the `NAME` of a mount, not the first, that has a render node's role")
 	cmd.Flags().DurationVar(&duration, "duration", time.Minute, "0 means until interrupted")

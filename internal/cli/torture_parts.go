@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -41,15 +40,6 @@ func runLoad(ctx context.Context, config load.Config) error {
 	return load.Run(ctx, config)
 }
 
-func spawnSync(ctx context.Context, source, destination string) error {
-	cmd := exec.CommandContext(ctx, "/proc/self/exe", "sync", "--progress", "0", source, destination)
-	cmd.Args[0] = "realmfs"
-	if output, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("%w: %.600s", err, output)
-	}
-	return nil
-}
-
 func newTorturePart() *cobra.Command {
 	var config load.Config
 	var part load.Part
@@ -63,7 +53,6 @@ func newTorturePart() *cobra.Command {
 				cancel()
 			}()
 			config.Mounts, config.Recorder = namedMounts(args), history.Join(os.NewFile(sharedRecord, "the record"))
-			config.Sync = spawnSync
 			return errors.Join(load.RunPart(ctx, config, part), config.Recorder.Close())
 		},
 	}

@@ -37,9 +37,6 @@ It runs until Ctrl-C, or with --detach until 'realmfs down'. On a directory that
 already has a cluster, it starts the nodes that are not running, on the data that
 they have. The counts given the first time are remembered.
 
-A store that is silent for a minute has its data copied to the others, so that a repair
-is soon seen. Other clusters wait for ten minutes: see 'realmfs stores out-after'.
-
 No other user may be able to change DIR, or the path to it. A new directory in
 /tmp is fine.`,
 		Example: `  realmfs up

@@ -5,7 +5,6 @@ import (
 	"context"
 	"path"
 	"slices"
-	"syscall"
 
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -27,16 +26,11 @@ type Change struct {
 	Path string // In the old tree if it was removed, and otherwise in the new. The top is ".".
 	From string // The old path of what was renamed.
 	Dir  bool
-	// Detail is set only in an exact diff.
-	Detail *Detail
 }
 
 // Options say what a diff may show.
 type Options struct {
-	// Exact asks for a diff for programs (see exact.go), of a directory and forwards in time.
-	Exact bool
-	// MayList, if set, hides all that is below the directories that it refuses. An exact
-	// diff fails with EACCES instead.
+	// MayList, if set, hides all that is below the directories that it refuses.
 	MayList func(dir *pb.Inode) bool
 	// Progress, if set, is told how many names have been looked at.
 	Progress func(names uint64)
@@ -54,7 +48,6 @@ type differ struct {
 // another has replaced counts as changed, unless they are alike in all but number.
 func (c *Comparison) Changes(ctx context.Context, options Options) ([]Change, error) {
 	d := &differ{Comparison: c, Options: options}
-	c.countOpening = options.Exact
 	var gone, came, stayed []Edge
 	if err := c.Gone(ctx, d.collect(ctx, c.Old, &gone)); err != nil {
 		return nil, err
@@ -64,9 +57,6 @@ func (c *Comparison) Changes(ctx context.Context, options Options) ([]Change, er
 	}
 	if err := c.Stayed(ctx, d.collect(ctx, c.New, &stayed)); err != nil {
 		return nil, err
-	}
-	if options.Exact {
-		return d.exactChanges(ctx, gone, came, stayed)
 	}
 	for _, e := range stayed {
 		d.add(Changed, e)
@@ -116,8 +106,6 @@ func (d *differ) collect(ctx context.Context, tree *Tree, edges *[]Edge) func(Ed
 		shown, err := d.mayShow(ctx, tree, e)
 		if shown {
 			*edges = append(*edges, e)
-		} else if err == nil && d.Exact {
-			err = syscall.EACCES
 		}
 		return err
 	}
@@ -223,27 +211,19 @@ func (d *differ) compareDirs(ctx context.Context) error {
 		if pair.Now == nil || sameAccess(pair.Was, pair.Now) {
 			continue
 		}
-		e, shown, err := d.edgeOfDir(ctx, dir)
-		if err != nil {
+		e := Edge{Ino: dir}
+		var err error
+		if e.Path, _, err = d.New.Locate(ctx, dir); err != nil {
 			return err
 		}
-		if shown {
+		if len(pair.Now.Parents) > 0 {
+			e.Dir = pair.Now.Parents[0]
+		}
+		if shown, err := d.mayShow(ctx, d.New, e); err != nil {
+			return err
+		} else if shown {
 			d.add(Changed, e)
 		}
 	}
 	return nil
-}
-
-// edgeOfDir is for a directory that both trees have and that was rewritten.
-func (d *differ) edgeOfDir(ctx context.Context, dir uint64) (e Edge, shown bool, err error) {
-	at, _, err := d.New.Locate(ctx, dir)
-	if err != nil {
-		return e, false, err
-	}
-	e = Edge{Ino: dir, Path: path.Clean(at)}
-	if parents := d.Rewritten[dir].GetNow().GetParents(); len(parents) > 0 {
-		e.Dir = parents[0]
-	}
-	shown, err = d.mayShow(ctx, d.New, e)
-	return e, shown, err
 }

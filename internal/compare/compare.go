@@ -35,7 +35,6 @@ type Comparison struct {
 	// CountVoidLeases makes a file count as altered if it has a void lease in the new
 	// tree. A rollback must replace such a file, because it may still be written.
 	CountVoidLeases bool
-	countOpening    bool // A file counts as altered if it is open in only one of the trees.
 
 	gone, came []Edge // In the directories that both have.
 	named      *Edge  // The one name that is compared, if it leads to the same file.
@@ -212,7 +211,7 @@ func walkAll(ctx context.Context, tree, other *Tree, edges []Edge, visit func(Ed
 // in the new. Its names do not count, nor as a rule does its lease.
 func (c *Comparison) Altered(ino uint64) bool {
 	pair := c.Rewritten[ino]
-	if c.CountVoidLeases && pair.GetNow().GetLeaseVoid() || c.countOpening && isOpen(pair.GetWas()) != isOpen(pair.GetNow()) {
+	if c.CountVoidLeases && pair.GetNow().GetLeaseVoid() {
 		return true
 	}
 	return pair != nil && (pair.Was.GetGeneration() != pair.Now.GetGeneration() || !sameAttributes(pair.Was, pair.Now))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"os/user"
 	"slices"
 	"strconv"
 	"syscall"
@@ -38,7 +39,7 @@ func (c *console) linked(handle func(context.Context, *link, *http.Request) (any
 	}
 }
 
-// subject is the directory that a call is about, and a snapshot that holds it. That may be an ancestor's.
+// subject is the snapshot that a call is about.
 type subject struct {
 	*link
 	client.Snapshot
@@ -57,7 +58,7 @@ func (c *console) onSnapshot(handle func(context.Context, subject) (any, error))
 		}
 		dir := client.Node{Ino: ino}
 		all, err := l.Snapshots(ctx, dir)
-		i := slices.IndexFunc(all, func(s client.Snapshot) bool { return s.Sequence == sequence })
+		i := slices.IndexFunc(all, func(s client.Snapshot) bool { return s.Sequence == sequence && s.Dir == ino })
 		if i < 0 {
 			return nil, cmp.Or[error](err, syscall.ENOENT)
 		}
@@ -80,6 +81,59 @@ func saveTimes(ctx context.Context, l *link, _ *http.Request) (any, error) {
 		windows = append(windows, convert(w))
 	}
 	return map[string]any{"windows": windows, "all": convert(times.GetAll())}, err
+}
+
+// shot is a directory that has snapshots.
+type shot struct {
+	Dir       uint64     `json:"dir,string"` // Too large for JavaScript's numbers.
+	Path      string     `json:"path"`
+	Snapshots []snapshot `json:"snapshots"` // Oldest first.
+}
+
+type snapshot struct {
+	Name      string `json:"name"`
+	Sequence  uint64 `json:"sequence"`
+	Created   int64  `json:"created_ms"`
+	By        string `json:"by"`
+	Held      bool   `json:"held"`
+	Scheduled bool   `json:"scheduled"`
+}
+
+func shots(ctx context.Context, l *link, _ *http.Request) (any, error) {
+	all, users := []*shot{}, map[uint32]string{}
+	request := &pb.CatalogRequest{}
+	for more := true; more; more = len(request.Resume) > 0 {
+		reply, err := wire.Catalog.Ask(ctx, l.router, realm.Timeline, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, found := range reply.Realms {
+			for _, s := range found.Snapshots {
+				if len(all) == 0 || all[len(all)-1].Dir != s.Dir {
+					all = append(all, &shot{Dir: s.Dir, Path: string(found.Path)})
+				}
+				if users[s.Uid] == "" {
+					users[s.Uid] = userName(s.Uid)
+				}
+				last := all[len(all)-1]
+				last.Snapshots = append(last.Snapshots, snapshot{string(s.Name), s.Sequence, s.Created / 1e6, users[s.Uid], s.Hold != nil, s.Schedule != 0})
+			}
+		}
+		request.Resume = reply.Resume
+	}
+	for _, s := range all {
+		slices.SortFunc(s.Snapshots, func(a, b snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	}
+	slices.SortFunc(all, func(a, b *shot) int { return cmp.Compare(a.Path, b.Path) })
+	return all, nil
+}
+
+func userName(uid uint32) string {
+	id := strconv.FormatUint(uint64(uid), 10)
+	if known, err := user.LookupId(id); err == nil {
+		return known.Username
+	}
+	return id
 }
 
 func frees(ctx context.Context, s subject) (any, error) {

@@ -174,32 +174,6 @@ func (b *browser) await(selector, want string) {
 	}
 }
 
-// reload returns once the old page has gone.
-func (b *browser) reload() {
-	b.t.Helper()
-	address := b.on("body", "location.href")
-	b.call("Page.navigate", args{"url": "about:blank"})
-	b.call("Page.navigate", args{"url": address})
-}
-
-// choose picks the option of a select that starts with a text.
-func (b *browser) choose(selector, text string) {
-	b.t.Helper()
-	quoted, _ := json.Marshal(text)
-	b.on(selector, "(e.value = [...e.options].find(o => o.text.startsWith("+string(quoted)+")).value, e.onchange(), 0)")
-}
-
-// expect waits until an expression about an element has a value.
-func (b *browser) expect(selector, expression string, want any) {
-	b.t.Helper()
-	labtest.Eventually(b.t, patience, func() error {
-		if got := b.on(selector, "e && "+expression); got != want {
-			return fmt.Errorf("%s of %s is %v, want %v", expression, selector, got, want)
-		}
-		return nil
-	})
-}
-
 // photograph leaves a picture in the directory $SCREENSHOTS, if that is set.
 func (b *browser) photograph(name string) {
 	if dir := os.Getenv("SCREENSHOTS"); dir != "" {

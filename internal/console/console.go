@@ -1,7 +1,6 @@
 // Package console serves the web console: a page of plain HTML, CSS and JavaScript
 // that is embedded in the program, and the JSON behind it. It stores nothing, and
-// opens a session with the cluster only once somebody looks. Pictures of frames, and the
-// marks of shots, are kept in memory within bounds.
+// opens a session with the cluster only once somebody looks.
 //
 // It acts with all the rights of its credential, so every call needs the token, reads too.
 // The page takes that from the fragment of its address, which browsers send to no
@@ -18,13 +17,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
-	"github.com/realmfs/realmfs/internal/console/preview"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -45,18 +42,14 @@ type Config struct {
 	Metas   []string
 	Status  func(context.Context) (*admin.Report, error)
 	Token   string
-	UID     uint32        // Owns the snapshots and holds that are made here.
-	Tool    *preview.Tool // Makes the pictures of frames. Nil for none.
+	UID     uint32 // Owns the snapshots and holds that are made here.
 	Log     *slog.Logger
 }
 
 type console struct {
 	Config
-	link    cached[*link]
-	health  cached[*admin.Report]
-	costs   cached[*costliest]
-	marker  *marker
-	gallery *gallery
+	link   cached[*link]
+	health cached[*admin.Report]
 }
 
 // link is the console's way into the cluster.
@@ -90,21 +83,14 @@ func (c *cached[T]) get(ctx context.Context, life time.Duration, fetch func() (T
 
 // Serve answers until the context ends.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	c := &console{Config: config, marker: newMarker(), gallery: newGallery(config.Tool)}
-	c.link.turn, c.health.turn, c.costs.turn = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
-	var marking sync.WaitGroup
-	marking.Go(func() { c.marker.run(ctx) })
+	c := &console{Config: config}
+	c.link.turn, c.health.turn = make(chan struct{}, 1), make(chan struct{}, 1)
 	server := &http.Server{
 		Handler: c.routes(), ReadHeaderTimeout: askLimit, IdleTimeout: time.Minute,
 		BaseContext: func(net.Listener) context.Context { return ctx },
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	err := server.Serve(listener)
-	cancel()
-	marking.Wait()
-	c.gallery.close()
 	c.link.turn <- struct{}{} // For good, so that nobody connects after this.
 	if l := c.link.value; l != nil {
 		closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
@@ -121,8 +107,7 @@ func (c *console) connect(ctx context.Context) (*link, error) {
 	return c.link.get(ctx, 0, func() (l *link, err error) {
 		l = &link{}
 		if l.router, err = wire.Discover(ctx, wire.NewNode(c.Network), c.Metas); err == nil {
-			// It takes no read leases, so no save ever waits for a recall from the console.
-			l.Client, err = client.Connect(ctx, client.Config{Metas: c.Metas, Network: c.Network, Name: "web console", NoReadLeases: true, Log: c.Log})
+			l.Client, err = client.Connect(ctx, client.Config{Metas: c.Metas, Network: c.Network, Name: "web console", Log: c.Log})
 		}
 		return l, err
 	})
@@ -134,14 +119,8 @@ func (c *console) routes() http.Handler {
 	routes.Handle("GET /", http.FileServerFS(files))
 	routes.Handle("GET /api/health", c.answer(askLimit, c.status))
 	routes.Handle("GET /api/saves", c.answer(askLimit, c.linked(saveTimes)))
-	routes.Handle("GET /api/shots", c.answer(askLimit, c.linked(c.shots)))
-	routes.Handle("GET /api/history", c.answer(askLimit, c.linked(historyOf)))
-	routes.Handle("GET /api/frames", c.answer(workLimit, c.onSnapshot(c.survey)))
-	routes.Handle("GET /api/range", c.answer(askLimit, c.onSnapshot(declaredRange)))
-	routes.Handle("GET /api/picture", c.answer(pictureLimit, c.linked(c.gallery.picture)))
-	routes.Handle("GET /api/capacity", c.answer(askLimit, c.linked(capacity)))
-	routes.Handle("GET /api/costliest", c.answer(workLimit, c.linked(c.costliest)))
-	routes.Handle("GET /api/top", c.answer(askLimit, c.top))
+	routes.Handle("GET /api/shots", c.answer(askLimit, c.linked(shots)))
+	routes.Handle("GET /api/frames", c.answer(workLimit, c.onSnapshot(survey)))
 	routes.Handle("GET /api/frees", c.answer(workLimit, c.onSnapshot(frees)))
 	routes.Handle("GET /api/diff", c.answer(workLimit, c.onSnapshot(diff)))
 	routes.Handle("POST /api/snapshot", c.answer(askLimit, c.linked(c.create)))
@@ -150,7 +129,7 @@ func (c *console) routes() http.Handler {
 	routes.Handle("POST /api/rollback", c.answer(workLimit, c.onSnapshot(c.rollback)))
 	guarded := http.NewCrossOriginProtection().Handler(routes)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src 'self' blob:; frame-ancestors 'none'; base-uri 'none'; form-action 'none'")
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
 		guarded.ServeHTTP(w, r)
@@ -167,7 +146,7 @@ func (p problem) Error() string { return p.text }
 
 type handler func(context.Context, *http.Request) (any, error)
 
-// answer checks the token, and turns a result into JSON unless it is a picture.
+// answer checks the token, and turns a result into JSON.
 func (c *console) answer(limit time.Duration, handle handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), limit)
@@ -179,11 +158,6 @@ func (c *console) answer(limit time.Duration, handle handler) http.Handler {
 			if result, err = handle(ctx, r); r.Method == http.MethodPost {
 				c.Log.Info("change", "call", r.URL.Path, "arguments", r.Form.Encode(), "from", r.RemoteAddr, "error", err)
 			}
-		}
-		if picture, ok := result.(jpeg); ok {
-			w.Header().Set("Content-Type", "image/jpeg")
-			_, _ = w.Write(picture)
-			return
 		}
 		w.Header().Set("Content-Type", "application/json")
 		if err != nil {

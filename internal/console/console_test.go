@@ -40,9 +40,14 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// padded is a cluster's status with 600 stores, of which one is dead.
-func padded(cluster *local.Cluster) func(context.Context) (*admin.Report, error) {
-	return func(ctx context.Context) (*admin.Report, error) {
+// start serves the console of a real cluster, whose status is padded to 600 stores.
+func start(t *testing.T) (url string, c *client.Client) {
+	cluster := labtest.Start(t, local.Options{Stores: 3, Shards: 2})
+	network := transport.New()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	config := console.Config{Network: network, Metas: cluster.MetaAddresses(), Token: token, Log: slog.New(slog.DiscardHandler)}
+	config.Status = func(ctx context.Context) (*admin.Report, error) {
 		report, err := cluster.Status(ctx)
 		for err == nil && len(report.Stores) < 600 {
 			store := admin.StoreReport{Name: fmt.Sprint("store.", len(report.Stores)), State: admin.Up}
@@ -54,21 +59,13 @@ func padded(cluster *local.Cluster) func(context.Context) (*admin.Report, error)
 		}
 		return report, err
 	}
-}
-
-// serve runs the console of a real cluster. It takes only Status and Tool from the configuration.
-func serve(t *testing.T, cluster *local.Cluster, config console.Config) (url string, c *client.Client) {
-	network := transport.New()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	config.Network, config.Metas, config.Token, config.Log = network, cluster.MetaAddresses(), token, slog.New(slog.DiscardHandler)
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		if err := console.Serve(t.Context(), listener, config); err != nil {
 			t.Error(err)
 		}
 	})
-	c, err = client.Connect(t.Context(), client.Config{Metas: config.Metas, Name: "render042"})
+	c, err = client.Connect(t.Context(), client.Config{Metas: config.Metas})
 	check(t, err)
 	t.Cleanup(func() {
 		serving.Wait()
@@ -79,8 +76,7 @@ func serve(t *testing.T, cluster *local.Cluster, config console.Config) (url str
 }
 
 func TestConsole(t *testing.T) {
-	cluster := labtest.Start(t, local.Options{Stores: 3, Shards: 2})
-	url, c := serve(t, cluster, console.Config{Status: padded(cluster)})
+	url, c := start(t)
 	check(t, c.FS().MkdirAll(t.Context(), shot, 0o755))
 	t.Run("only the token's owner gets in", func(t *testing.T) { testRefusals(t, url, c) })
 	t.Run("in a browser", func(t *testing.T) {
@@ -92,7 +88,7 @@ func TestConsole(t *testing.T) {
 		b.await("#rows", "Take the first")
 		testReview(t, b, c.FS())
 		testVerdicts(t, b, c)
-		testScale(t, b, c)
+		testScale(t, b, c.FS())
 	})
 }
 
@@ -111,10 +107,6 @@ func testRefusals(t *testing.T, url string, c *client.Client) {
 		{"POST", "/api/snapshot?path=/nowhere", good, "", http.StatusNotFound},
 		{"POST", "/api/rollback?dir=1025&sequence=1", good, "", http.StatusNotFound},
 		{"POST", "/api/hold?dir=0&sequence=x", good, "", http.StatusBadRequest},
-		{"GET", "/api/picture?sequence=1&ino=1", "", "", http.StatusUnauthorized},
-		{"GET", "/api/picture?sequence=0&ino=1", good, "", http.StatusBadRequest},
-		{"GET", "/api/history?path=/nowhere", good, "", http.StatusNotFound},
-		{"GET", "/api/history?dir=0", good, "", http.StatusBadRequest},
 		{"GET", "/api/shots", good, "", http.StatusOK},
 	} {
 		request, err := http.NewRequestWithContext(t.Context(), test.method, url+test.path, nil)
@@ -207,7 +199,7 @@ func testVerdicts(t *testing.T, b *browser, c *client.Client) {
 	render("fx/smoke", 1013, 1018, picture.Bytes())
 	take("early", "Not ready: 1 unfinished")
 	b.await("#frames", "missing 1012–1024\ncut short or damaged 1011")
-	if at := b.on(".sequence:last-child i.done", "e.style.left + ' ' + e.style.width"); at != "50% 25%" {
+	if at := b.on(".sequence:nth-child(3) i.done", "e.style.left + ' ' + e.style.width"); at != "50% 25%" {
 		t.Errorf("frames 1013 to 1018 of an axis from 1001 to 1024 are drawn at %v", at)
 	}
 
@@ -217,12 +209,6 @@ func testVerdicts(t *testing.T, b *browser, c *client.Client) {
 	take("inherited", "Not ready: 1 unfinished")
 	declare(dir+"/fx", "1013-1018")
 	take("declared", "Safe to review")
-	b.await("#frames", "oiiotool is not installed")
-	b.await("#rows .chosen .pill", "Ready")
-	declare("/shows/heron", "1001-1030") // The snapshot stays as it is, and its verdict must not.
-	b.await("#verdict", "Not ready")
-	b.await("#rows .chosen .pill", "Not ready")
-	declare("/shows/heron", "1001-1024")
 }
 
 // awaitSaves keeps saving, since the timeline may change leaders at any time, and a
@@ -248,24 +234,20 @@ func awaitSaves(t *testing.T, b *browser, fs *client.FS) {
 	b.await("#saves-brief", "p99")
 }
 
-func testScale(t *testing.T, b *browser, c *client.Client) {
-	fs := c.FS()
+func testScale(t *testing.T, b *browser, fs *client.FS) {
 	var taking errgroup.Group
 	taking.SetLimit(64)
 	for i := range 1998 { // Half of them in one shot.
-		dir := fmt.Sprint("/shows/wren/sq", 10+i%200*(i/200%2))
-		if i < 400 {
+		dir := fmt.Sprint("/shows/wren/sq", 10+i%50*(i/50%2))
+		if i < 100 {
 			check(t, fs.MkdirAll(t.Context(), dir, 0o755))
 		}
 		taking.Go(func() error { return fs.Mkdir(t.Context(), fmt.Sprint(dir, "/.snap/take-", i), 0o755) })
 	}
 	check(t, taking.Wait())
-	b.await("#census", "202 shots, 2,004 snapshots · 1 ready")
-	b.await("#rows .row:last-child .pill", "No frames")
-	b.click("#unready")
-	b.await("#census", "201 shots")
+	b.await("#census", "52 shots, 2,004 snapshots")
 	b.write("#filter", "WREN/sq10")
-	b.await("#census", "11 shots, 1,055 snapshots")
+	b.await("#census", "1 shot, 1,020 snapshots")
 	b.write("#filter", "sq1")
 	const row = "#rows .row:nth-child(2) button"
 	if !b.survivesPress(row, "import('./shots.js').then(shots => shots.refreshShots())") {
@@ -274,16 +256,8 @@ func testScale(t *testing.T, b *browser, c *client.Client) {
 	began := time.Now()
 	b.click(row)
 	b.await("#frames", "no frames")
-	t.Logf("choosing a shot of 1,005 snapshots took %v", time.Since(began))
+	t.Logf("choosing a shot of 1,020 snapshots took %v", time.Since(began))
 	b.photograph("many-snapshots")
-	b.click("#snapshots button:nth-child(7)")
-	name := b.on("#snapshots button:nth-child(7)", "e.title").(string)
-	b.reload()
-	b.await("#name", name)
-	b.await("#shot-path", "/shows/wren/sq10")
-	b.await("#census", "111 shots")
-	check(t, fs.Rmdir(t.Context(), "/shows/wren/sq10/.snap/"+name))
-	b.await("#absent", "has been deleted")
 
 	b.click("#tab-cluster")
 	b.await("#figures", "599 of 600")

@@ -71,7 +71,6 @@ type message struct {
 	More      bool   // The reply is a page, and not the last.
 
 	Flush     time.Duration
-	Origin    uint64
 	After     uint64   // List the snapshots with a higher sequence.
 	Snapshot  snapshot `json:",omitzero"`
 	Snapshots []snapshot
@@ -80,7 +79,6 @@ type message struct {
 	// For the Desk.
 	Token    uint64
 	From, To uint64 // Sequences.
-	Exact    bool
 	Offset   int
 	Chunk    []byte
 	Names    uint64
@@ -125,7 +123,7 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	dir.UseGroups(in.Groups)
 	switch name := string(in.Name); in.Operation {
 	case opCreate:
-		out.Snapshot.Snapshot, err = dir.CreateSnapshot(name, client.SnapshotOptions{Flush: in.Flush, Origin: in.Origin})
+		out.Snapshot.Snapshot, err = dir.CreateSnapshot(name, client.SnapshotOptions{Flush: in.Flush})
 	case opFind:
 		out.Snapshot.Snapshot, err = dir.FindSnapshot(name)
 	case opHold:
@@ -173,9 +171,10 @@ func serveList(in message, out *message, dir Directory) error {
 	return err
 }
 
-// CreateSnapshot takes a snapshot of a directory. The mount fills in the user.
-func CreateSnapshot(dir, name string, options client.SnapshotOptions) (client.Snapshot, error) {
-	out, err := call(dir, message{Operation: opCreate, Name: []byte(name), Flush: options.Flush, Origin: options.Origin})
+// CreateSnapshot takes a snapshot of a directory. If flush is not 0, reachable
+// writers first get that long to commit what they have not confirmed.
+func CreateSnapshot(dir, name string, flush time.Duration) (client.Snapshot, error) {
+	out, err := call(dir, message{Operation: opCreate, Name: []byte(name), Flush: flush})
 	if err != nil {
 		return client.Snapshot{}, err
 	}

@@ -46,7 +46,7 @@ type Source struct {
 type Reviewer interface {
 	UID() uint32
 	FindSnapshot(name string) (client.Snapshot, error)
-	Diff(name string, from, to uint64, options client.DiffOptions) ([]client.Change, error)
+	Diff(name string, from, to uint64, progress func(uint64)) ([]client.Change, error)
 	Rollback(name string, to uint64, progress func(uint64)) (undo client.Snapshot, err error)
 	Offer(name string, from uint64) (Source, error)
 	Clone(source Source, name string, progress func(uint64)) error
@@ -83,7 +83,7 @@ func (d *Desk) work(key folderKey, in message, out *message, dir Reviewer) (err 
 	switch name := string(in.Name); {
 	case in.Operation == opDiff:
 		var changes []client.Change
-		if changes, err = dir.Diff(name, in.From, in.To, client.DiffOptions{Exact: in.Exact, Progress: f.names.Store}); err == nil {
+		if changes, err = dir.Diff(name, in.From, in.To, f.names.Store); err == nil {
 			err = gob.NewEncoder(&result).Encode(changes)
 		}
 	case in.Operation == opRollback:

@@ -22,7 +22,7 @@ func (visitor) FindSnapshot(string) (client.Snapshot, error) { return largest(1)
 func (visitor) Offer(string, uint64) (Source, error)         { return Source{}, nil }
 func (visitor) Clone(Source, string, func(uint64)) error     { return nil }
 
-func (visitor) Diff(string, uint64, uint64, client.DiffOptions) ([]client.Change, error) {
+func (visitor) Diff(string, uint64, uint64, func(uint64)) ([]client.Change, error) {
 	return longDiff, nil
 }
 

@@ -1,16 +1,11 @@
 package control
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"io"
 	"os"
-	"path"
-	"sync"
 	"syscall"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
@@ -67,38 +62,6 @@ func Survey(dir string, snapshot client.Snapshot, options frames.Options) (*fram
 		tree.top += "/" + realm.SnapDir + "/" + snapshot.Name
 	}
 	return frames.Survey(tree, options)
-}
-
-// Unfinished returns the files below a directory that are open for writing, by their paths from there.
-func Unfinished(ctx context.Context, dir string) (files []string, _ error) {
-	const listers = 16
-	var mu sync.Mutex
-	var listing errgroup.Group
-	listing.SetLimit(listers)
-	var search func(below string) error
-	search = func(below string) error {
-		for after, more := "", true; more; {
-			entries, hasMore, err := mountedTree{top: dir}.List(below, after)
-			for _, entry := range entries {
-				found := path.Join(below, entry.Name)
-				if entry.Dir && !listing.TryGo(func() error { return search(found) }) {
-					err = cmp.Or(err, search(found))
-				} else if entry.Writing {
-					mu.Lock()
-					files = append(files, found)
-					mu.Unlock()
-				}
-				after = entry.Name
-			}
-			if err := cmp.Or(err, ctx.Err()); err != nil {
-				return err
-			}
-			more = hasMore
-		}
-		return nil
-	}
-	err := cmp.Or(search("."), listing.Wait())
-	return files, err
 }
 
 // mountedTree is a frames.Tree in a mount.

@@ -46,17 +46,8 @@ func FindSnapshot(dir, name string) (client.Snapshot, error) {
 
 // Diff is client.Client.Diff. It leaves out what is in directories that the caller
 // may not list.
-func (s Subject) Diff(from, to uint64, progress func(names uint64)) ([]client.Change, error) {
-	return s.diff(message{From: from, To: to}, progress)
-}
-
-// ExactDiff is Diff with client.DiffOptions.Exact. It fails with EACCES rather than leave anything out.
-func (s Subject) ExactDiff(from, to uint64) ([]client.Change, error) {
-	return s.diff(message{From: from, To: to, Exact: true}, nil)
-}
-
-func (s Subject) diff(in message, progress func(names uint64)) (changes []client.Change, err error) {
-	in.Operation, in.Token, in.Name = opDiff, rand.Uint64(), []byte(s.Name)
+func (s Subject) Diff(from, to uint64, progress func(names uint64)) (changes []client.Change, err error) {
+	in := message{Operation: opDiff, Token: rand.Uint64(), Name: []byte(s.Name), From: from, To: to}
 	if _, err := watch(s.Dir, in, progress); err != nil {
 		return nil, err
 	}

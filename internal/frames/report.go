@@ -23,14 +23,6 @@ type Sequence struct {
 	Damaged Ranges `json:"damaged"`
 	// Links are symbolic links and the like. A snapshot does not keep what they lead to.
 	Links Ranges `json:"links"`
-	// Files are those in the range, in order. They are listed only with Options.ListFiles.
-	Files []File `json:"-"`
-}
-
-// File is one frame of a sequence.
-type File struct {
-	Number uint64
-	Path   string
 }
 
 // Faults describes what is wrong with a sequence, or is empty.

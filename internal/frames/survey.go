@@ -43,8 +43,6 @@ type Options struct {
 	Range *Range
 	// NamesOnly reads no frame, so the survey finds none that is damaged.
 	NamesOnly bool
-	// ListFiles fills in Sequence.Files.
-	ListFiles bool
 	// GoOn, if set, is told how many names have been seen, before each page and each
 	// frame is read. An error from it ends the survey.
 	GoOn func(names uint64) error
@@ -132,7 +130,7 @@ func (s *survey) visit(dir directory) error {
 		return err
 	}
 	for _, files := range groups {
-		sequence := describe(files, *wanted, s.ListFiles)
+		sequence := describe(files, *wanted)
 		sequence.RangeKnown, sequence.Checked = known != nil, s.canCheck(files)
 		s.report.Sequences = append(s.report.Sequences, sequence)
 	}
@@ -252,7 +250,7 @@ func (s *survey) check(m *member) error {
 }
 
 // describe holds a sequence's files, which are in order, to a range.
-func describe(files []member, wanted Range, listFiles bool) Sequence {
+func describe(files []member, wanted Range) Sequence {
 	s := Sequence{
 		Path: files[0].before + strings.Repeat("#", len(files[0].digits)) + files[0].after, First: wanted[0], Last: wanted[1],
 		Missing: Ranges{}, Empty: Ranges{}, Open: Ranges{}, Damaged: Ranges{}, Links: Ranges{},
@@ -277,9 +275,6 @@ func describe(files []member, wanted Range, listFiles bool) Sequence {
 		note(&s.Links, m.Special)
 		next = m.number + 1
 		s.Frames++
-		if listFiles {
-			s.Files = append(s.Files, File{m.number, m.path()})
-		}
 	}
 	if next <= s.Last {
 		s.Missing.add(next, s.Last)

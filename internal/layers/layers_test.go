@@ -20,7 +20,6 @@ const module = "github.com/realmfs/realmfs/"
 // may import anything.
 var mayImport = map[string][]string{
 	"internal/realm":          nil,
-	"internal/acl":            nil,
 	"internal/credential":     nil,
 	"internal/wire":           nil,
 	"internal/placement":      nil,
@@ -44,18 +43,15 @@ var mayImport = map[string][]string{
 	"internal/frames":  {"internal/compare"},
 	"internal/compare": nil,
 	"client":           {"internal/cache", "internal/compare", "internal/private", "internal/schedule", "internal/wire/transport"},
-	"internal/copier":  nil,
-	"internal/send":    {"client", "internal/control", "internal/copier"},
 	"internal/control": {"client", "internal/frames"},
 	"internal/mount":   {"client", "internal/control", "internal/frames"},
-	"internal/console": {"client", "internal/admin", "internal/cache", "internal/frames"},
+	"internal/console": {"client", "internal/admin", "internal/frames"},
 	"internal/admin":   {"internal/mend", "internal/replica"},
-	"internal/backup":  {"internal/durable", "internal/replica"},
 	"internal/monitor": {"client", "internal/replica"},
 	"internal/fstab":   {"internal/local"},
 	"internal/tuning":  nil,
 	"internal/private": nil,
-	"internal/local":   {"internal/admin", "internal/private", "internal/tuning", "internal/wire/transport"},
+	"internal/local":   {"internal/admin", "internal/private", "internal/wire/transport"},
 
 	"internal/lab": {
 		"client", "internal/admin", "internal/control", "internal/frames", "internal/lab/history", "internal/local",
@@ -66,14 +62,14 @@ var mayImport = map[string][]string{
 	"internal/cli": {
 		"client", "internal/admin", "internal/control", "internal/lab", "internal/lab/history", "internal/local",
 		"internal/console", "internal/frames", "internal/meta", "internal/monitor", "internal/mount", "internal/store",
-		"internal/backup", "internal/copier", "internal/send", "internal/fstab", "internal/tuning", "internal/wire/transport",
+		"internal/fstab", "internal/tuning", "internal/wire/transport",
 	},
 	"cmd":   {"internal/cli"},
 	"tools": nil,
 }
 
 // foundations may import only those before them. Everything else may import all.
-var foundations = []string{"internal/realm", "internal/acl", "internal/credential", "internal/wire", "internal/placement"}
+var foundations = []string{"internal/realm", "internal/credential", "internal/wire", "internal/placement"}
 
 func partOf(dir string) string {
 	for ; dir != "."; dir = path.Dir(dir) {

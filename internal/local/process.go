@@ -13,9 +13,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/realmfs/realmfs/internal/placement"
-	"github.com/realmfs/realmfs/internal/tuning"
 )
 
 const (
@@ -138,8 +135,6 @@ func (c *Cluster) command(node Node) (cmd *exec.Cmd, err error) {
 	switch node.Kind {
 	case Meta:
 		args = append(args, "--listen", c.Address(node), "--data", c.path(node), "--shards", strconv.Itoa(c.Layout.Shards))
-		args = append(args, "--cache", strconv.FormatInt(tuning.MetaCache(len(c.Layout.Metas)), 10))
-		args = append(args, "--out-after", placement.TrialOutAfter.String())
 		if c.Layout.Seats > 0 {
 			args = append(args, "--seats", strconv.Itoa(c.Layout.Seats))
 		}

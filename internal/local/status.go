@@ -35,29 +35,25 @@ func (c *Cluster) Status(ctx context.Context) (*admin.Report, error) {
 
 // explain adds what the processes tell, of those servers that the cluster still counts on.
 func (c *Cluster) explain(report *admin.Report) {
-	needed, troubles := map[string]bool{}, map[string]string{}
+	needed := map[string]bool{}
 	for _, meta := range report.Metas {
 		needed[meta.Address] = !meta.Draining || meta.Crew >= 0
 	}
 	for _, store := range report.Stores {
-		needed[store.Address], troubles[store.Address] = !store.Drained(), store.Trouble
+		needed[store.Address] = !store.Drained()
 	}
-	var dead, because []string
+	var dead []string
 	for _, node := range c.Nodes(Meta, Store) {
 		switch pid, paused := c.Process(node); {
 		case !needed[c.Address(node)]:
 		case pid == 0:
-			dead, because = append(dead, node.String()), append(because, troubles[c.Address(node)])
+			dead = append(dead, node.String())
 		case paused:
-			report.Ill(admin.Trouble{What: c.Trouble(node), Because: troubles[c.Address(node)]})
+			report.Ill(admin.Trouble{What: c.Trouble(node)})
 		}
 	}
 	if len(dead) > 0 {
-		trouble := admin.Trouble{What: "not running: " + admin.Abridge(dead), Advice: fmt.Sprintf("realmfs up --dir %s --detach", c.Dir)}
-		if len(slices.Compact(because)) == 1 {
-			trouble.Because = because[0]
-		}
-		report.Ill(trouble)
+		report.Ill(admin.Trouble{What: "not running: " + admin.Abridge(dead), Advice: fmt.Sprintf("realmfs up --dir %s --detach", c.Dir)})
 	}
 }
 

@@ -18,7 +18,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/replica"
 	"github.com/realmfs/realmfs/internal/shard"
@@ -33,9 +32,6 @@ const Format = replica.Format
 
 // DefaultReplaceAfter leaves a machine the time to reboot.
 const DefaultReplaceAfter = 5 * time.Minute
-
-// DefaultArchiveBytes holds hours of a busy farm's log.
-const DefaultArchiveBytes = 16 << 30
 
 // DefaultHandOverLimit leaves time for a second try at each group.
 const DefaultHandOverLimit = 2 * time.Second
@@ -58,15 +54,11 @@ type Config struct {
 	Join bool
 	// ReplaceAfter is how long a node may be silent before a spare takes its seat.
 	ReplaceAfter time.Duration
-	// OutAfter is that of timeline.Config; 0 means placement.DefaultOutAfter.
-	OutAfter time.Duration
 	// HandOverLimit is how long the node may go on, once the context has ended, to
 	// pass the groups that it leads to others.
 	HandOverLimit time.Duration
-	// KeepLogBytes, ArchiveBytes, CacheBytes and Restart are those of replica.Config.
+	// KeepLogBytes and Restart are those of replica.Config.
 	KeepLogBytes uint64
-	ArchiveBytes uint64
-	CacheBytes   int64
 	Restart      func(reason error)
 	Log          *slog.Logger
 }
@@ -123,12 +115,11 @@ func (n *node) serve(ctx context.Context, founding *pb.Cluster) (err error) {
 	n.router = wire.NewRouter(endpoint, n.Metas, &pb.Cluster{})
 	line := timeline.Serve(n.router, n.Log, timeline.Config{
 		Stored: func() *pb.Cluster { return n.host.Roster() }, ReplaceAfter: cmp.Or(n.ReplaceAfter, DefaultReplaceAfter),
-		OutAfter: cmp.Or(n.OutAfter, placement.DefaultOutAfter),
 	})
-	shards := shard.Serve(n.router, n.outage, n.CacheBytes, n.Log)
+	shards := shard.Serve(n.router, n.outage, n.Log)
 	n.host, err = replica.Open(replica.Config{
 		Node: endpoint, FS: n.FS, Dir: n.Dir, Self: n.Advertise, Founding: founding, Latest: n.router.Refresh,
-		KeepLogBytes: n.KeepLogBytes, ArchiveBytes: n.ArchiveBytes, CacheBytes: n.CacheBytes, Restart: n.Restart, Log: n.Log,
+		KeepLogBytes: n.KeepLogBytes, Restart: n.Restart, Log: n.Log,
 		Machine: func(group *replica.Group) replica.Machine {
 			if group.ID() == realm.Timeline {
 				return line.Attach(group)
@@ -140,7 +131,6 @@ func (n *node) serve(ctx context.Context, founding *pb.Cluster) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.host.Close()) }()
-	defer shards.Close()
 	n.router.Learn(n.host.Roster())
 	n.serveDiscovery(endpoint)
 	stop, err := endpoint.Listen(n.Listen)

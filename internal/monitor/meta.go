@@ -58,7 +58,6 @@ func (m meta) measure(ctx context.Context, s sheet) {
 		g.flag("group_leader", "Whether this node leads a Raft group. Group 0 is the timeline, and the rest are shards.", leads)
 		g.gauge("group_term", "The Raft term, which rises with each election.", group.Term)
 		g.counter("group_applied_entries", "Entries of the group's log that this node has applied.", group.Applied)
-		g.gauge("group_archived_log_bytes", "Disk taken by older log that is kept for an absent member.", group.ArchiveBytes)
 		if leads && realm.Shard(group.Group) == realm.Timeline {
 			leading.Go(func() { m.measureCluster(ctx, s) })
 		} else if leads {
@@ -75,7 +74,6 @@ func (m meta) measureShard(ctx context.Context, s sheet, shard uint32) {
 	s.gauge("shard_inodes", "Files and directories.", status.Inodes)
 	s.gauge("shard_old_records", "Records that are kept for snapshots.", status.OldRecords)
 	s.gauge("shard_trim_backlog", "Records and versions that wait to be trimmed or freed.", status.TrimBacklog)
-	s.gauge("shard_backup_bytes", "File data that only backups need, one copy counted.", status.BackupBytes)
 	s.gauge("shard_leases", "Files that some client is writing.", status.Leases)
 	s.counter("shard_context_clones", "Clones that stores made because of a write's context.", status.ContextClones)
 	s.counter("shard_expired_clones", "Clones that were released at once, because their snapshot had been deleted.", status.ExpiredClones)
@@ -89,13 +87,8 @@ func (m meta) measureCluster(ctx context.Context, s sheet) {
 		s.gauge("cluster_clients", "Open sessions.", status.Sessions)
 		s.flag("cluster_settled", "Whether every replica group is where it should be.", status.Settled)
 		s.flag("cluster_recovery_pending", "Whether the stores delete nothing, because no operator has accepted a recovery.", status.Recovery.GetPending())
-		s.seconds("cluster_last_backup_timestamp", "When the newest backup that can be restored was made, since 1970, or 0.",
-			time.Duration(wire.LastBackup(status.Backups).GetTime()))
 		for _, store := range new(placement.Map).With(status.Map).Present() {
-			st := s.with("address", store.Address)
-			st.flag("cluster_store_down", "Whether the timeline has stopped hearing from a store.", store.Down || store.Out)
-			st.flag("cluster_store_maintenance", "Whether an operator has said that a store may be away.", store.MaintenanceUntil != 0)
-			st.flag("cluster_store_spared", "Whether a silent store is not being replaced, because its whole failure domain is silent.", store.Spared)
+			s.with("address", store.Address).flag("cluster_store_down", "Whether the timeline has stopped hearing from a store.", store.Down || store.Out)
 		}
 	}
 	if reply, err := wire.Sessions.Call(ctx, m.node, m.address, &pb.Empty{}); err == nil {

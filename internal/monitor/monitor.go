@@ -12,6 +12,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -89,6 +91,16 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.with("version", c.release).gauge("build_info", "Always 1; the label is the release.", 1)
 	s.flag("ready", "Whether /readyz succeeds.", c.source.ready(ctx) == nil)
 	c.source.measure(ctx, s)
+	sweepIfIdle()
+}
+
+// sweepIfIdle keeps the garbage of scrapes from piling up in an idle node, which took a
+// meta from 32 to 48 MiB. A busy node has always collected more recently than this.
+func sweepIfIdle() {
+	var stats debug.GCStats
+	if debug.ReadGCStats(&stats); time.Since(stats.LastGC) > 10*time.Second {
+		runtime.GC()
+	}
 }
 
 // sheet takes the readings of one scrape. It is safe for concurrent use.

@@ -20,9 +20,21 @@ type caller struct {
 	groups []uint32 // Those of its other groups that it has proved.
 }
 
-// mayAccess checks permissions (fuse.R_OK and so on) by the mode and the ACL.
+// mayAccess checks permission bits (fuse.R_OK and so on). A caller can prove that it belongs
+// to a group but not that it does not, so a stranger needs the group's bits as well as the others'.
 func mayAccess(who caller, attr client.Attr, want uint32) bool {
-	return who.Uid == 0 || attr.Access().Allows(who.Uid, append(slices.Clip(who.groups), who.Gid), want)
+	granted := attr.Mode
+	switch {
+	case who.Uid == 0:
+		return true
+	case who.Uid == attr.UID:
+		granted >>= 6
+	case who.Gid == attr.GID || slices.Contains(who.groups, attr.GID):
+		granted >>= 3
+	default:
+		granted &= granted >> 3
+	}
+	return granted&want == want
 }
 
 // maxProofs bounds the tokens that one user has proved groups for and not yet used.

@@ -69,10 +69,7 @@ const tickSlack = 25 * time.Millisecond
 // tellLocked fills in an answer's attributes, and returns how long the kernel may keep them.
 func (t *table) tellLocked(n *node, attr client.Attr, out *fuse.Attr) time.Duration {
 	*out = kernelAttr(attr)
-	n.attr, n.acl = *out, attr.ACL
-	if t.noACLs {
-		out.Mode = attr.Access().SafeMode()
-	}
+	n.attr = *out
 	switch {
 	case !n.pages.vet(attr, out):
 		return 0
@@ -162,7 +159,7 @@ func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
 	if change == (client.AttrChange{}) && !onlyDrop && !r.node.id.ReadOnly() {
 		return r.client.Stat(r.ctx, r.node.id, client.Recent)
 	}
-	return r.client.SetAttrBy(r.ctx, uint64(in.Pid), r.node.id, change)
+	return r.client.SetAttr(r.ctx, r.node.id, change)
 }
 
 func attrChange(in *fuse.SetAttrIn) (change client.AttrChange) {

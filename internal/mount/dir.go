@@ -48,7 +48,7 @@ func (l *listing) fetch(r *request, attrs bool) error {
 	if len(l.entries) > dots {
 		after = l.entry(len(l.entries) - 1).Name
 	}
-	page, err := r.list(after, attrs)
+	page, err := r.client.List(r.ctx, r.node.id, after, 0, attrs)
 	if err != nil {
 		return err
 	}
@@ -64,21 +64,10 @@ func (l *listing) fetch(r *request, attrs bool) error {
 	return nil
 }
 
-func (r *request) list(after string, attrs bool) (client.Page, error) {
-	if r.node.byTime {
-		return r.listByTime()
-	}
-	return r.client.List(r.ctx, r.node.id, after, 0, attrs)
-}
-
 // OpenDir fetches nothing. Many programs open a directory only to work in it, and a listing
 // must show the directory as it is when it is read.
 func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	n := f.table.node(in.NodeId)
-	f.table.countOpens(n, 1)
-	if n.id.Snapshot != 0 { // Its listing never changes, so the kernel may keep it.
-		out.OpenFlags = fuse.FOPEN_CACHE_DIR | fuse.FOPEN_KEEP_CACHE
-	}
+	f.table.countOpens(f.table.node(in.NodeId), 1)
 	out.Fh = f.dirs.add(&listing{more: true})
 	return fuse.OK
 }

@@ -59,21 +59,17 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	n := f.table.node(in.NodeId)
 	f.table.countOpens(n, -1)
-	if n.pages.release(in.Fh) {
-		f.kernel.Relieve()
-	}
+	n.pages.release(in.Fh)
 	file := f.files.take(in.Fh)
 	f.interrupted.Delete(file)
-	if err := file.Close(relieving{f.ctx, f.kernel}); err != nil && f.ctx.Err() == nil {
+	if err := file.Close(f.ctx); err != nil && f.ctx.Err() == nil {
 		f.log.Warn("releasing a file", "inode", n.id.Ino, "error", err)
 	}
 }
 
-// Fallocate reserves nothing, because every write takes new space anyway. For the same
-// reason a range that is zeroed becomes a hole. The kernel drops its pages of that range itself.
+// Fallocate reserves nothing, because every write takes new space anyway.
 func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
-	const zeroing = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
-	if in.Mode&^(zeroing|unix.FALLOC_FL_KEEP_SIZE) != 0 {
+	if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
 		return fuse.ENOTSUP
 	}
 	r := f.begin(interrupt, &in.InHeader)
@@ -84,14 +80,8 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 	if in.Uid != 0 { // The kernel has no flag for this.
 		r.dropPrivileges()
 	}
-	file, extend := f.files.get(in.Fh), in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0
-	var err error
-	if in.Mode&zeroing != 0 {
-		err = file.Punch(r.ctx, in.Offset, in.Length, extend)
-	} else {
-		err = file.Extend(r.ctx, in.Offset+in.Length)
-	}
-	if err == nil && extend {
+	err := f.files.get(in.Fh).Extend(r.ctx, in.Offset+in.Length)
+	if err == nil {
 		f.table.grew(r.node, in.Offset+in.Length)
 	}
 	return r.status(err)

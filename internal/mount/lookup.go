@@ -24,7 +24,10 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		f.table.enterClaim(at, claim, out)
 		return fuse.OK
 	}
-	attr, err := r.lookup(at)
+	attr, err := f.client.Lookup(r.ctx, at.byID())
+	if err == nil {
+		err = r.checkInherited(name)
+	}
 	if err == nil {
 		err = r.found(at, attr, out)
 	}
@@ -44,23 +47,12 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	return fuse.OK
 }
 
-func (r *request) lookup(at place) (client.Attr, error) {
-	if at.dir.byTime || at.dir.id.SnapDir && at.name == byTimeDir {
-		return r.lookupByTime(at.name)
-	}
-	attr, err := r.client.Lookup(r.ctx, at.byID())
-	if err == nil {
-		err = r.checkInherited(at.name)
-	}
-	return attr, err
-}
-
 func (p place) byID() client.Place { return client.Place{Dir: p.dir.id, Name: p.name} }
 
 // found gives the kernel a node for what a lookup has found.
 func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	if attr.IsDir() || attr.Node.ReadOnly() {
-		r.enterFresh(at, attr, linkState{}, out)
+		r.refreshAttr(r.table.enter(at, attr, linkState{}, out), attr)
 		return nil
 	}
 	// The kernel keeps a node locked while a write to it waits. Whoever removes or renames
@@ -78,44 +70,12 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	case moved && r.table.mayBeMapped(known):
 		r.table.enterStandIn(at, attr, &standIn{known, others}, out)
 		return nil
-	case moved, r.table.isIdleWithOtherOwner(known, attr):
+	case moved:
 		r.table.retire(known)
 		checked = linkState{}
 	}
-	r.enterFresh(at, attr, checked, out)
+	r.refreshAttr(r.table.enter(at, attr, checked, out), attr)
 	return nil
-}
-
-// enterFresh answers a lookup, and makes sure that the kernel goes on with no older attributes.
-//
-// A new owner needs care. The kernel discards an answer that follows refreshAttr, and asks again
-// before most checks. But it judges chmod, chown, setfacl and a removal from a sticky directory by the
-// owner that it has. So a file that is not open gets a new node (see found). Any other node gets
-// this answer without the refresh, which is left to the next lookup.
-func (r *request) enterFresh(at place, attr client.Attr, checked linkState, out *fuse.EntryOut) {
-	newOwner := r.table.hasOtherOwner(at, attr)
-	n := r.table.enter(at, attr, checked, out)
-	if newOwner {
-		out.SetAttrTimeout(0)
-	} else {
-		r.refreshAttr(n, attr)
-	}
-}
-
-func (n *node) hasOtherOwner(attr client.Attr) bool {
-	return n != nil && n.attr.Owner != fuse.Owner{Uid: attr.UID, Gid: attr.GID}
-}
-
-func (t *table) hasOtherOwner(at place, attr client.Attr) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.knownLocked(at, attr).hasOtherOwner(attr)
-}
-
-func (t *table) isIdleWithOtherOwner(n *node, attr client.Attr) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return n.hasOtherOwner(attr) && n.opens == 0
 }
 
 // standIn marks a node that only one lookup gives. It has pages of its own, and two mappings with

@@ -34,9 +34,6 @@ type Config struct {
 	// Options are further mount options, such as "suid". Without any, the mount
 	// is nosuid and nodev. Root's mounts are always open to other users.
 	Options []string
-	// NoACLs keeps the kernel from asking for ACLs, which it otherwise does at each step of a
-	// path that the caller does not own. A file with an ACL then shows a mode that gives nobody more than the ACL.
-	NoACLs bool
 	// TableBytes is the memory for inodes that the kernel knows and does not use.
 	TableBytes int64
 	Trace      bool // Log every request of the kernel.
@@ -44,7 +41,7 @@ type Config struct {
 }
 
 // fileSystem answers the kernel. What it leaves out gets ENOSYS, and the kernel
-// then does without: statx and copy_file_range.
+// then does without: statx, copy_file_range and O_TMPFILE.
 type fileSystem struct {
 	fuse.RawFileSystem
 
@@ -79,7 +76,6 @@ func Run(ctx context.Context, config Config) error {
 		log:           config.Log,
 		table:         newTable(),
 	}
-	f.table.noACLs = config.NoACLs
 	entrance := &lobby{f, make(chan struct{})}
 	if len(config.Client) > 0 {
 		entrance.admit(<-config.Client)
@@ -112,16 +108,13 @@ func options(config Config) fuse.MountOptions {
 		Name:          "realmfs",
 		Options:       append([]string{"default_permissions"}, config.Options...),
 		MaxBackground: 128,
-		EnableAcl:     !config.NoACLs,
 		EnableLocks:   true,
 		// A link's target never changes, and its inode is never used again.
 		EnableSymlinkCaching: true,
 		// With KILLPRIV_V2, the kernel does not ask for security.capability
-		// before each write. With DONT_MASK, it leaves the umask to the shard, which knows
-		// whether the directory has a default ACL.
+		// before each write.
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 |
-			fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_IOCTL_DIR | fuse.CAP_NO_EXPORT_SUPPORT |
-			fuse.CAP_DONT_MASK | fuse.CAP_SETXATTR_EXT,
+			fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_IOCTL_DIR | fuse.CAP_NO_EXPORT_SUPPORT,
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
 		Debug:                config.Trace,
 		Logger:               slog.NewLogLogger(config.Log.Handler(), slog.LevelInfo),

@@ -9,11 +9,11 @@ import (
 )
 
 func (f *fileSystem) Mkdir(interrupt <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.make(interrupt, &in.InHeader, name, client.Spec{Mode: in.Mode | syscall.S_IFDIR, Umask: in.Umask}, out)
+	return f.make(interrupt, &in.InHeader, name, client.Spec{Mode: in.Mode | syscall.S_IFDIR}, out)
 }
 
 func (f *fileSystem) Mknod(interrupt <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.make(interrupt, &in.InHeader, name, client.Spec{Mode: in.Mode, Umask: in.Umask, Rdev: in.Rdev}, out)
+	return f.make(interrupt, &in.InHeader, name, client.Spec{Mode: in.Mode, Rdev: in.Rdev}, out)
 }
 
 func (f *fileSystem) Symlink(interrupt <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
@@ -23,9 +23,6 @@ func (f *fileSystem) Symlink(interrupt <-chan struct{}, in *fuse.InHeader, targe
 func (f *fileSystem) make(interrupt <-chan struct{}, in *fuse.InHeader, name string, spec client.Spec, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	if r.node.byTime {
-		return fuse.EROFS
-	}
 	at := place{r.node, name}
 	spec.UID, spec.GID = in.Uid, in.Gid
 	attr, err := f.client.Make(r.ctx, at.byID(), spec)
@@ -58,9 +55,6 @@ func (f *fileSystem) Rmdir(interrupt <-chan struct{}, in *fuse.InHeader, name st
 func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name string, dir bool) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	if r.node.byTime {
-		return fuse.EROFS
-	}
 	at := place{r.node, name}
 	victim := f.table.dentry(at)
 	err := f.client.Remove(r.ctx, at.byID(), dir)

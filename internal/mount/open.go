@@ -63,43 +63,22 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 	} else if err != nil {
 		return r.status(err)
 	}
-	return r.status(r.created(at, file, in.Flags, out))
-}
-
-// Tmpfile is an open with O_TMPFILE.
-func (f *fileSystem) Tmpfile(interrupt <-chan struct{}, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
-	r := f.begin(interrupt, &in.InHeader)
-	defer r.end()
-	file, err := f.client.CreateUnnamed(r.ctx, r.node.id, client.OpenOptions{
-		Flags: int(in.Flags) & syscall.O_ACCMODE, Mode: in.Mode & 0o7777, Umask: in.Umask, UID: in.Uid, GID: in.Gid,
-	})
-	if err != nil {
-		return r.status(err)
-	}
-	return r.status(r.created(place{dir: r.node}, file, in.Flags, out))
-}
-
-// created gives the kernel a node and a handle in one answer.
-func (r *request) created(at place, file *client.File, flags uint32, out *fuse.CreateOut) error {
 	attr, err := file.Stat(r.ctx, client.Recent)
 	if err != nil {
-		_ = file.Close(r.fileSystem.ctx) // The first error is the one to tell.
-		return err
+		_ = file.Close(f.ctx) // The first error is the one to tell.
+		return r.status(err)
 	}
-	r.node = r.table.enter(at, attr, linkState{}, &out.EntryOut)
-	if at.name == "" {
-		r.table.forgetNames(r.node)
+	r.node = f.table.enter(at, attr, linkState{}, &out.EntryOut)
+	if err = r.opened(file, in.Flags, &out.OpenOut); err != nil {
+		f.table.forget(r.node.number, 1)
 	}
-	if err = r.opened(file, flags, &out.OpenOut); err != nil {
-		r.table.forget(r.node.number, 1)
-	}
-	return err
+	return r.status(err)
 }
 
 func (r *request) create(at place, in *fuse.CreateIn) (*client.File, error) {
 	return r.client.Open(r.ctx, at.byID(), client.OpenOptions{
 		Flags: int(in.Flags)&(openFlags|os.O_EXCL) | os.O_CREATE,
-		Mode:  in.Mode & 0o7777, Umask: in.Umask, UID: in.Uid, GID: in.Gid,
+		Mode:  in.Mode & 0o7777, UID: in.Uid, GID: in.Gid,
 		Check: func(file *client.File, attr client.Attr) error { return r.mayOpenInstead(in, file, attr) },
 	})
 }

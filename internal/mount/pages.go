@@ -10,7 +10,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
 // The kernel's page cache serves reads and mappings. A write() reaches the mount at
@@ -59,7 +58,6 @@ type pages struct {
 	mirror client.Mirror
 	// refreshing makes a second refresh wait until the first has dropped the pages.
 	refreshing sync.Mutex
-	opened     bool // Of a file in a snapshot: some open has begun. refreshing guards it.
 	// order is held exclusively by a direct write and shared by writebacks, so that
 	// the file and `overwritten` change together.
 	order sync.RWMutex
@@ -79,12 +77,9 @@ type pages struct {
 func (f *fileSystem) admit(n *node, handle uint64, flags uint32, attr client.Attr) uint32 {
 	p, how := f.table.pagesOf(n), f.accessFor(flags)
 	p.mirror.Follow(f.files.get(handle))
-	switch {
-	case n.id.Snapshot != 0:
-		f.preload(n, f.files.get(handle), attr)
-	case flags&syscall.O_TRUNC == 0:
+	if flags&syscall.O_TRUNC == 0 {
 		f.refresh(n, attr)
-	default:
+	} else {
 		// The kernel discards all pages itself. Asked to drop them, it would first
 		// write back the stores that the truncation must discard.
 		f.refreshAttr(n, attr)
@@ -100,42 +95,15 @@ func (f *fileSystem) admit(n *node, handle uint64, flags uint32, attr client.Att
 	return fuse.FOPEN_KEEP_CACHE
 }
 
-// preload puts a small file of a snapshot into the kernel's pages at the node's first open, which
-// saves the request for them. If the client has to fetch the bytes, it only starts that.
-func (f *fileSystem) preload(n *node, file *client.File, attr client.Attr) {
-	p := n.pages
-	// Every open passes here. So until this one has, the kernel has no handle with which to lock a page.
-	f.acquire(&p.refreshing)
-	defer p.refreshing.Unlock()
-	first := !p.opened
-	p.opened = true
-	p.mirror.Renew(attr)
-	if !first || attr.Size == 0 || attr.Size > device.MaxStore {
-		return
-	}
-	f.kernel.StorePages(n.number, int(attr.Size), func(data []byte) bool {
-		size, err := file.ReadAt(cancelled, data, 0)
-		return err == nil && size == len(data)
-	})
-	p.fill(span{0, attr.Size})
-}
-
-// fewPages is how many bytes of cached pages the kernel can drop without keeping other requests waiting.
-const fewPages = 1 << 20
-
-// release forgets a handle. The kernel has finished the writebacks that used it. It may drop the
-// file's pages inside the answer, and release reports whether that could take long.
-func (p *pages) release(handle uint64) (slow bool) {
+// release forgets a handle. The kernel has finished the writebacks that used it.
+func (p *pages) release(handle uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	how := p.handles[handle]
-	slow = p.end > fewPages || len(p.handles) > 1 || how.mappable || how.cachedWrites
-	p.count(how, -1)
+	p.count(p.handles[handle], -1)
 	delete(p.handles, handle)
 	if p.mappable == 0 {
 		p.overwritten = nil
 	}
-	return slow
 }
 
 func (p *pages) count(how access, more int) {

@@ -9,7 +9,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
 // The operations that begin tells apart, from linux/fuse.h.
@@ -96,7 +95,7 @@ func (c *requestContext) endAfter(limit time.Duration) {
 	c.watch = time.AfterFunc(limit, c.cancel)
 }
 
-// cancelled is the context of a call that must not wait, and of a request that has ended without waiting.
+// cancelled stands in for the context of a request that has ended without waiting.
 var cancelled = func() context.Context {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
@@ -113,18 +112,6 @@ func (c *requestContext) end() {
 	}
 	c.watch.Stop()
 	c.cancel()
-}
-
-// relieving is the context of a request that has no caller to watch. Like a requestContext,
-// it relieves the device's reader before a wait.
-type relieving struct {
-	context.Context
-	kernel *device.Device
-}
-
-func (c relieving) Done() <-chan struct{} {
-	c.kernel.Relieve()
-	return c.Context.Done()
 }
 
 // acquire locks a mutex whose holder may be waiting for the kernel, which may in turn be

@@ -44,7 +44,7 @@ func (r controlled) snapshot(sequence uint64) (client.Snapshot, error) {
 	return client.Snapshot{}, err
 }
 
-func (r controlled) Diff(name string, from, to uint64, options client.DiffOptions) ([]client.Change, error) {
+func (r controlled) Diff(name string, from, to uint64, progress func(uint64)) ([]client.Change, error) {
 	if _, err := r.dir(fuse.X_OK); err != nil {
 		return nil, err
 	}
@@ -56,8 +56,16 @@ func (r controlled) Diff(name string, from, to uint64, options client.DiffOption
 			return nil, err
 		}
 	}
+	options := client.DiffOptions{Progress: progress}
 	if r.caller.Uid != 0 {
-		options.MayList = func(dir client.Attr) bool { return mayAccess(r.caller, dir, fuse.R_OK|fuse.X_OK) }
+		known := map[[3]uint32]bool{} // Looking up the caller's groups is slow.
+		options.MayList = func(dir client.Attr) bool {
+			key := [3]uint32{dir.Mode, dir.UID, dir.GID}
+			if _, ok := known[key]; !ok {
+				known[key] = mayAccess(r.caller, dir, fuse.R_OK|fuse.X_OK)
+			}
+			return known[key]
+		}
 	}
 	return r.client.Diff(r.ctx, r.at(name), from, to, options)
 }
@@ -79,7 +87,7 @@ func (r controlled) Rollback(name string, to uint64, progress func(uint64)) (cli
 }
 
 // Offer asks for what reading the source through .snap would. The clone keeps all
-// owners, modes and ACLs, so it shows nobody more than the snapshot does.
+// owners and modes, so it shows nobody more than the snapshot does.
 func (r controlled) Offer(name string, from uint64) (source control.Source, err error) {
 	if _, err := r.dir(fuse.X_OK); err != nil {
 		return source, err

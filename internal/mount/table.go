@@ -10,7 +10,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/control"
 )
 
@@ -28,7 +27,6 @@ type node struct {
 	number  uint64         // The kernel's name for it. No number is used twice.
 	claim   *control.Claim // Set for a made-up file, whose id is that of its directory (access.go).
 	standIn *standIn
-	byTime  bool // Set for a directory _by-time (bytime.go).
 
 	// The table's lock guards these.
 	lookups uint64 // The kernel's references.
@@ -40,7 +38,6 @@ type node struct {
 	children   map[string]*dentry // Of a directory: the latest answer for each name in it.
 	spared     string             // Of a directory: the name for which spare expects a second try.
 	attr       fuse.Attr          // What the kernel was told last.
-	acl        acl.List           // The ACL that went with attr.
 	pages      *pages             // Set for good when a file is first opened.
 	used       time.Time          // When it was last looked up, or picked (prune.go).
 	picked     bool
@@ -73,8 +70,6 @@ func (d *dentry) detach() {
 
 // table mirrors the kernel's inodes and dentries. It does no I/O.
 type table struct {
-	noACLs bool // See Config.NoACLs. It never changes.
-
 	mu       sync.Mutex
 	first    uint64 // The nodes other than the root are numbered after this.
 	made     uint64
@@ -137,25 +132,19 @@ func (t *table) retireLocked(n *node) {
 func (t *table) enter(at place, attr client.Attr, checked linkState, out *fuse.EntryOut) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	n := t.knownLocked(at, attr)
+	n := t.files[attr.Node]
+	known := at.dir.children[at.name]
+	if attr.IsDir() && known != nil && known.child.id == attr.Node {
+		n = known.child
+	}
 	if n == nil {
 		n = t.newNodeLocked(attr)
-		n.byTime = at.dir.id.SnapDir && attr.Node.SnapDir
 	}
 	if !attr.IsDir() {
 		t.files[n.id] = n
 	}
 	t.enterLocked(at, n, attr, out).checked = checked
 	return n
-}
-
-// knownLocked returns the node that enter would give, or nil if it would make one.
-func (t *table) knownLocked(at place, attr client.Attr) *node {
-	known := at.dir.children[at.name]
-	if attr.IsDir() && known != nil && known.child.id == attr.Node {
-		return known.child
-	}
-	return t.files[attr.Node]
 }
 
 // enterStandIn is enter with a node that no other lookup will give.
@@ -206,16 +195,6 @@ func (n *node) unname(at place) {
 	if n.id.Snapshot == 0 { // A name in a snapshot has one answer, and a file there may have very many.
 		n.names = slices.DeleteFunc(n.names, func(d *dentry) bool { return d.place == at })
 	}
-}
-
-// forgetNames is for a file that was made without a name.
-func (t *table) forgetNames(n *node) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, d := range n.names {
-		d.detach()
-	}
-	n.names = nil
 }
 
 // missing notes that the kernel is told that a name does not exist.

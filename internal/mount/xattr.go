@@ -7,35 +7,28 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/acl"
 )
 
 // capabilityXattr is never stored, so no write has to remove it.
 const capabilityXattr = "security.capability"
 
-// isForeign is true of attributes that would be stored and not obeyed, such as the ACLs of NFSv4.
-func isForeign(name string) bool { return strings.HasPrefix(name, "system.") && !acl.IsName(name) }
+// isACL is true of attributes that would be stored and not obeyed. Refusing them
+// makes cp and rsync fall back to the mode bits.
+func isACL(name string) bool { return strings.HasPrefix(name, "system.") }
 
 func (f *fileSystem) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
-	if isForeign(name) {
+	if isACL(name) {
 		return 0, fuse.ENOTSUP
 	} else if name == capabilityXattr {
 		return 0, fuse.ENODATA
 	}
 	r := f.begin(interrupt, in)
 	defer r.end()
-	value, err := r.getXattr(name)
+	value, err := f.client.GetXattr(r.ctx, r.node.id, name, client.Recent)
 	if err != nil {
 		return 0, r.status(err)
 	}
 	return fill(dest, value)
-}
-
-func (r *request) getXattr(name string) ([]byte, error) {
-	if name == acl.AccessName {
-		return r.accessACL()
-	}
-	return r.client.GetXattr(r.ctx, r.node.id, name, client.Recent)
 }
 
 func (f *fileSystem) ListXAttr(interrupt <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
@@ -64,9 +57,6 @@ func fill(dest, value []byte) (uint32, fuse.Status) {
 func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	if acl.IsName(name) {
-		return r.status(r.setACL(name, value, in.SetXAttrFlags&fuse.SETXATTR_ACL_KILL_SGID != 0))
-	}
 	err := r.mayChangeXattr(name)
 	if err == nil {
 		// The request's buffer is used again once this returns.
@@ -78,9 +68,6 @@ func (f *fileSystem) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, na
 func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
-	if acl.IsName(name) {
-		return r.status(r.setACL(name, nil, false))
-	}
 	err := r.mayChangeXattr(name)
 	if err == nil {
 		err = f.client.RemoveXattr(r.ctx, r.node.id, name)
@@ -89,7 +76,7 @@ func (f *fileSystem) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, n
 }
 
 func (r *request) mayChangeXattr(name string) error {
-	if !r.node.id.ReadOnly() && (isForeign(name) || name == capabilityXattr) {
+	if !r.node.id.ReadOnly() && (isACL(name) || name == capabilityXattr) {
 		return syscall.ENOTSUP
 	}
 	return nil

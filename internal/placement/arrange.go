@@ -27,10 +27,8 @@ func (m *Map) Duties() map[uint32]int {
 }
 
 // Arranged reports whether a store is as an operator has asked.
-func Arranged(store *pb.Store, request *pb.ArrangeStoresRequest) bool {
-	switch request.What {
-	case pb.ArrangeStoresRequest_MAINTAIN:
-		return store.GetMaintenanceUntil() == request.MaintenanceUntil
+func Arranged(store *pb.Store, what pb.ArrangeStoresRequest_What) bool {
+	switch what {
 	case pb.ArrangeStoresRequest_DRAIN:
 		return store.GetDraining()
 	case pb.ArrangeStoresRequest_UNDRAIN:
@@ -50,12 +48,10 @@ func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest)
 			return nil, fmt.Errorf("there is no store %d", id)
 		case store.Changed > request.MapPosition:
 			return nil, nil
-		case Arranged(store, request):
+		case Arranged(store, request.What):
 			continue
 		case store.Removed:
 			return nil, fmt.Errorf("store %d has been removed", id)
-		case request.What == pb.ArrangeStoresRequest_MAINTAIN:
-			store.MaintenanceUntil = request.MaintenanceUntil
 		case request.What == pb.ArrangeStoresRequest_UNDRAIN:
 			store.Draining = false
 		case request.What == pb.ArrangeStoresRequest_DRAIN:
@@ -66,7 +62,6 @@ func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest)
 			return nil, fmt.Errorf("store %d has not been drained", id)
 		default:
 			store.Removed, store.Down, store.Out, store.Full, store.Incarnation = true, true, true, false, 0
-			store.MaintenanceUntil = 0
 		}
 		change.Stores = append(change.Stores, store)
 	}
@@ -81,11 +76,9 @@ func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest)
 	return change, nil
 }
 
-// Stranded reports whether all of a group's members are down, and one is among the given
-// stores. A group is not stranded while a former member is up, since newcomers can copy from that.
+// Stranded reports whether all of a group's members are down, and one is among the given stores.
 func (m *Map) Stranded(group *pb.Group, stores []uint32) bool {
-	up := func(id uint32) bool { return !m.Store(id).GetDown() }
-	return !slices.ContainsFunc(Holders(group), up) && slices.ContainsFunc(group.Members, func(id uint32) bool { return slices.Contains(stores, id) })
+	return m.Up(group) == 0 && slices.ContainsFunc(group.Members, func(id uint32) bool { return slices.Contains(stores, id) })
 }
 
 // checkDrain refuses what could not be finished. Data is safe without it, since a

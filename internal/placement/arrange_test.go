@@ -120,8 +120,8 @@ func TestAStoreThatDiesDuringItsDrainIsReplacedAtOnce(t *testing.T) {
 	f.arrange("", drain, 1)
 	health := f.health()
 	health[1] = Health{Silent: DownAfter}
-	f.apply(Plan(f.Map, health, trial))
-	if f.apply(Plan(f.Map, health, trial)); f.loads()[0] != 0 {
+	f.apply(Plan(f.Map, health))
+	if f.apply(Plan(f.Map, health)); f.loads()[0] != 0 {
 		t.Errorf("the loads are %v", f.loads())
 	}
 }
@@ -133,7 +133,7 @@ func TestADrainWaitsRatherThanGiveUpADomain(t *testing.T) {
 	f.apply(&pb.MapChange{Stores: []*pb.Store{{Id: 2, Domain: "rack0", Full: true, Incarnation: f.Store(2).Incarnation}}})
 	health := f.health()
 	health[2].Status.Full = true
-	if change := Plan(f.Map, health, trial); change != nil {
+	if change := Plan(f.Map, health); change != nil {
 		t.Errorf("with its rack's other store full, the plan is %v", change)
 	}
 }
@@ -143,7 +143,7 @@ func TestNoGroupMovesToAStoreThatItWouldFill(t *testing.T) {
 	f.join(1, "new")
 	health := f.health()
 	health[7].Status.FreeBytes = f.stored / groupsPerStore * 3 / 2
-	f.apply(Plan(f.Map, health, trial))
+	f.apply(Plan(f.Map, health))
 	if loads := f.loads(); loads[6] != 1 {
 		t.Errorf("the new store has room for one group, and the loads are %v", loads)
 	}

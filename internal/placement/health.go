@@ -38,13 +38,8 @@ func (h Health) Reported(status *pb.StoreStatus) Health {
 }
 
 // After returns the health of a store that has not been heard from for some more time.
-// Silence does not add up while the store is spared. When the first store of its domain
-// returns, the others thus get the whole delay in which to follow.
-func (h Health) After(passed time.Duration, spared bool) Health {
+func (h Health) After(passed time.Duration) Health {
 	h.Silent, h.running = h.Silent+passed, h.running+passed
-	if spared {
-		h.Silent = min(h.Silent, DownAfter)
-	}
 	return h
 }
 

@@ -4,11 +4,20 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 const (
+	// DownAfter is the silence after which clients are told to avoid a store.
+	DownAfter = 3 * time.Second
+	// OutAfter is the silence after which a store's groups get other members.
+	// It outlasts a restart or a reboot, which need no copying.
+	OutAfter = 60 * time.Second
+
 	// Data moves in whole groups, so a store can be brought no nearer to its share than
 	// one group. With groupsPerStore, that is about 4%. More would even out better, but
 	// make it likelier that three random failures meet in one group.
@@ -30,8 +39,8 @@ const (
 
 // Plan returns the next change that the map needs, or nil. Positions in it are
 // left for Stamp.
-func Plan(m *Map, health map[uint32]Health, policy Policy) *pb.MapChange {
-	if stores := planFlags(m, health, policy); len(stores) > 0 {
+func Plan(m *Map, health map[uint32]Health) *pb.MapChange {
+	if stores := planFlags(m, health); len(stores) > 0 {
 		return &pb.MapChange{Stores: stores}
 	}
 	p := newPlanner(m, health)
@@ -40,17 +49,16 @@ func Plan(m *Map, health map[uint32]Health, policy Policy) *pb.MapChange {
 	p.repair()
 	p.replaceCutOff()
 	p.drain()
-	p.takeBack()
 	// New groups are empty. Were they to fill a new store's share, no data would
 	// move to it. So they wait until the old ones are spread out, unless they are needed.
 	if p.empty || !p.writable() {
 		p.addGroups(p.groupsWanted())
 	}
 	p.addGroupsWithRoom()
-	if !p.repairing() && policy.mayEvenOut(m) {
+	if !p.repairing() {
 		p.rebalance()
 	}
-	if p.calm() && policy.mayEvenOut(m) {
+	if p.calm() {
 		p.addGroups(p.groupsWanted())
 	}
 	change := &pb.MapChange{}
@@ -81,6 +89,34 @@ func Stamp(change *pb.MapChange, position uint64) (reshuffles bool) {
 		}
 	}
 	return reshuffles
+}
+
+func planFlags(m *Map, health map[uint32]Health) (changed []*pb.Store) {
+	for _, store := range m.Stores {
+		h := health[store.Id]
+		down, out, full, capacity := store.Down, store.Out, store.Full, store.Capacity
+		if h.Silent >= DownAfter {
+			// Nobody expects a draining store back, so repair need not wait.
+			down, out = true, out || h.Silent >= OutAfter || store.Draining
+		} else if h.Status.GetIncarnation() == store.Incarnation {
+			down, full = false, h.Status.Full
+			// Some file systems tell a slightly different size each time.
+			if now := h.Status.CapacityBytes; !full && max(now, capacity)-min(now, capacity) > capacity/8 {
+				capacity = now
+			}
+		}
+		if store.Removed || down == store.Down && out == store.Out && full == store.Full && capacity == store.Capacity {
+			continue
+		}
+		next := proto.CloneOf(store)
+		next.Down, next.Out, next.Full, next.Capacity = down, out, full, capacity
+		if out {
+			// Shards stop queueing notices for it, so it must come back as a newcomer.
+			next.Incarnation = 0
+		}
+		changed = append(changed, next)
+	}
+	return changed
 }
 
 func (p *planner) retireFormer() {
@@ -244,46 +280,6 @@ func (p *planner) drain() {
 			}
 		}
 	}
-}
-
-// takeBack returns groups to a store that was out and has come back with their data.
-// Otherwise it would delete those copies, and be given as much again to fill it. This is
-// not paced, because it copies only what was written during the absence.
-func (p *planner) takeBack() {
-	for _, s := range p.open {
-		for _, held := range s.Status.GetGroups() {
-			if held.Bytes == 0 || p.Group(held.Id) == nil {
-				continue
-			}
-			g := p.groups[held.Id-1]
-			if slices.Contains(g.Members, s.Id) || s.coming+s.needs(g) > s.freeBytes() {
-				continue
-			}
-			if leaver := p.standIn(g, s); leaver != nil {
-				p.swap(g, leaver.Id, s)
-			}
-		}
-	}
-}
-
-// standIn returns the member that should give its place to a store which holds much of
-// a group, or nil. The swap must even out the stores. So it never undoes a move that was
-// made to even them out, although that move's leaver holds the group too.
-func (p *planner) standIn(g *group, back *store) (leaver *store) {
-	weight, held := p.weight(g), back.with(g.Id).GetBytes()
-	for _, id := range g.Members {
-		member, rest := p.store(id), others(g.Group, id)
-		switch {
-		case slices.ContainsFunc(rest, func(id uint32) bool { return !p.store(id).caughtUp(g.Group) }):
-		case p.neighbours(back, rest) > p.neighbours(member, rest):
-		case back.burden(weight)*worthMoving >= member.burden(-weight):
-		case !member.caughtUp(g.Group) && held <= member.with(g.Id).GetBytes():
-		case member.caughtUp(g.Group) && (held < g.bytes/2 || back.burden(0) >= member.burden(0)*(1-2*tolerance)):
-		case leaver == nil || member.burden(-weight) > leaver.burden(-weight):
-			leaver = member
-		}
-	}
-	return leaver
 }
 
 // rebalance changes at most one member of each group: to span more failure

@@ -8,8 +8,6 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-var trial = Policy{OutAfter: TrialOutAfter}
-
 // farm plays the timeline's part.
 type farm struct {
 	*Map
@@ -53,7 +51,7 @@ func (f *farm) health() map[uint32]Health {
 			}
 		}
 		if health[store.Id] = (Health{Status: status}); f.silent[store.Id] {
-			health[store.Id] = Health{Silent: trial.OutAfter}
+			health[store.Id] = Health{Silent: OutAfter}
 		}
 	}
 	return health
@@ -62,7 +60,7 @@ func (f *farm) health() map[uint32]Health {
 func (f *farm) settle() {
 	f.t.Helper()
 	for range 50 {
-		change := Plan(f.Map, f.health(), trial)
+		change := Plan(f.Map, f.health())
 		if change == nil {
 			return
 		}
@@ -142,22 +140,5 @@ func TestPitfallAcknowledgementFromBeforeARestart(t *testing.T) {
 	}
 	if f.apply(&pb.MapChange{Stores: []*pb.Store{{Id: 1}}}); f.Durable(staged) {
 		t.Fatal("a store that has restarted still counts")
-	}
-}
-
-func TestASilentMachineIsReplacedAndASilentRackIsNot(t *testing.T) {
-	for hosts, wantOut := range map[int]bool{1: true, 2: false} {
-		f := newFarm(t)
-		for id := range 16 {
-			domain := fmt.Sprint("domain", id/4)
-			address := fmt.Sprintf("%s-host%d:%d", domain, id%hosts, 7200+id)
-			f.apply(&pb.MapChange{Stores: []*pb.Store{{Id: uint32(id + 1), Domain: domain, Address: address, Capacity: 1 << 40}}})
-		}
-		f.settle()
-		f.silent = map[uint32]bool{1: true, 2: true, 3: true, 4: true}
-		f.settle()
-		if store := f.Store(1); store.Out != wantOut || store.Spared == wantOut {
-			t.Errorf("in a silent domain of %d hosts, a store is %v", hosts, store)
-		}
 	}
 }

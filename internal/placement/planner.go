@@ -138,7 +138,7 @@ func (p *planner) neighbours(s *store, members []uint32) (count int) {
 	return count
 }
 
-func (s *store) leaving() bool { return s.Draining || s.starts >= maxStarts && s.MaintenanceUntil == 0 }
+func (s *store) leaving() bool { return s.Draining || s.starts >= maxStarts }
 
 // current reports whether the store's last report tells of a group as it is now.
 func (s *store) current(group *pb.Group) bool {

@@ -64,8 +64,6 @@ type Digest struct{ High, Low uint64 }
 const (
 	// ObjectSize is the length of the slices into which files are cut.
 	ObjectSize = 1 << 20
-	// MaxInline is the most bytes that a file's object map may hold in place of a version at the stores.
-	MaxInline = 4 << 10
 	// MaxFileSize keeps offsets far from overflow.
 	MaxFileSize = 1 << 50
 	// MaxName is the longest name in a directory.

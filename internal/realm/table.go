@@ -64,12 +64,6 @@ type stretch struct {
 	span Span
 }
 
-// ending stands for all stretches of a directory that end at one position.
-type ending struct {
-	dir  Ino
-	died Position
-}
-
 // lastParent returns the newest of a directory's parents in a span. If there is none, its
 // dir is 0 and its span is empty.
 func lastParent(tree Tree, of stretch) stretch {
@@ -88,9 +82,9 @@ func (t *Table) Newest(tree Tree, dir Ino, span Span) Position {
 // NewestOfAny is Newest for a file that has links in several directories. It searches
 // the ancestors that they share only once.
 func (t *Table) NewestOfAny(tree Tree, dirs []uint64, span Span) (newest Position) {
-	var searched map[ending]Position
+	var searched map[stretch]bool
 	if len(dirs) > 1 {
-		searched = map[ending]Position{}
+		searched = map[stretch]bool{}
 	}
 	for _, dir := range dirs {
 		if holder := t.newest(tree, stretch{Ino(dir), span}, searched); holder != 0 {
@@ -102,8 +96,8 @@ func (t *Table) NewestOfAny(tree Tree, dirs []uint64, span Span) (newest Positio
 
 // newest climbs along the latest parents, and comes back for the earlier ones. Each
 // snapshot that it finds narrows the rest of the search to newer ones. If searched is
-// not nil, it notes there how far back it has searched, and skips what that covers.
-func (t *Table) newest(tree Tree, start stretch, searched map[ending]Position) (newest Position) {
+// not nil, it notes there what it has searched, and skips what it finds there.
+func (t *Table) newest(tree Tree, start stretch, searched map[stretch]bool) (newest Position) {
 	pending := append(make([]stretch, 0, 16), start)
 	for len(pending) > 0 {
 		next := pending[len(pending)-1]
@@ -115,13 +109,10 @@ func (t *Table) newest(tree Tree, start stretch, searched map[ending]Position) (
 		}
 		// Spans that have the same snapshots in them become equal.
 		next.span = Span{live[0] - 1, live[len(live)-1]}
-		end := ending{next.dir, next.span.Died}
-		back, seen := searched[end]
-		if seen && back <= next.span.Born {
+		if searched[next] {
 			continue
-		}
-		if searched != nil {
-			searched[end] = next.span.Born
+		} else if searched != nil {
+			searched[next] = true
 		}
 		if own := during(t.byDir[next.dir], next.span); len(own) > 0 {
 			newest = own[len(own)-1]

@@ -72,31 +72,3 @@ func TestHoldersAreThoseThatHadTheDirectoryBelowThem(t *testing.T) {
 		}
 	}
 }
-
-// broom is a chain of directories, numbered from the top, with all higher numbers at its bottom.
-type broom struct {
-	bottom Ino
-	steps  int
-}
-
-func (b *broom) Parents(dir Ino, span Span) iter.Seq2[Ino, Span] {
-	return func(yield func(Ino, Span) bool) {
-		if b.steps++; dir > 1 {
-			yield(min(dir-1, b.bottom), span)
-		}
-	}
-}
-
-func TestSharedAncestorsAreSearchedOnceThoughEachLinkHasASnapshot(t *testing.T) {
-	const depth, links = 100, 100
-	var table Table
-	var dirs []uint64
-	for i := range uint64(links) {
-		dirs = append(dirs, depth+1+i)
-		table.Add(Position(i+1), Ino(dirs[i]))
-	}
-	tree := &broom{bottom: depth}
-	if newest := table.NewestOfAny(tree, dirs, Span{Died: Forever}); newest != links || tree.steps > depth+links {
-		t.Errorf("the search found snapshot %d in %d steps", newest, tree.steps)
-	}
-}

@@ -84,7 +84,6 @@ func (g *Group) applyBatch(entries []*raftpb.Entry, waiting []*request) (n int, 
 			continue
 		}
 		result := g.machine.Apply(g.state, e.GetIndex(), e.Data)
-		g.followBackup(e.GetIndex())
 		if n < len(waiting) && waiting[n].index == e.GetIndex() {
 			waiting[n].result = result
 			n++

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -77,8 +76,6 @@ type cluster struct {
 	disks  []*vfs.MemFS
 	adjust func(m int, config *Config)
 
-	keepLogBytes, archiveBytes uint64
-
 	mu        sync.Mutex
 	nodes     []*node // Nil while down.
 	leaders   map[[2]uint64]*Host
@@ -140,8 +137,7 @@ func (c *cluster) config(m int) (Config, []*ledger) {
 	}
 	config := Config{
 		Node: wire.NewNode(c.net.Node(c.names[m])), FS: c.disks[m], Dir: "/data/meta",
-		Self: c.names[m], Founding: founding(c.t, c.groups, c.names[:c.seats]...), Log: log, KeepLogBytes: cmp.Or(c.keepLogBytes, 2<<10), tableBytes: 1 << 10,
-		ArchiveBytes: c.archiveBytes,
+		Self: c.names[m], Founding: founding(c.t, c.groups, c.names[:c.seats]...), Log: log, KeepLogBytes: 2 << 10, tableBytes: 1 << 10,
 	}
 	if m >= c.seats {
 		config.Founding = nil

@@ -15,15 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/realmfs/realmfs/internal/durable"
-	"github.com/realmfs/realmfs/internal/replica/archive"
 	"github.com/realmfs/realmfs/internal/replica/scrub"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-)
-
-const (
-	defaultCacheBytes = 192 << 20
-	// MinCacheBytes leaves some cache beside the memtables, which are taken out of it.
-	MinCacheBytes = 64 << 20
 )
 
 // disk is a member's data directory, laid out as identity.go shows.
@@ -35,10 +28,8 @@ type disk struct {
 
 	log          *pebble.DB
 	state        *pebble.DB
-	archive      *archive.Archive
 	tableOptions sstable.WriterOptions // For tables that the state can take in.
 	readOptions  sstable.ReaderOptions
-	large        atomic.Bool // The state has reached largeState.
 
 	opened stamp         // The log's last, at the start.
 	synced atomic.Uint64 // The number of its last durable write.
@@ -70,10 +61,6 @@ func openDisk(life context.Context, config Config, fail func(error)) (*disk, err
 		return nil, err
 	}
 
-	if err := d.openArchive(config); err != nil {
-		return nil, err
-	}
-
 	// The log is written once and seldom read, and soon deleted.
 	options := d.options(config.Log)
 	options.CacheSize, options.MemTableSize = 1<<20, 4<<20
@@ -93,9 +80,7 @@ func openDisk(life context.Context, config Config, fail func(error)) (*disk, err
 
 	// Pebble takes the memtables' memory out of the cache, and both grow on demand.
 	options = d.options(config.Log)
-	options.CacheSize, options.MemTableSize = max(cmp.Or(config.CacheBytes, defaultCacheBytes), MinCacheBytes), 16<<20
-	// Each merge of flushes rewrites all of the base level, so that should not be much larger than they are.
-	options.LBaseMaxBytes = 8 << 20
+	options.CacheSize, options.MemTableSize = 192<<20, 16<<20
 	options.DisableWAL = true
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // That would need a WAL.
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }
@@ -106,17 +91,7 @@ func openDisk(life context.Context, config Config, fail func(error)) (*disk, err
 		return nil, err
 	}
 	d.tableOptions, d.readOptions = options.MakeWriterOptions(0, d.state.TableFormat()), options.MakeReaderOptions()
-	d.measureState()
 	return d, nil
-}
-
-// openArchive keeps the archive's files from the scrub, since rot in them is no reason to start afresh.
-func (d *disk) openArchive(config Config) (err error) {
-	if err := makeDir(d.fs, d.path(archiveDir)); err != nil {
-		return err
-	}
-	d.archive, err = archive.Open(config.FS, d.path(archiveDir), config.ArchiveBytes)
-	return err
 }
 
 func (d *disk) path(names ...string) string {

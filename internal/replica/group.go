@@ -37,11 +37,6 @@ type Group struct {
 	receiving chan struct{} // Full while somebody uses incoming.
 	incoming  *incoming
 
-	backup uint64    // What the machine last said that it is being backed up as. Only the applier uses it.
-	cut    chan *cut // Holds the frozen state, or nil, while nobody uses it.
-
-	scans scans
-
 	gatherMu  sync.Mutex
 	gathering *request // The barrier that the loop has yet to see, which any caller may join.
 
@@ -63,8 +58,6 @@ func loadGroup(h *Host, id realm.Shard) (*Group, error) {
 		installs:    make(chan install),
 		receiving:   make(chan struct{}, 1),
 	}
-	g.cut = make(chan *cut, 1)
-	g.cut <- nil
 	g.recovering = true
 	g.log = groupLog{group: id, writer: &h.writer}
 	for m := range h.seats {
@@ -74,7 +67,7 @@ func loadGroup(h *Host, id realm.Shard) (*Group, error) {
 		return nil, err
 	}
 	g.machine = h.config.Machine(g)
-	return g, g.loadMachine()
+	return g, g.machine.Load(g.state)
 }
 
 // ID returns the group's number.
@@ -150,11 +143,7 @@ func (g *Group) Barrier(ctx context.Context) error {
 	if err := g.outcome(ctx, r); err != nil {
 		return err
 	}
-	return g.awaitApplied(ctx, r.index)
-}
-
-func (g *Group) awaitApplied(ctx context.Context, index uint64) error {
-	return g.Await(ctx, func(pebble.Reader) bool { return g.applied >= index })
+	return g.Await(ctx, func(pebble.Reader) bool { return g.applied >= r.index })
 }
 
 // gather returns a barrier about which no majority has been asked yet. Readers share

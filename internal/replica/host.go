@@ -52,13 +52,9 @@ var (
 	// yet to be repaired.
 	Scrub = wire.Method[pb.Empty, pb.Empty]{ID: 15, Who: wire.Inspectors}
 
-	// ReadCut gives a page of a group's state as a backup has frozen it.
-	ReadCut = wire.Method[pb.CutRequest, pb.CutPage]{ID: 19, Who: wire.Administrators, Lane: wire.Bulk}
-
-	sendBatch  = wire.Memo[pb.RaftBatch]{ID: 12, Who: wire.Servers}
-	sendPoll   = wire.Method[pb.PollRequest, pb.PollReply]{ID: 13, Who: wire.Servers}
-	sendChunk  = wire.Method[pb.StateChunk, pb.Empty]{ID: 14, Who: wire.Servers, Lane: wire.Bulk}
-	sendReplay = wire.Method[pb.ReplayRequest, pb.ReplayReply]{ID: 17, Who: wire.Servers, Lane: wire.Bulk}
+	sendBatch = wire.Memo[pb.RaftBatch]{ID: 12, Who: wire.Servers}
+	sendPoll  = wire.Method[pb.PollRequest, pb.PollReply]{ID: 13, Who: wire.Servers}
+	sendChunk = wire.Method[pb.StateChunk, pb.Empty]{ID: 14, Who: wire.Servers, Lane: wire.Bulk}
 )
 
 // Machine is what a group replicates.
@@ -89,11 +85,6 @@ type Config struct {
 	// KeepLogBytes is how much applied log a group keeps for members that lag,
 	// to spare them a state transfer. The default is 4 MiB.
 	KeepLogBytes uint64
-	// ArchiveBytes is how much disk all groups together may take for older log that
-	// some member lacks (see truncation.go). With 0 none is kept.
-	ArchiveBytes uint64
-	// CacheBytes is how much memory the state's blocks may come to take. The default is 192 MiB.
-	CacheBytes int64
 	// Restart, if set, is called when a read has met rot and the disk says so. It should
 	// begin the process anew. If it returns, a machine that made the read panics.
 	Restart func(reason error)
@@ -158,7 +149,7 @@ type Host struct {
 	polls       uint64        // How often askers has changed.
 	challenge   uint64
 	gapTimer    bool // A call of skipGaps is on its way.
-	truncating  bool
+	flushing    bool
 }
 
 var errStopped = errors.New("the meta node is stopping")
@@ -175,9 +166,6 @@ func Open(config Config) (*Host, error) {
 	lock, err := lockDir(config.FS, config.Dir)
 	if err != nil {
 		return nil, err
-	}
-	if _, err := config.FS.Stat(config.FS.PathJoin(config.Dir, restoringDir)); err == nil {
-		return nil, errors.Join(fmt.Errorf("a restore into %s was interrupted: repeat 'realmfs backup restore'", config.Dir), lock.Close())
 	}
 	h, err := open(config)
 	if errors.Is(err, ErrDamaged) {
@@ -198,11 +186,9 @@ func Open(config Config) (*Host, error) {
 	Status.Handle(config.Node, h.Status)
 	ForceRecovery.Handle(config.Node, h.forceRecovery)
 	Scrub.Handle(config.Node, h.scrubNow)
-	ReadCut.Handle(config.Node, h.readCut)
 	sendBatch.Handle(config.Node, h.receiveBatch)
 	sendPoll.Handle(config.Node, h.answerPoll)
 	sendChunk.Handle(config.Node, h.receiveChunk)
-	sendReplay.Handle(config.Node, h.receiveReplay)
 	return h, nil
 }
 
@@ -292,7 +278,6 @@ func (h *Host) Close() error {
 	for _, g := range h.groups {
 		g.receiving <- struct{}{} // Kept, so that no chunk follows.
 		g.dropIncoming()
-		g.replaceCut(nil)
 	}
 	var err error
 	if errors.Is(context.Cause(h.life), errStopped) {

@@ -24,13 +24,10 @@ import (
 //	LOCK
 //	raft/identity   whose it is, and the roster
 //	raft/log/       the Raft log of all groups (log.go)
-//	raft/archive/   older log, while some member lacks it (truncation.go)
 //	raft/synced     how far the log is known to be durable (stamp.go)
 //	raft/state/     their state (apply.go)
 //	raft/incoming/  state transfers under way; emptied at each start
 //	raft/DAMAGED    if present: why the next start must set raft/ aside
-//	restoring/      a restore from a backup that is under way, or was interrupted
-//	replaced-N/     a former raft/ that a restore has set aside
 //	damaged-N/      a former raft/, which only an operator removes
 //
 // The identity file's version covers all of it. Every version keeps this frame,
@@ -39,13 +36,12 @@ import (
 //	| version (4) | pb.MetaIdentity | CRC-32 of all before it (4) |
 const (
 	// Format is that version.
-	Format = 7
+	Format = 6
 
 	dataDir      = "raft"
 	identityFile = "identity"
 	damagedFile  = "DAMAGED"
 	incomingDir  = "incoming"
-	archiveDir   = "archive"
 
 	maxFileBytes = 256 << 20 // More than the largest write-ahead log.
 )
@@ -211,27 +207,20 @@ func setAside(config Config, reason error) error {
 	if crew, _ := roster.Seat(config.Founding, config.Self); len(crew.GetSeats()) == 1 {
 		return fmt.Errorf("%w; there is no other meta node to recover from, so restore the directory from a backup", reason)
 	}
-	aside, err := moveAside(config.FS, config.Dir, "damaged")
-	if err == nil {
-		config.Log.Error("setting this node's data aside, to recover from the others; remove it when that is done",
-			"reason", reason, "aside", aside)
-	}
-	return err
-}
-
-// moveAside renames the data to the first free name of the form prefix-N, and returns that path.
-func moveAside(files vfs.FS, dir, prefix string) (string, error) {
+	files := config.FS
 	for n := 1; ; n++ {
-		aside := files.PathJoin(dir, fmt.Sprintf("%s-%d", prefix, n))
+		aside := files.PathJoin(config.Dir, fmt.Sprintf("damaged-%d", n))
 		if _, err := files.Stat(aside); err == nil {
 			continue
 		} else if !errors.Is(err, fs.ErrNotExist) {
-			return "", err
+			return err
 		}
-		if err := files.Rename(files.PathJoin(dir, dataDir), aside); err != nil {
-			return "", err
+		config.Log.Error("setting this node's data aside, to recover from the others; remove it when that is done",
+			"reason", reason, "aside", aside)
+		if err := files.Rename(files.PathJoin(config.Dir, dataDir), aside); err != nil {
+			return err
 		}
-		return aside, durable.SyncDir(files, dir)
+		return durable.SyncDir(files, config.Dir)
 	}
 }
 
@@ -244,8 +233,7 @@ func lockDir(files vfs.FS, dir string) (io.Closer, error) {
 		return nil, err
 	}
 	for _, name := range names {
-		own := name == "LOCK" || name == restoringDir || strings.HasPrefix(name, "damaged-") || strings.HasPrefix(name, "replaced-")
-		if !slices.Contains(names, dataDir) && name != "lost+found" && !own {
+		if !slices.Contains(names, dataDir) && name != "LOCK" && name != "lost+found" && !strings.HasPrefix(name, "damaged-") {
 			return nil, fmt.Errorf("%s holds %q, and is not a meta node's data directory: give an empty one", dir, name)
 		}
 	}

@@ -37,7 +37,6 @@ func (g *Group) status() *pb.MetaStatus_Group {
 	status := &pb.MetaStatus_Group{
 		Group: uint32(g.id), Role: "candidate", Leader: g.leaderAddress(), Term: g.log.term,
 		Applied: g.log.applied.index, Commit: g.log.applied.index, LogBytes: g.log.size(),
-		ArchiveBytes: h.disk.archive.Bytes(g.id),
 	}
 	if g.raft != nil {
 		status.Commit = g.raft.BasicStatus().GetCommit()
@@ -129,9 +128,6 @@ func (h *Host) meetEra(era *pb.Era) error {
 		case sameEra(era, id.Era):
 		case era.GetNumber() <= own:
 			return wire.Unavailable("a forced recovery has left that node out")
-		case era.Backup != 0:
-			// Giving up the data would let one node that was restored by mistake undo a running cluster.
-			return wire.Unavailable("only one of the two nodes has been restored from backup %d: restore the other too, or empty one", era.Backup)
 		case era.Kept&h.self.bit() != 0 && (era.Previous == own || era.Previous == id.Era.GetPrevious()):
 			// In the second case two members were forced at once.
 			id.Era = era

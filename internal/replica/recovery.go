@@ -223,7 +223,7 @@ func (h *Host) awaited(p *poll) string {
 	case p.cluster == 0 && silent != "":
 		return "an answer from " + silent + ". A crew is founded only when all its meta nodes are up and empty: start them all"
 	case p.cluster == 0 && h.founded():
-		return "an operator: all the meta nodes of this crew have lost their data. Put their directories back, or see 'realmfs backup restore'"
+		return "an operator: all the meta nodes of this crew have lost their data. Put their directories back"
 	case p.cluster == 0 && h.self != 0:
 		return h.address(0) + ", which is founding the crew"
 	case trusted != 0 && p.heard&trusted == trusted, trusted == 0 && whole >= h.majority():

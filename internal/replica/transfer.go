@@ -17,13 +17,12 @@ import (
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/replica/archive"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// A follower that neither the log nor the archive reaches (replay.go) gets the group's
-// whole span of the state, a chunk at a time. It writes them to tables, which replace its own span
+// A follower that the log no longer reaches gets the group's whole span of the
+// state, a chunk at a time. It writes them to tables, which replace its own span
 // in one durable step, and only then tells Raft. The state holds nothing but
 // committed commands, so that step is right whoever leads by then.
 
@@ -42,33 +41,20 @@ func (g *Group) startTransfer(to member) {
 		return
 	}
 	r.transfers |= to.bit()
-	r.replays |= to.bit()
 	h.workers.Go(func() {
 		outcome := raft.SnapshotFinish
-		if err := g.bringUpToDate(r, to); err != nil {
+		if err := g.sendState(r.ctx, h.address(to), r.term); err != nil {
 			outcome = raft.SnapshotFailure
 			h.log.Warn("a state transfer failed", "group", g.id, "to", h.address(to), "error", err)
 		}
 		h.report(func() {
 			r.transfers &^= to.bit()
-			r.replays &^= to.bit()
 			if g.reign == r {
 				g.raft.ReportSnapshot(to.raftID(), outcome)
 				g.touch()
 			}
 		})
 	})
-}
-
-func (g *Group) bringUpToDate(r *reign, to member) error {
-	h := g.host
-	err := g.replay(r, to)
-	if !errors.Is(err, archive.ErrMissing) {
-		return err
-	}
-	h.log.Info("sending the whole state", "group", g.id, "to", h.address(to), "reason", err)
-	h.report(func() { r.replays &^= to.bit() })
-	return g.sendState(r.ctx, h.address(to), r.term)
 }
 
 func (g *Group) sendState(ctx context.Context, address string, term uint64) (err error) {
@@ -106,25 +92,24 @@ func (g *Group) sendState(ctx context.Context, address string, term uint64) (err
 			return err // Or a part of the state would pass for all of it.
 		}
 		chunk.Last = !more
-		if _, err := deliver(ctx, h, sendChunk, address, chunk); err != nil {
+		if err := h.deliverChunk(ctx, address, chunk); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// deliver makes a call that is safe to repeat, a few times if need be.
-func deliver[Q, R any](ctx context.Context, h *Host, method wire.Method[Q, R], address string, request *Q) (reply *R, err error) {
+func (h *Host) deliverChunk(ctx context.Context, address string, chunk *pb.StateChunk) (err error) {
 	var backoff wire.Backoff
 	for n := range chunkAttempts {
 		attempt, cancel := context.WithTimeout(ctx, chunkTimeout<<n)
-		reply, err = method.Call(attempt, h.config.Node, address, request)
+		_, err = sendChunk.Call(attempt, h.config.Node, address, chunk)
 		cancel()
 		if !wire.Is(err, pb.Failure_UNAVAILABLE) || backoff.Wait(ctx) != nil {
 			break
 		}
 	}
-	return reply, err
+	return err
 }
 
 // incoming is a transfer that is being received.
@@ -270,19 +255,16 @@ func (g *Group) install(job install) error {
 		return err
 	}
 	defer func() { <-g.writeTurn }()
-	g.replaceCut(nil) // Replacing the state reaches even what is frozen.
 	g.mu.Lock()
 	g.installing = true
 	g.mu.Unlock()
-	g.scans.interrupt()
 	_, err := h.disk.state.IngestAndExcise(context.Background(), job.paths, nil, nil, span(g.id))
-	h.disk.measureState()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	// Even after a failure the tables may be in, and nothing older may be written over them.
 	g.installing, g.state = false, kv.NewState(h.disk.state)
 	if err == nil {
-		err = g.loadMachine()
+		err = g.machine.Load(g.state)
 	}
 	if err != nil {
 		g.advance(g.applied)

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -38,13 +37,9 @@ func (u *update) amend(ino uint64, time int64, change func(*pb.Inode)) (*pb.Outc
 	return &pb.Outcome{Inodes: []*pb.Inode{inode}}, nil
 }
 
-func (u *update) setAttr(session realm.Session, op *pb.SetAttr, time int64) (*pb.Outcome, error) {
+func (u *update) setAttr(op *pb.SetAttr, time int64) (*pb.Outcome, error) {
 	if op.GetUid() == realm.NoOwner || op.GetGid() == realm.NoOwner {
 		return nil, syscall.EINVAL
-	}
-	writer := u.leases[realm.Ino(op.Ino)].session
-	if writer != 0 && writer != session && (op.Uid != nil || op.Gid != nil || op.Atime != nil || op.Mtime != nil) {
-		return nil, syscall.EAGAIN
 	}
 	return u.amend(op.Ino, time, func(inode *pb.Inode) {
 		inode.Mode = wire.ModeAfter(op.Drop, inode.Mode, inode.Gid)
@@ -66,65 +61,21 @@ func assign[T any](field, value *T) {
 
 func (u *update) setXattr(op *pb.SetXattr, time int64) (*pb.Outcome, error) {
 	inode := u.Inode(realm.Ino(op.Ino), realm.Live)
-	if inode == nil {
-		return nil, syscall.ESTALE
-	}
-	mode, edit := inode.Mode, op
-	var err error
-	if acl.IsName(string(op.Xattr.GetName())) {
-		edit, mode, err = aclEdit(inode, op)
-		if err != nil {
-			return nil, err
-		}
-	}
-	xattrs, err := withXattr(inode.Xattrs, edit)
-	if err != nil {
-		return nil, err
-	}
-	return u.amend(op.Ino, time, func(inode *pb.Inode) { inode.Xattrs, inode.Mode = xattrs, mode })
-}
-
-// aclEdit checks a change to an ACL. It returns the change to the stored attributes, and the
-// new mode. As on a local disk, it makes no difference whether the inode has such an ACL already.
-func aclEdit(inode *pb.Inode, op *pb.SetXattr) (edit *pb.SetXattr, mode uint32, err error) {
-	var list acl.List
-	if !op.Remove {
-		list, err = acl.Parse(op.Xattr.Value)
-	}
-	mode, name := inode.Mode, op.Xattr.Name
-	switch kind := mode & syscall.S_IFMT; {
-	case err != nil:
-		return nil, 0, err
-	case kind == syscall.S_IFLNK:
-		return nil, 0, syscall.EOPNOTSUPP
-	case list == "":
-	case string(name) == acl.AccessName:
-		mode, list = list.ModeAfter(mode), list.Stored()
-		if op.ClearSetgid {
-			mode &^= syscall.S_ISGID
-		}
-	case kind != syscall.S_IFDIR:
-		return nil, 0, syscall.EACCES
-	}
-	return &pb.SetXattr{Xattr: &pb.Xattr{Name: name, Value: []byte(list)}, Remove: list == ""}, mode, nil
-}
-
-// withXattr edits a list that is sorted by name.
-func withXattr(xattrs []*pb.Xattr, op *pb.SetXattr) ([]*pb.Xattr, error) {
-	name := op.Xattr.GetName()
+	name, xattrs := op.Xattr.GetName(), inode.GetXattrs()
 	i, found := slices.BinarySearchFunc(xattrs, name, func(x *pb.Xattr, name []byte) int { return bytes.Compare(x.Name, name) })
 	switch {
+	case inode == nil:
+		return nil, syscall.ESTALE
 	case len(name) == 0 || len(name) > realm.MaxXattrName:
 		return nil, syscall.ERANGE
 	case len(op.Xattr.Value) > realm.MaxXattrValue:
 		return nil, syscall.E2BIG
 	case found && op.MustBeNew:
 		return nil, syscall.EEXIST
-	case !found && op.MustExist:
+	case !found && (op.MustExist || op.Remove):
 		return nil, syscall.ENODATA
-	case op.Remove && found:
-		xattrs = slices.Delete(xattrs, i, i+1)
 	case op.Remove:
+		xattrs = slices.Delete(xattrs, i, i+1)
 	case found:
 		xattrs[i] = op.Xattr
 	default:
@@ -133,7 +84,7 @@ func withXattr(xattrs []*pb.Xattr, op *pb.SetXattr) ([]*pb.Xattr, error) {
 	if proto.Size(&pb.Inode{Xattrs: xattrs}) > maxXattrBytes {
 		return nil, syscall.ENOSPC
 	}
-	return xattrs, nil
+	return u.amend(op.Ino, time, func(inode *pb.Inode) { inode.Xattrs = xattrs })
 }
 
 func (u *update) setLock(session realm.Session, op *pb.SetLock) (*pb.Outcome, error) {

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -20,14 +19,10 @@ type overwrite struct {
 
 // putObject enters a committed object in a file's map.
 func (u *update) putObject(file *pb.Inode, object *pb.Object) {
-	if wire.IsInline(object) {
-		u.SetObject(file, object) // The stores get no new version to compare with the base.
-		return
-	}
 	u.notify(object.Version, false, func(n *pb.Notices) { n.Keep = append(n.Keep, object.Version) })
 	base, named := u.Replace(file, object)
 	switch {
-	case base == nil || wire.IsInline(base):
+	case base == nil:
 	case base.Version.Group == object.Version.Group:
 		u.overwrites = append(u.overwrites, overwrite{object, base, named})
 	case !named:

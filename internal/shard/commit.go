@@ -24,59 +24,30 @@ var (
 	errLocked = errors.New("an undecided operation is in the way")
 )
 
-// answer is what a shard remembers of a commit.
-type answer = pb.ShardSession_Answer
-
-// laneID names one lane of a session. It has at most one attempt across shards at a time.
-type laneID struct {
-	session realm.Session
-	lane    uint32
-}
-
-func laneOf(attempt *pb.Attempt) laneID {
-	return laneID{realm.Session(attempt.GetSession()), attempt.GetLane()}
-}
-
-// lastInLane returns the answer to the last commit in a lane of a session. Either may be nil.
-func lastInLane(session *pb.ShardSession, lane uint32) *answer {
-	if int(lane) >= len(session.GetCrossing()) {
-		return nil
-	}
-	return session.Crossing[lane]
-}
-
-func setLastInLane(session *pb.ShardSession, lane uint32, last *answer) {
-	for len(session.Crossing) <= int(lane) {
-		session.Crossing = append(session.Crossing, &answer{})
-	}
-	session.Crossing[lane] = last
+// answer is what a shard remembers of a session's last commit.
+type answer struct {
+	outcomes  []*pb.Outcome
+	milestone *pb.Milestone
 }
 
 // answered returns the answer to a commit, or nil if it has yet to be carried out.
-func (m *Machine) answered(request *pb.CommitRequest) (*answer, error) {
-	id := realm.Session(request.Header.Session)
-	session := m.sessions[id]
-	last := lastInLane(session, request.Lane)
-	if request.Local {
-		last = session.GetLocal()
-	}
-	switch {
+func (m *Machine) answered(id realm.Session, number uint64) (*answer, error) {
+	switch session := m.sessions[id]; {
 	case session == nil:
 		return nil, wire.Ended(id)
-	case request.Number < last.GetNumber():
-		return nil, wire.Malformed("commit %d comes after commit %d", request.Number, last.Number)
-	case request.Number == last.GetNumber():
-		return last, nil
+	case number < session.Number:
+		return nil, wire.Malformed("commit %d comes after commit %d", number, session.Number)
+	case number == session.Number:
+		return &answer{session.Outcomes, session.Milestone}, nil
 	}
 	return nil, nil
 }
 
 // answeredAcross is answered for a commit that needs other shards. It fails if another
 // shard has spent the number, since the timeline would ignore every further attempt.
-func (m *Machine) answeredAcross(request *pb.CommitRequest) (*answer, error) {
-	id, number := realm.Session(request.Header.Session), request.Number
-	done, err := m.answered(request)
-	if done == nil && err == nil && wire.IsDecided(m.sessions[id].Decided, wire.LastAttempt(request.Lane, number)) {
+func (m *Machine) answeredAcross(id realm.Session, number uint64) (*answer, error) {
+	done, err := m.answered(id, number)
+	if done == nil && err == nil && wire.CompareAttempts(m.sessions[id].Decided, wire.LastAttempt(number)) >= 0 {
 		err = wire.Malformed("commit %d, or a later one, has been decided for another shard", number)
 	}
 	return done, err
@@ -85,12 +56,12 @@ func (m *Machine) answeredAcross(request *pb.CommitRequest) (*answer, error) {
 // commit carries out the steps that need no other shard, up to the first that does.
 func (u *update) commit(request *pb.CommitRequest) any {
 	id := realm.Session(request.Header.Session)
-	if earlier, err := u.answered(request); err != nil {
+	if earlier, err := u.answered(id, request.Number); err != nil {
 		return err
 	} else if earlier != nil {
 		return earlier
 	}
-	if !request.Local && u.prepared[laneID{id, request.Lane}] != nil {
+	if u.prepared[id] != nil {
 		return errLocked // It may be this very commit, which must not happen twice.
 	}
 	var outcomes []*pb.Outcome
@@ -109,22 +80,15 @@ func (u *update) commit(request *pb.CommitRequest) any {
 			break
 		}
 	}
-	session, done := u.sessions[id], &answer{Number: request.Number, Outcomes: outcomes}
-	if request.Local {
-		session.Local = done
-	} else {
-		setLastInLane(session, request.Lane, done)
-	}
+	session := u.sessions[id]
+	session.Number, session.Outcomes, session.Milestone = request.Number, outcomes, nil
 	u.putSession(id, session)
-	return done
+	return &answer{outcomes: outcomes}
 }
 
 func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error) {
 	if wire.Home(step) != u.id {
 		return nil, errAcross
-	}
-	if step.Postponed {
-		return nil, wire.Postponed
 	}
 	if err := u.allow(step); err != nil {
 		return nil, err
@@ -136,7 +100,7 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 	}
 	switch op := step.Op.(type) {
 	case *pb.Step_SetAttr:
-		return u.setAttr(session, op.SetAttr, step.Time)
+		return u.setAttr(op.SetAttr, step.Time)
 	case *pb.Step_SetXattr:
 		return u.setXattr(op.SetXattr, step.Time)
 	case *pb.Step_SetLock:
@@ -164,9 +128,6 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 		made.Ino = uint64(realm.FileIno(u.id, u.totals.Serial))
 		if step.GetMake().Lease && made.Mode&syscall.S_IFMT == syscall.S_IFREG {
 			made.Writer = uint64(session)
-		}
-		if step.GetMake().Unnamed {
-			u.noteUnnamed(made, realm.Ino(step.GetMake().Place.Dir))
 		}
 	}
 	overtaken := u.overtaken(part) // The step may end those leases.
@@ -204,12 +165,12 @@ func (u *update) prepare(prepared *pb.Prepared) any {
 		return wire.Ended(id)
 	}
 	reply := &pb.PrepareReply{Position: u.totals.Position, Overtaken: u.overtaken(prepared.Part)}
-	if held := u.prepared[laneOf(attempt)]; held != nil {
+	if held := u.prepared[id]; held != nil {
 		reply.Retry = wire.CompareAttempts(held.Attempt, attempt) != 0
 		return reply
 	}
 	// Locks that were taken after the decision would never be given up.
-	if wire.IsDecided(session.Decided, attempt) || attempt.Number <= lastInLane(session, attempt.Lane).GetNumber() {
+	if wire.CompareAttempts(attempt, session.Decided) <= 0 || attempt.Number <= session.Number {
 		reply.Retry = true
 		return reply
 	}
@@ -221,20 +182,16 @@ func (u *update) prepare(prepared *pb.Prepared) any {
 	if errno, refused := errors.AsType[syscall.Errno](err); refused {
 		reply.Errno = uint32(errno)
 	} else if reply.Retry = err != nil; !reply.Retry {
-		u.prepared[laneOf(attempt)] = prepared
-		kv.Put(u.state, u.preparedKey(laneOf(attempt)), prepared)
+		u.prepared[id] = prepared
+		kv.Put(u.state, u.keys.prepared.Uint(attempt.Session), prepared)
 	}
 	return reply
 }
 
-func (m *Machine) preparedKey(id laneID) kv.Key {
-	return m.keys.prepared.Uint(uint64(id.session)).Uint(uint64(id.lane))
-}
-
-func (u *update) unprepare(id laneID) {
+func (u *update) unprepare(id realm.Session) {
 	if u.prepared[id] != nil {
 		delete(u.prepared, id)
-		kv.Delete(u.state, u.preparedKey(id))
+		kv.Delete(u.state, u.keys.prepared.Uint(uint64(id)))
 	}
 }
 
@@ -245,9 +202,9 @@ func (u *update) decided(decision *pb.Decision) {
 		// A directory that is made or removed is empty, and the decision names the shards below any other.
 		u.moveDir(move, decision.Made == nil && move.Parent != 0 && slices.Contains(decision.Shards, uint32(u.id)))
 	}
-	id, lane := realm.Session(decision.Attempt.Session), decision.Attempt.Lane
-	session, held := u.sessions[id], u.prepared[laneID{id, lane}]
-	session.Decided = wire.WithDecision(session.Decided, decision)
+	id := realm.Session(decision.Attempt.Session)
+	session, held := u.sessions[id], u.prepared[id]
+	session.Decided = wire.DecidedThrough(decision)
 	outcome := &pb.Outcome{Errno: decision.Errno}
 	if decision.Commit {
 		part := &pb.Part{} // A new directory's shard needs no locks, and has not prepared.
@@ -257,15 +214,13 @@ func (u *update) decided(decision *pb.Decision) {
 		outcome = u.carryOut(id, part, decision.Made)
 		outcome.Overtaken = decision.Overtaken
 	}
-	if held != nil && wire.IsDecided(session.Decided, held.Attempt) {
-		u.unprepare(laneID{id, lane})
+	if held != nil && wire.CompareAttempts(held.Attempt, session.Decided) <= 0 {
+		u.unprepare(id)
 	}
 	final := decision.Commit || decision.Errno != 0
-	if final && realm.Shard(decision.Attempt.Home) == u.id && decision.Attempt.Number > lastInLane(session, lane).GetNumber() {
-		setLastInLane(session, lane, &answer{
-			Number: decision.Attempt.Number, Outcomes: []*pb.Outcome{outcome},
-			Milestone: &pb.Milestone{Position: u.totals.Position, Shards: decision.Shards},
-		})
+	if final && realm.Shard(decision.Attempt.Home) == u.id && decision.Attempt.Number > session.Number {
+		session.Number, session.Outcomes = decision.Attempt.Number, []*pb.Outcome{outcome}
+		session.Milestone = &pb.Milestone{Position: u.totals.Position, Shards: decision.Shards}
 	}
 	u.putSession(id, session)
 }

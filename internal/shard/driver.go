@@ -21,9 +21,6 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	if n := len(request.Steps); n == 0 || n > wire.MaxSteps || request.Number == 0 || wire.Home(request.Steps[0]) != l.machine.id {
 		return nil, wire.Malformed("a commit has a number and 1 to %d steps, and goes to the shard of the first", wire.MaxSteps)
 	}
-	if request.Lane >= wire.Lanes {
-		return nil, wire.Malformed("a session has %d lanes", wire.Lanes)
-	}
 	if err := l.lighten(ctx, request); err != nil {
 		return nil, err
 	}
@@ -55,19 +52,19 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 			return nil, err
 		}
 	}
-	if slices.ContainsFunc(done.Milestone.GetShards(), func(shard uint32) bool { return realm.Shard(shard) != l.machine.id }) {
-		if _, err := wire.Reach.Ask(ctx, l.router, realm.Timeline, done.Milestone); err != nil {
+	if slices.ContainsFunc(done.milestone.GetShards(), func(shard uint32) bool { return realm.Shard(shard) != l.machine.id }) {
+		if _, err := wire.Reach.Ask(ctx, l.router, realm.Timeline, done.milestone); err != nil {
 			return nil, err
 		}
 	}
-	reply := &pb.CommitReply{Outcomes: done.Outcomes}
+	reply := &pb.CommitReply{Outcomes: done.outcomes}
 	l.group.View(func(state pebble.Reader) {
 		if reply.Position, reply.Limited = l.machine.totals.Position, l.machine.meter.Any(); reply.Limited {
-			reply.Limits = l.outcomeLimits(l.machine.records.Read(state), done.Outcomes)
+			reply.Limits = l.outcomeLimits(l.machine.records.Read(state), done.outcomes)
 			l.reviewUsage()
 		}
 	})
-	for i, outcome := range done.Outcomes[:min(len(done.Outcomes), len(request.Steps))] {
+	for i, outcome := range done.outcomes[:min(len(done.outcomes), len(request.Steps))] {
 		for j, inode := range outcome.Inodes {
 			made := j == 0 && request.Steps[i].GetMake() != nil
 			if made || inode.Writer == request.Header.Session {
@@ -79,27 +76,12 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	return reply, nil
 }
 
-// commitHere proposes the steps that need no other shard. A session has one such commit in flight at a
-// shard, so a step that waited for a late holder would hold up the session's closes and snapshots too.
-// It is postponed instead. That outcome goes through the log, so a repeat of the request gets it too.
+// commitHere proposes the steps that need no other shard.
 func (l *leader) commitHere(ctx context.Context, request *pb.CommitRequest) (*answer, error) {
-	done, err := l.proposeSteps(ctx, request)
-	if !errors.Is(err, wire.Postponed) {
-		return done, err
-	}
-	for _, step := range request.Steps {
-		step.Postponed, step.MayPostpone = step.MayPostpone, false
-	}
-	return l.proposeSteps(ctx, request)
-}
-
-func (l *leader) proposeSteps(ctx context.Context, request *pb.CommitRequest) (*answer, error) {
 	header := request.Header
-	logged := &pb.CommitRequest{Header: &pb.Header{Session: header.Session}, Number: request.Number, Steps: request.Steps, Local: request.Local, Lane: request.Lane}
+	logged := &pb.CommitRequest{Header: &pb.Header{Session: header.Session}, Number: request.Number, Steps: request.Steps, Local: request.Local}
 	command := &pb.ShardCommand{Limits: limitsOf(ctx), What: &pb.ShardCommand_Commit{Commit: logged}}
-	who := readlease.ChangerOf(header.Session, header)
-	who.MayPostpone = slices.ContainsFunc(request.Steps, (*pb.Step).GetMayPostpone)
-	return proposeChange[answer](ctx, l, who, command, func(r records.Reader) []wire.ReadLease {
+	return proposeChange[answer](ctx, l, readlease.ChangerOf(header.Session, header), command, func(r records.Reader) []wire.ReadLease {
 		return l.brokenBySteps(scopeOf(ctx, r), request.Steps)
 	})
 }
@@ -109,14 +91,14 @@ func (l *leader) proposeSteps(ctx context.Context, request *pb.CommitRequest) (*
 func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *answer, err error) {
 	session := realm.Session(request.Header.Session)
 	// A repeat of the request would otherwise abort the attempt that it repeats.
-	leave, err := l.drivers.enter(ctx, laneID{session, request.Lane})
+	leave, err := l.drivers.enter(ctx, session)
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
 	view := &remoteView{router: l.router}
 	l.group.View(func(pebble.Reader) {
-		done, err = l.machine.answeredAcross(request)
+		done, err = l.machine.answeredAcross(session, request.Number)
 		view.position = l.machine.totals.Position
 	})
 	if done != nil || err != nil {
@@ -127,16 +109,14 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 	defer stop()
 	view.ctx = attempt
 	decision := &pb.Decision{
-		Attempt: &pb.Attempt{
-			Session: uint64(session), Lane: request.Lane, Number: request.Number, Home: uint32(l.machine.id), Term: l.term, Try: l.tries.Add(1),
-		},
+		Attempt: &pb.Attempt{Session: uint64(session), Number: request.Number, Home: uint32(l.machine.id), Term: l.term, Try: l.tries.Add(1)},
 	}
 	var plan *namespace.Plan
 	if err = l.allowAcross(ctx, request.Steps[0], view); err == nil {
 		plan, err = namespace.For(request.Steps[0], view)
 	}
 	if err == nil {
-		err = l.prepareAll(attempt, plan, decision, request, view.position)
+		err = l.prepareAll(attempt, plan, decision, &pb.Header{Position: view.position, Surrendered: request.Header.Surrendered, Leases: request.Header.Leases})
 	}
 	if errno, refused := errors.AsType[syscall.Errno](err); refused {
 		decision.Errno = uint32(errno)
@@ -151,7 +131,7 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 	if err != nil {
 		return nil, wire.Unavailable("deciding a commit across shards: %v", err)
 	}
-	l.group.View(func(pebble.Reader) { done, err = l.machine.answeredAcross(request) })
+	l.group.View(func(pebble.Reader) { done, err = l.machine.answeredAcross(session, request.Number) })
 	if done == nil && err == nil {
 		err = errLocked
 	}
@@ -159,15 +139,14 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 }
 
 // prepareAll has each shard lock its part, and fills in the decision to commit.
-func (l *leader) prepareAll(ctx context.Context, plan *namespace.Plan, decision *pb.Decision, commit *pb.CommitRequest, position uint64) error {
-	shards, header := plan.Shards(), commit.Header
+func (l *leader) prepareAll(ctx context.Context, plan *namespace.Plan, decision *pb.Decision, header *pb.Header) error {
+	shards, position := plan.Shards(), header.Position
 	replies, failures := make([]*pb.PrepareReply, len(shards)), make([]error, len(shards))
 	var calls sync.WaitGroup
 	for i, shard := range shards {
 		request := &pb.PrepareRequest{
-			Header:      &pb.Header{Shard: uint32(shard), Position: position, Surrendered: header.Surrendered, Leases: header.Leases},
-			Prepared:    &pb.Prepared{Attempt: decision.Attempt, Part: plan.Parts[shard]},
-			MayPostpone: commit.Steps[0].MayPostpone,
+			Header:   &pb.Header{Shard: uint32(shard), Position: position, Surrendered: header.Surrendered, Leases: header.Leases},
+			Prepared: &pb.Prepared{Attempt: decision.Attempt, Part: plan.Parts[shard]},
 		}
 		calls.Go(func() { replies[i], failures[i] = wire.Prepare.Ask(ctx, l.router, shard, request) })
 	}
@@ -195,22 +174,17 @@ func (l *leader) prepareAll(ctx context.Context, plan *namespace.Plan, decision 
 }
 
 func (l *leader) prepare(ctx context.Context, request *pb.PrepareRequest) (*pb.PrepareReply, error) {
-	if request.Prepared.GetAttempt() == nil || request.Prepared.Attempt.Lane >= wire.Lanes || request.Prepared.Part == nil {
-		return nil, wire.Malformed("a prepare needs an attempt in one of %d lanes, and a part", wire.Lanes)
+	if request.Prepared.GetAttempt() == nil || request.Prepared.Part == nil {
+		return nil, wire.Malformed("a prepare needs an attempt and a part")
 	}
 	if err := l.checkWeight(request.Prepared.Part); err != nil {
 		return nil, err
 	}
 	who := readlease.ChangerOf(request.Prepared.Attempt.Session, request.Header)
 	command := &pb.ShardCommand{What: &pb.ShardCommand_Prepare{Prepare: request.Prepared}}
-	who.MayPostpone = request.MayPostpone
-	reply, err := proposeChange[pb.PrepareReply](ctx, l, who, command, func(r records.Reader) []wire.ReadLease {
+	return proposeChange[pb.PrepareReply](ctx, l, who, command, func(r records.Reader) []wire.ReadLease {
 		return brokenByPart(r, request.Prepared.Part)
 	})
-	if errors.Is(err, wire.Postponed) { // The timeline's decision makes that the outcome.
-		return &pb.PrepareReply{Errno: uint32(wire.Postponed)}, nil
-	}
-	return reply, err
 }
 
 // remoteView is the live tree as the shards tell it.

@@ -37,9 +37,7 @@ func (l *leader) guardSession(ctx context.Context, header *pb.Header) error {
 func (l *leader) permit(ctx context.Context, objects []*pb.Object) {
 	if caller := wire.Caller(ctx); !wire.Trusted(caller) {
 		for _, object := range objects {
-			if !wire.IsInline(object) {
-				object.Version.Permit = l.key().Permit(caller.Serial, object.Version)
-			}
+			object.Version.Permit = l.key().Permit(caller.Serial, object.Version)
 		}
 	}
 }

@@ -42,14 +42,13 @@ type leader struct {
 	warrants   atomic.Pointer[warrant.Key]
 	quorum     quorum
 	tries      atomic.Uint64
-	drivers    turns[laneID]
+	drivers    turns[realm.Session]
 	writers    turns[realm.Ino]
-	readers    *crowds
+	readers    turns[uint64] // By inode.
 	listers    turns[uint64] // By directory.
 	briefMaps  *cache.Cache[mapKey, *pb.ListReply_Map]
 	guests     *guests
 	readLeases *readlease.Table
-	relays     relays
 	courier    courier
 	closed     closedFiles
 	accounts   accounts
@@ -66,7 +65,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		return
 	}
 	l := &leader{
-		Service: s, ctx: ctx, term: term, firstOrphan: s.machine.keys.orphans, readers: newCrowds(),
+		Service: s, ctx: ctx, term: term, firstOrphan: s.machine.keys.orphans, readers: turns[uint64]{width: maxReaders},
 		listers: turns[uint64]{width: maxListers}, briefMaps: cache.New[mapKey, *pb.ListReply_Map](briefMapBytes),
 		courier: courier{sent: map[queueID]uint64{}, removed: map[queueID]uint64{}, busy: map[queueID]bool{}},
 	}
@@ -142,7 +141,7 @@ func (l *leader) follow() {
 		if err == nil && (len(news.Events) > 0 || news.Seed != nil || news.Era != nil) {
 			news.Events = l.lightEvents(news.Events)
 			command := &pb.ShardCommand{What: &pb.ShardCommand_Advance{Advance: news}}
-			if hasSnapshot(news.Events) || hasBackup(news.Events) {
+			if hasSnapshot(news.Events) {
 				command.Finished = l.closed.list()
 			}
 			if err = l.run(l.ctx, command); err == nil {
@@ -207,7 +206,7 @@ func (l *leader) reap() {
 	}
 }
 
-// reapAll goes on until each orphan is gone, or is being leased or linked after all.
+// reapAll goes on until each orphan is gone, or has been leased after all.
 func (l *leader) reapAll(doomed []*pb.ShardCommand_Orphan) error {
 	for len(doomed) > 0 {
 		if err := l.paced(&pb.ShardCommand{What: &pb.ShardCommand_Reap_{Reap: &pb.ShardCommand_Reap{Orphans: doomed}}}, 1); err != nil {
@@ -217,7 +216,7 @@ func (l *leader) reapAll(doomed []*pb.ShardCommand_Orphan) error {
 			for ; len(doomed) > 0; doomed = doomed[1:] {
 				ino := realm.Ino(doomed[0].Ino)
 				_, leased := l.machine.leases[ino]
-				if !leased && !l.machine.isBeingLinked(ino) && kv.Get[pb.Remains](state, l.machine.keys.orphans.Uint(doomed[0].Since).Uint(uint64(ino))) != nil {
+				if !leased && kv.Get[pb.Remains](state, l.machine.keys.orphans.Uint(doomed[0].Since).Uint(uint64(ino))) != nil {
 					return
 				}
 				l.guests.forget(ino)
@@ -268,13 +267,10 @@ func (t *turns[K]) enter(ctx context.Context, key K) (leave func(), err error) {
 	}
 }
 
-// waiting returns how many callers wait in line.
-func (t *turns[K]) waiting(key K) int {
+// crowded reports whether callers wait in line.
+func (t *turns[K]) crowded(key K) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	l := t.lines[key]
-	if l == nil {
-		return 0
-	}
-	return max(l.callers-cap(l.turn), 0)
+	return l != nil && l.callers > cap(l.turn)
 }

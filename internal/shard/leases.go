@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -42,7 +41,7 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 		}) != nil {
 			return nil, errLeased(ino)
 		}
-		wanted = l.writers.waiting(ino) > 0
+		wanted = l.writers.crowded(ino)
 	}
 	command := &pb.ShardCommand_Acquire{Session: uint64(session), Ino: request.Ino, Claim: request.Claim, Position: request.Header.Position}
 	_, err := proposeChange[pb.Empty](ctx, l, readlease.ChangerOf(uint64(session), request.Header),
@@ -71,22 +70,6 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 	return reply, nil
 }
 
-// standsBy reports whether some claims, which may be nil, allow a request for a lease.
-func standsBy(claims *pb.Claims, claim uint64) bool {
-	return claim >= claims.GetNext() || slices.Contains(claims.Pending, claim)
-}
-
-// bothClaims returns what a session stands by after it has said both. Its commits in different
-// lanes can be applied in any order, and the older one must not bring back a request.
-func bothClaims(known, told *pb.Claims) *pb.Claims {
-	newer, older := told, known
-	if known.GetNext() > told.Next {
-		newer, older = known, told
-	}
-	pending := slices.DeleteFunc(slices.Clone(newer.Pending), func(claim uint64) bool { return !standsBy(older, claim) })
-	return &pb.Claims{Next: newer.Next, Pending: pending}
-}
-
 func errLeased(ino realm.Ino) error {
 	return wire.Unavailable("another client is writing inode %d", ino)
 }
@@ -111,8 +94,6 @@ func (l *leader) attend(ctx context.Context, request *pb.AttendRequest) (reply *
 		return nil, err
 	}
 	l.allowPins(ctx, request)
-	poll, cancel := context.WithTimeout(poll, wire.UntilOwnMoment(uint64(session), wire.LongPoll, time.Now()))
-	defer cancel()
 	reply = l.guests.attend(poll, request, func() { l.readLeases.Reported(session, request.Header.Leases, request.Leaving) })
 	reply.Leases = l.readLeases.News(session)
 	if reply.Voided > request.Voided {

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"context"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/realm"
@@ -15,24 +13,24 @@ const (
 	// maxListers is how many may add inodes to one directory's pages at once. That takes only CPU,
 	// so any more would wait in the scheduler, ahead of the saves.
 	maxListers = 2
-	// maxListed is how many names may come with another read.
-	maxListed = 32
 	// briefMapBytes holds the maps of about 5,000 small files, at objectBytes of memory for each object.
 	briefMapBytes = 4 << 20
 	objectBytes   = 250
 )
 
-// mapKey names one state of an object map. Every command that changes a map raises the inode's
-// revision, so the live tree and all the snapshots that have one revision share its map.
-type mapKey struct{ ino, revision uint64 }
+// mapKey names one state of an object map. Every command that changes a map raises the inode's revision.
+type mapKey struct {
+	ino, revision uint64
+	at            realm.Position
+}
 
 // briefMap returns a file's whole map, which the caller may change. Reading maps is most of the
 // cost of a listing, and in a launch all clients list the same files, so the maps are kept.
 func (l *leader) briefMap(r records.Reader, file *pb.Inode, at realm.Position) *pb.ListReply_Map {
-	piece, isNew := l.briefMaps.Claim(mapKey{file.Ino, file.Revision})
+	piece, isNew := l.briefMaps.Claim(mapKey{file.Ino, file.Revision, at})
 	if isNew {
 		found := &pb.ListReply_Map{Ino: file.Ino, Objects: objects(r, file, 0, wire.MaxBriefMap, at)}
-		l.briefMaps.Fill(piece, found, objectBytes*len(found.Objects)+wire.InlineBytes(found.Objects), nil)
+		l.briefMaps.Fill(piece, found, objectBytes*len(found.Objects), nil)
 	}
 	<-piece.Done
 	return proto.CloneOf(piece.Data)
@@ -41,8 +39,8 @@ func (l *leader) briefMap(r records.Reader, file *pb.Inode, at realm.Position) *
 // Most directories on the way to an asset are small, and many hold only the next one. So a
 // client's first read in a directory also brings whole listings, and saves it a call for each name.
 
-// listings gathers the listings that go with one reply. Their names are read in the View of that
-// reply, so together they have at most maxListed entries.
+// listings gathers the listings that go with one reply. All are read in the View of that reply,
+// so together they have no more entries than one View may read inodes.
 type listings struct {
 	machine *Machine
 	scope   scope
@@ -54,15 +52,11 @@ type listings struct {
 }
 
 // listingsFrom returns the listings for a read in a directory, which may have found a child there.
-// Those of a snapshot lack their inodes until finishListings.
 func (l *leader) listingsFrom(s scope, g grants, at realm.Position, dir, child realm.Ino) []*pb.ListReply {
 	ls := listings{machine: l.machine, scope: s, grants: g, at: at}
 	// A directory with one entry has been followed to its child already.
 	if !ls.follow(dir) || len(ls.pages[0].Entries) > 1 {
 		ls.follow(child)
-	}
-	if at != realm.Live {
-		return ls.pages
 	}
 	// The inodes come last, because adding a directory's inode refuses the lease on its contents.
 	size := 0
@@ -74,24 +68,6 @@ func (l *leader) listingsFrom(s scope, g grants, at realm.Position, dir, child r
 		}
 	}
 	return ls.pages
-}
-
-// finishListings follows the View of the reply. A snapshot does not change, so its inodes
-// are read only now, a few at a time, and a supervisor who opens one holds up no commit.
-func (l *leader) finishListings(ctx context.Context, at realm.Position, pages []*pb.ListReply) error {
-	defer l.permitPages(ctx, pages...)
-	if at == realm.Live {
-		return nil
-	}
-	room := maxListBytes
-	for _, page := range pages {
-		_, size, err := l.readInodes(ctx, page.Dir.Ino, at, grants{}, page, room)
-		if err != nil {
-			return err
-		}
-		room -= size
-	}
-	return nil
 }
 
 // follow adds a directory's listing, and goes on down for as long as there is only one way.
@@ -117,7 +93,7 @@ func (ls *listings) add(dir realm.Ino) *pb.ListReply {
 	}
 	page := &pb.ListReply{Dir: inode}
 	for entry := range s.Entries(dir, nil, ls.at) {
-		if ls.entries+len(page.Entries) == maxListed {
+		if ls.entries+len(page.Entries) == inodesAtATime {
 			return nil
 		}
 		page.Entries = append(page.Entries, entry)

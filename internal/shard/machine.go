@@ -13,7 +13,7 @@
 //	r ...                      the records (see package records)
 //	c                          pb.ShardTotals
 //	s session                  pb.ShardSession, while the session lives
-//	p session lane             pb.Prepared: an undecided part, and its locks
+//	p session                  pb.Prepared: an undecided part, and its locks
 //	l ino                      empty: the file is leased
 //	w session ino              the number of the mark: the file is open for writing there
 //	k ino                      pb.Locks
@@ -26,7 +26,6 @@
 //	J number                   pb.RestoreTrace: one of the latest
 //	W                          the cluster's secret (see package warrant)
 //	Q dir                      pb.Quota: its limits
-//	U dir                      bytes (8), files (8): what this shard's inodes use of the quota
 //	m ...                      the cluster map (see package saved)
 package shard
 
@@ -56,14 +55,13 @@ const trimBudget = 32
 type keys struct {
 	records, totals, sessions, prepared, leases, marks, locks, lockers, orphans, queues, cluster, restores kv.Key
 
-	secret, quotas, usage, traces, cut, ended kv.Key
+	secret, quotas, traces, cut, ended kv.Key
 }
 
 // Machine is a shard's replicated state.
 type Machine struct {
-	id         realm.Shard
-	keys       keys
-	cachedDirs int
+	id   realm.Shard
+	keys keys
 
 	maxHeld, dropsPerCommand int // Only tests change them from the constants.
 
@@ -78,7 +76,7 @@ type Machine struct {
 	records  *records.Records
 	totals   *pb.ShardTotals
 	sessions map[realm.Session]*pb.ShardSession
-	prepared map[laneID]*pb.Prepared
+	prepared map[realm.Session]*pb.Prepared
 	leases   map[realm.Ino]lease
 	leased   map[realm.Session]map[realm.Ino]bool // The same leases, by their holders.
 	marks    map[realm.Session]map[realm.Ino]uint64
@@ -110,7 +108,7 @@ func NewMachine(id realm.Shard) *Machine {
 		records: p.Byte('r'), totals: p.Byte('c'), sessions: p.Byte('s'), prepared: p.Byte('p'), leases: p.Byte('l'),
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
 		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'), traces: p.Byte('J'),
-		usage: p.Byte('U'), cut: p.Byte('u'), ended: p.Byte('e'),
+		cut: p.Byte('u'), ended: p.Byte('e'),
 	}}
 }
 
@@ -122,18 +120,12 @@ func (m *Machine) Load(state pebble.Reader) error {
 
 func (m *Machine) load(state pebble.Reader) {
 	m.records = records.Load(state, m.keys.records, m.id)
-	m.records.CacheDirs(m.cachedDirs)
-	m.loadTotals(state)
+	if m.totals = kv.Get[pb.ShardTotals](state, m.keys.totals); m.totals == nil {
+		m.totals = &pb.ShardTotals{}
+	}
 	m.publishEra()
-	m.sessions = map[realm.Session]*pb.ShardSession{}
-	for key, value := range kv.Under(state, m.keys.sessions) {
-		m.sessions[realm.Session(key.LastUint())] = kv.Decode[pb.ShardSession](value)
-	}
-	m.prepared = map[laneID]*pb.Prepared{}
-	for _, value := range kv.Under(state, m.keys.prepared) {
-		prepared := kv.Decode[pb.Prepared](value)
-		m.prepared[laneOf(prepared.Attempt)] = prepared
-	}
+	m.sessions = loadBySession[pb.ShardSession](state, m.keys.sessions)
+	m.prepared = loadBySession[pb.Prepared](state, m.keys.prepared)
 	m.leases, m.leased = map[realm.Ino]lease{}, map[realm.Session]map[realm.Ino]bool{}
 	for key := range kv.Under(state, m.keys.leases) {
 		inode := m.records.Read(state).Inode(realm.Ino(key.LastUint()), realm.Live)
@@ -148,10 +140,12 @@ func (m *Machine) load(state pebble.Reader) {
 	m.cluster = saved.Map(state, m.keys.cluster)
 }
 
-func (m *Machine) loadTotals(state pebble.Reader) {
-	if m.totals = kv.Get[pb.ShardTotals](state, m.keys.totals); m.totals == nil {
-		m.totals = &pb.ShardTotals{}
+func loadBySession[M any](state pebble.Reader, prefix kv.Key) map[realm.Session]*M {
+	messages := map[realm.Session]*M{}
+	for key, value := range kv.Under(state, prefix) {
+		messages[realm.Session(key.LastUint())] = kv.Decode[M](value)
 	}
+	return messages
 }
 
 // update is one command being applied.
@@ -210,8 +204,6 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 			return err
 		}
 		return u.acquire(realm.Session(what.Acquire.Session), realm.Ino(what.Acquire.Ino), what.Acquire.Claim)
-	case *pb.ShardCommand_Void_:
-		u.voidLeases(what.Void)
 	case *pb.ShardCommand_Edits:
 		return u.applyEdits(what.Edits)
 	case *pb.ShardCommand_Discard:
@@ -226,8 +218,6 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 		u.Trim(int(what.Trim))
 	case *pb.ShardCommand_Delivered_:
 		u.delivered(what.Delivered.Stretches)
-	case *pb.ShardCommand_Counted:
-		u.meter.Correct(what.Counted)
 	case *pb.ShardCommand_GiveUp:
 		u.markGivenUp(what.GiveUp.Versions)
 	case *pb.ShardCommand_Found:
@@ -240,7 +230,6 @@ func (u *update) finish() {
 	u.Finish()
 	u.trimming.Store(u.NeedsTrim())
 	u.queueNotices()
-	u.storeUsage()
 	kv.Put(u.state, u.keys.totals, u.totals)
 }
 
@@ -260,13 +249,10 @@ func (u *update) advance(events []*pb.Event) {
 			u.mend(what.Mend, event.Time)
 		case *pb.Event_Recovered:
 			u.recovered()
-			u.meter.Doubt()
 		case *pb.Event_Created:
 			u.CreateSnapshot(what.Created)
 		case *pb.Event_Deleted:
 			u.DeleteSnapshot(realm.Position(what.Deleted))
-		case *pb.Event_Backups:
-			u.setBackups(what.Backups)
 		case *pb.Event_Quota:
 			u.setQuota(what.Quota)
 		case *pb.Event_Held:
@@ -301,9 +287,7 @@ func (u *update) putSession(id realm.Session, session *pb.ShardSession) {
 func (u *update) endSession(id realm.Session) {
 	delete(u.sessions, id)
 	kv.Delete(u.state, u.keys.sessions.Uint(uint64(id)))
-	for lane := range uint32(wire.Lanes) {
-		u.unprepare(laneID{id, lane})
-	}
+	u.unprepare(id)
 	u.sweepSession(id, maxCommandWeight)
 }
 
@@ -312,7 +296,7 @@ func (u *update) acquire(session realm.Session, ino realm.Ino, claim uint64) any
 	switch claims := u.sessions[session].GetClaims(); {
 	case u.sessions[session] == nil:
 		return wire.Ended(session)
-	case !standsBy(claims, claim):
+	case claim < claims.GetNext() && !slices.Contains(claims.Pending, claim):
 		return wire.Malformed("request %d for a lease was answered long ago", claim)
 	case inode == nil:
 		return wire.Refused(syscall.ESTALE)
@@ -373,7 +357,7 @@ func (u *update) reap(orphans []*pb.ShardCommand_Orphan) {
 	for _, orphan := range orphans {
 		ino, key := realm.Ino(orphan.Ino), u.keys.orphans.Uint(orphan.Since).Uint(orphan.Ino)
 		remains := kv.Get[pb.Remains](u.state, key)
-		if _, leased := u.leases[ino]; remains == nil || leased || u.isBeingLinked(ino) {
+		if _, leased := u.leases[ino]; remains == nil || leased {
 			continue
 		}
 		if remains.Inode == nil {

@@ -51,12 +51,11 @@ func (u *update) check(session realm.Session, part *pb.Part) error {
 
 func (u *update) checkLink(edit *pb.Part_LinkEdit) error {
 	ino := realm.Ino(edit.Ino)
-	inode := u.Inode(ino, realm.Live)
-	parents := inode.GetParents()
+	parents := u.Inode(ino, realm.Live).GetParents()
 	switch {
 	case edit.From != 0 && !slices.Contains(parents, edit.From):
 		return errReplan
-	case inode == nil || len(parents) == 0 && inode.UnnamedSince == nil:
+	case len(parents) == 0:
 		return syscall.ENOENT
 	case edit.From == 0 && len(parents) >= maxLinks:
 		return syscall.EMLINK
@@ -79,24 +78,15 @@ func (u *update) checkChanges(session realm.Session, changes *pb.Changes) error 
 		if u.leases[ino].session != session || inode.Generation != file.Base {
 			return syscall.ESTALE
 		}
-		if !soundHoles(file) {
-			return syscall.EINVAL
-		}
-		if len(inode.Cuts)+len(removedBy(file, inode.Size)) > maxCuts {
+		if len(inode.Cuts) >= maxCuts && keptBy(file) < inode.Size {
 			return errManyCuts
 		}
-		if files[file.Ino] || file.Size > realm.MaxFileSize || file.GetUid() == realm.NoOwner || file.GetGid() == realm.NoOwner {
+		if files[file.Ino] || file.Size > realm.MaxFileSize {
 			return syscall.EINVAL
 		}
 		files[file.Ino] = true
 		for _, staged := range file.Objects {
 			object, version := staged.Object, staged.Object.GetVersion()
-			if wire.IsInline(object) {
-				if !isSoundInline(object, file) {
-					return syscall.EINVAL
-				}
-				continue
-			}
 			if realm.Session(version.GetSession()) != session || realm.Shard(version.Shard) != u.id ||
 				version.Number < u.sessions[session].Settled || numbers[version.Number] ||
 				object.Length == 0 || object.Length > realm.ObjectSize ||
@@ -111,12 +101,6 @@ func (u *update) checkChanges(session realm.Session, changes *pb.Changes) error 
 		return syscall.EAGAIN
 	}
 	return nil
-}
-
-// isSoundInline reports whether a change may put an inline object in its file's map.
-func isSoundInline(object *pb.Object, change *pb.FileChange) bool {
-	return len(change.Objects) == 1 && object.Index == 0 && object.Version == nil &&
-		int(object.Length) == len(object.Data) && uint64(object.Length) <= min(change.Size, realm.MaxInline)
 }
 
 // carryOut applies a part that has passed check, and has been locked since.
@@ -151,7 +135,7 @@ func (u *update) carryOut(session realm.Session, part *pb.Part, made *pb.Inode) 
 		}
 		outcome.Inodes = firstThatFit(outcome.Inodes)
 		if changes.Claims != nil {
-			u.sessions[session].Claims = bothClaims(u.sessions[session].Claims, changes.Claims)
+			u.sessions[session].Claims = changes.Claims
 		}
 		u.sessions[session].Settled = max(u.sessions[session].Settled, changes.Settled)
 	}
@@ -202,7 +186,6 @@ func (u *update) editLink(edit *pb.Part_LinkEdit, time int64) *pb.Inode {
 	}
 	if edit.To != 0 {
 		inode.Parents = append(inode.Parents, edit.To)
-		u.adopt(inode)
 	}
 	if !ino.IsDir() || len(inode.Parents) == 0 {
 		inode.Links = uint32(len(inode.Parents))
@@ -221,33 +204,6 @@ func (u *update) noteOrphan(inode *pb.Inode) {
 	u.totals.Orphans++
 }
 
-// noteUnnamed lists a file that is made in a directory without a name. It is reaped like any
-// orphan once nobody has it open, so nothing is left if its client dies.
-func (u *update) noteUnnamed(file *pb.Inode, dir realm.Ino) {
-	file.UnnamedSince, file.Ancestors = new(u.totals.Index), ancestorsOf(u.Reader, dir)
-	u.noteOrphan(file)
-}
-
-// adopt takes a file off the list of orphans, if it is getting its first name.
-func (u *update) adopt(file *pb.Inode) {
-	if file.UnnamedSince == nil {
-		return
-	}
-	kv.Delete(u.state, u.keys.orphans.Uint(*file.UnnamedSince).Uint(file.Ino))
-	u.totals.Orphans--
-	file.UnnamedSince, file.Ancestors = nil, nil
-}
-
-// isBeingLinked reports whether an undecided operation, which must not fail, changes an inode's links.
-func (m *Machine) isBeingLinked(ino realm.Ino) bool {
-	for _, prepared := range m.prepared {
-		if slices.ContainsFunc(prepared.Part.GetLinks(), func(edit *pb.Part_LinkEdit) bool { return realm.Ino(edit.Ino) == ino }) {
-			return true
-		}
-	}
-	return false
-}
-
 func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) *pb.Inode {
 	file := u.Edit(realm.Ino(change.Ino))
 	file.Generation++
@@ -256,14 +212,11 @@ func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) 
 	for _, staged := range change.Objects {
 		u.putObject(file, staged.Object)
 	}
-	for _, hole := range removedBy(change, file.Size) {
-		u.punch(file, hole)
+	if kept := keptBy(change); kept < file.Size {
+		u.truncate(file, kept)
 	}
 	file.Size, file.Mtime, file.Ctime = change.Size, change.Mtime, time
 	file.Mode = wire.ModeAfter(change.Drop, file.Mode, file.Gid)
-	assign(&file.Uid, change.Uid)
-	assign(&file.Gid, change.Gid)
-	assign(&file.Atime, change.Atime)
 	if slices.Contains(all.Releases, file.Ino) {
 		u.endLease(file, all)
 	}

@@ -222,7 +222,7 @@ func TestPitfallOnlySuccessesAreRemembered(t *testing.T) {
 	w.do(w.removing("a/f"))
 	w.session = first
 	w.restart()
-	if errno := w.offer(number, create).(*answer).Outcomes[0].Errno; syscall.Errno(errno) != syscall.EEXIST || w.ino("a/f") != 0 {
+	if errno := w.offer(number, create).(*answer).outcomes[0].Errno; syscall.Errno(errno) != syscall.EEXIST || w.ino("a/f") != 0 {
 		t.Errorf("the duplicate of a refused commit gave errno %d", errno)
 	}
 }

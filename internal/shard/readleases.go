@@ -74,7 +74,7 @@ func (l *leader) brokenBySteps(s scope, steps []*pb.Step) (broken []wire.ReadLea
 		if ino := wire.InodeOf(step); here(uint64(ino)) {
 			subject = s.Inode(ino, realm.Live)
 		}
-		if step.GetChanges() != nil || step.Postponed || s.allow(step, subject) != nil {
+		if step.GetChanges() != nil || s.allow(step, subject) != nil {
 			continue
 		}
 		broken = append(broken, wire.LeasesOn(subject)...)
@@ -88,7 +88,7 @@ func (l *leader) brokenBySteps(s scope, steps []*pb.Step) (broken []wire.ReadLea
 }
 
 // proposeChange is propose for a command that may break read leases. It waits for one term at most,
-// unless the guess was wrong. If the changer allows it, it gives wire.Postponed instead of waiting for a late holder.
+// unless the guess was wrong.
 func proposeChange[R any](
 	ctx context.Context, l *leader, who readlease.Changer, command *pb.ShardCommand, guess func(records.Reader) []wire.ReadLease,
 ) (*R, error) {
@@ -128,9 +128,6 @@ func proposeChange[R any](
 func (l *leader) recallReadLeases(ctx context.Context, who readlease.Changer, leases []wire.ReadLease, index uint64) (end func(), err error) {
 	change := l.readLeases.Recall(who, leases, index)
 	l.guests.wakeAll(change.Wake)
-	if who.MayPostpone && change.IsHeldUp(ctx) {
-		return change.Postpone, wire.Postponed
-	}
 	if err := errors.Join(change.Wait(ctx), ctx.Err()); err != nil {
 		return change.End, wire.Unavailable("recalling read leases: %v", err)
 	}
@@ -153,9 +150,8 @@ func (l *leader) recallAhead(ctx context.Context, request *pb.EditsRequest) (*pb
 
 // grants hands out the leases that go with one read. Its methods need a View.
 type grants struct {
-	leader   *leader
-	answer   *readlease.Answer // Nil if the caller gets none.
-	position uint64
+	leader *leader
+	answer *readlease.Answer // Nil if the caller gets none.
 }
 
 // beginGrants starts the caller's term, if it asks for leases. The leader is known to be current.
@@ -164,12 +160,11 @@ func (l *leader) beginGrants(header *pb.Header, at realm.Position) grants {
 	if header.Leases == nil || at != realm.Live || m.sessions[session] == nil {
 		return grants{}
 	}
-	return grants{l, l.readLeases.Begin(session, header.Leases, m.totals.Index), m.totals.Position}
+	return grants{l, l.readLeases.Begin(session, header.Leases, m.totals.Index)}
 }
 
 // grant must be called with the lease that covers each record in the answer. It refuses unless allowed.
 func (g grants) grant(s scope, lease wire.ReadLease, allowed func() bool) bool {
-	g.answer.For(readlease.Reader{Credential: s.Serial, Position: realm.Position(g.position)})
 	return g.answer.Grant(lease, func() bool {
 		// A leader that has stepped down no longer knows which of its proposals may yet be applied.
 		return allowed() && g.leader.ctx.Err() == nil && !g.leader.machine.willBreak(s.Reader, lease)

@@ -21,7 +21,7 @@ import (
 // A read keeps commits waiting, so a page of a listing is small, and its inodes are read a few at a time.
 const (
 	maxListEntries = 512
-	inodesAtATime  = 4
+	inodesAtATime  = 32
 	maxListBytes   = 1 << 20
 )
 
@@ -29,26 +29,23 @@ const (
 // one of a snapshot once it has been applied: a snapshot never changes, so any
 // node that has it may answer. It returns the shard's position.
 func (l *leader) read(ctx context.Context, snapshot uint64, use func(records.Reader) error) (position uint64, err error) {
-	return l.readFor(ctx, nil, snapshot, use)
-}
-
-// readFor is read for a client's request. It spares the barrier if it may (see quorum).
-func (l *leader) readFor(ctx context.Context, header *pb.Header, snapshot uint64, use func(records.Reader) error) (uint64, error) {
-	if err := l.awaitReadable(ctx, header, snapshot); err != nil {
+	if realm.Position(snapshot) == realm.Live {
+		err = l.barrier(ctx)
+	} else {
+		err = l.catchUp(ctx, snapshot)
+	}
+	if err != nil {
 		return 0, err
 	}
 	return l.view(snapshot, use)
 }
 
-// awaitReadable returns once any later View may answer a read. The header may be nil.
-func (l *leader) awaitReadable(ctx context.Context, header *pb.Header, snapshot uint64) error {
-	switch {
-	case realm.Position(snapshot) != realm.Live:
-		return l.catchUp(ctx, snapshot)
-	case header.GetLeases() != nil && l.quorum.isFresh() && l.ctx.Err() == nil:
-		return nil
+// readFor is read for a client's request. It spares the barrier if it may (see quorum).
+func (l *leader) readFor(ctx context.Context, header *pb.Header, snapshot uint64, use func(records.Reader) error) (uint64, error) {
+	if snapshot == 0 && header.Leases != nil && l.quorum.isFresh() && l.ctx.Err() == nil {
+		return l.view(snapshot, use)
 	}
-	return l.barrier(ctx)
+	return l.read(ctx, snapshot, use)
 }
 
 func (l *leader) view(snapshot uint64, use func(records.Reader) error) (position uint64, err error) {
@@ -70,14 +67,20 @@ func (m *Machine) checkSnapshot(at realm.Position) error {
 	return nil
 }
 
+// maxReaders is how many may read one directory or file at once. In a job launch all
+// clients want the same. The rest then wait in line, where they cost nothing, and not
+// in the queues of the scheduler and the network, ahead of every save.
+const maxReaders = 256
+
 // readInTurn is read, for a caller that asks about an inode, or about the names in it that pass a test.
 func (l *leader) readInTurn(
 	ctx context.Context, header *pb.Header, ino, snapshot uint64, asksFor func(name []byte) bool, use func(records.Reader) error,
 ) (position uint64, err error) {
-	leave, err := l.awaitTurn(ctx, header, ino, snapshot)
+	leave, err := l.readers.enter(ctx, ino)
 	if err != nil {
 		return 0, err
 	}
+	defer leave()
 	var undecided []*pb.Prepared
 	look := func(r records.Reader) error {
 		if err := l.machine.checkSettled(r, ino, realm.Position(snapshot)); err != nil {
@@ -85,7 +88,7 @@ func (l *leader) readInTurn(
 		}
 		return use(r)
 	}
-	position, err = l.view(snapshot, func(r records.Reader) error {
+	position, err = l.readFor(ctx, header, snapshot, func(r records.Reader) error {
 		if snapshot == 0 && asksFor != nil {
 			undecided = l.machine.preparedIn(ino, asksFor)
 		}
@@ -94,7 +97,6 @@ func (l *leader) readInTurn(
 		}
 		return look(r)
 	})
-	leave()
 	if len(undecided) == 0 {
 		return position, err
 	}
@@ -105,19 +107,6 @@ func (l *leader) readInTurn(
 		return 0, wire.Unavailable("a change to a name in directory %d is undecided", ino)
 	}
 	return l.readFor(ctx, header, snapshot, look)
-}
-
-// awaitTurn is awaitReadable, and then a place among the readers of an inode.
-func (l *leader) awaitTurn(ctx context.Context, header *pb.Header, ino, snapshot uint64) (leave func(), err error) {
-	if err := l.awaitReadable(ctx, header, snapshot); err != nil {
-		return nil, err
-	}
-	leave, err = l.readers.enter(ctx, ino)
-	if err == nil && l.ctx.Err() != nil { // The pins of a leadership that has ended count for nothing.
-		leave()
-		return nil, wire.Unavailable("the leader of shard %d has changed", l.machine.id)
-	}
-	return leave, err
 }
 
 // preparedIn returns the undecided operations that change some of a directory's names.
@@ -131,7 +120,7 @@ func (m *Machine) preparedIn(dir uint64, asksFor func(name []byte) bool) (found 
 }
 
 func (m *Machine) isUndecided(prepared *pb.Prepared) bool {
-	return m.prepared[laneOf(prepared.Attempt)] == prepared
+	return m.prepared[realm.Session(prepared.Attempt.Session)] == prepared
 }
 
 // lookup returns nil if a directory that exists has no such name.
@@ -186,7 +175,7 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 	var g grants
 	reply.Position, err = l.readInTurn(ctx, request.Header, dir, request.Snapshot, asksFor, func(r records.Reader) (err error) {
 		s := scopeOf(ctx, r)
-		reply.Crowded = l.readers.isLarge(dir)
+		reply.Crowded = l.readers.crowded(dir)
 		if reply.Entry, err = s.lookup(request.Place, at); err != nil {
 			return err
 		}
@@ -215,9 +204,7 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 	})
 	reply.Leases, reply.Crowded = g.answer.Finish(), reply.Crowded || g.answer.Crowded()
 	l.permit(ctx, reply.Objects)
-	if err == nil {
-		err = l.finishListings(ctx, at, reply.Listings)
-	}
+	l.permitPages(ctx, reply.Listings...)
 	return reply, err
 }
 
@@ -227,7 +214,7 @@ func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.S
 	var g grants
 	reply.Position, err = l.readInTurn(ctx, request.Header, request.Ino, request.Snapshot, nil, func(r records.Reader) (err error) {
 		s := scopeOf(ctx, r)
-		reply.Crowded = l.readers.isLarge(request.Ino)
+		reply.Crowded = l.readers.crowded(request.Ino)
 		reply.Inode, err = s.stat(request.Header.Session, ino, at)
 		if err != nil && at != realm.Live {
 			reply.Inode = s.guardOf(ino, at)
@@ -238,38 +225,19 @@ func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.S
 		g = l.beginGrants(request.Header, at)
 		if ino.IsDir() {
 			g.dir(s, reply.Inode)
-		} else if at != realm.Live || g.child(s, reply.Inode) {
-			reply.Mapped = request.FirstObject == 0 && wire.HasBriefMap(reply.Inode)
+		} else {
+			g.child(s, reply.Inode)
 		}
 		if request.Listings {
 			reply.Listings = l.listingsFrom(s, g, at, ino, 0)
 		}
-		count := request.Objects
-		if reply.Mapped {
-			count = wire.MaxBriefMap
-		}
-		reply.Objects = objects(r, reply.Inode, request.FirstObject, count, at)
+		reply.Objects = objects(r, reply.Inode, request.FirstObject, request.Objects, at)
 		return l.guests.pin(request.Header, ino, at)
 	})
-	if err == nil && at != realm.Live && len(request.Others) > 0 {
-		reply.Others, err = l.statOthers(ctx, request)
-	}
 	reply.Leases, reply.Crowded = g.answer.Finish(), reply.Crowded || g.answer.Crowded()
 	l.permit(ctx, reply.Objects)
-	if err == nil {
-		err = l.finishListings(ctx, at, reply.Listings)
-	}
+	l.permitPages(ctx, reply.Listings...)
 	return reply, err
-}
-
-// statOthers reads the further inodes of a request, as it would those of a page of a listing.
-func (l *leader) statOthers(ctx context.Context, request *pb.StatRequest) (*pb.ListReply, error) {
-	page := &pb.ListReply{}
-	for _, ino := range request.Others[:min(len(request.Others), maxListEntries)] {
-		page.Entries = append(page.Entries, &pb.Entry{Ino: ino})
-	}
-	err := l.addInodes(ctx, &pb.ListRequest{Snapshot: request.Snapshot, Dir: request.Ino}, grants{}, page)
-	return &pb.ListReply{Inodes: page.Inodes, Maps: page.Maps}, err
 }
 
 func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.ListReply, err error) {
@@ -309,31 +277,25 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 }
 
 // addInodes gives a page the inodes that live here, and shortens it if they are too large.
-func (l *leader) addInodes(ctx context.Context, request *pb.ListRequest, g grants, page *pb.ListReply) error {
-	done, _, err := l.readInodes(ctx, request.Dir, realm.Position(request.Snapshot), g, page, maxListBytes)
-	page.Entries, page.More = page.Entries[:done], page.More || done < len(page.Entries)
-	l.permitPages(ctx, page)
-	return err
-}
-
-// readInodes adds the inodes of a page's entries until they fill the room, which is in bytes.
-// It returns how many entries it has dealt with, and how many bytes it has added.
-func (l *leader) readInodes(ctx context.Context, dir uint64, at realm.Position, g grants, page *pb.ListReply, room int) (done, size int, err error) {
-	leave, err := l.listers.enter(ctx, dir)
+func (l *leader) addInodes(ctx context.Context, request *pb.ListRequest, g grants, page *pb.ListReply) (err error) {
+	leave, err := l.listers.enter(ctx, request.Dir)
 	if err != nil {
-		return 0, 0, err
+		return err
 	}
 	defer leave()
-	for done < len(page.Entries) && size < room && err == nil {
+	at, done, size := realm.Position(request.Snapshot), 0, 0
+	for done < len(page.Entries) && size < maxListBytes && err == nil {
 		l.group.View(func(state pebble.Reader) {
 			s := scopeOf(ctx, l.machine.records.Read(state))
-			err = cmp.Or(l.machine.checkSnapshot(at), l.machine.checkSettled(s.Reader, dir, at))
-			for end := min(done+inodesAtATime, len(page.Entries)); done < end && size < room && err == nil; done++ {
+			err = cmp.Or(l.machine.checkSnapshot(at), l.machine.checkSettled(s.Reader, request.Dir, at))
+			for end := min(done+inodesAtATime, len(page.Entries)); done < end && size < maxListBytes && err == nil; done++ {
 				size += l.addInode(s, g, realm.Ino(page.Entries[done].Ino), at, page)
 			}
 		})
 	}
-	return done, size, err
+	page.Entries, page.More = page.Entries[:done], page.More || done < len(page.Entries)
+	l.permitPages(ctx, page)
+	return err
 }
 
 func (l *leader) permitPages(ctx context.Context, pages ...*pb.ListReply) {
@@ -453,9 +415,7 @@ func (l *leader) status(ctx context.Context, _ *pb.ShardStatusRequest) (status *
 			NeedlessClones: m.totals.NeedlessClones, ExpiredClones: m.totals.ExpiredClones,
 			Leases: uint64(len(m.leases)), Undecided: uint64(len(m.prepared)), ReadLeases: uint64(l.readLeases.Held()),
 		}
-		retained, released := r.Retained()
-		status.BackupBytes = retained
-		status.TrimBacklog += released + uint64(len(m.cut)+len(m.ended))
+		status.TrimBacklog += uint64(len(m.cut) + len(m.ended))
 		for _, marked := range m.marks {
 			status.Leases += uint64(len(marked))
 		}

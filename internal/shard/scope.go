@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/shard/records"
@@ -109,7 +108,7 @@ func (s scope) stat(session uint64, ino realm.Ino, at realm.Position) (*pb.Inode
 	case s.hasOrWrites(session, inode, at):
 		return s.shown(inode), nil
 	case s.seesDir(ino, at):
-		inode.Xattrs = accessACLOf(inode)
+		inode.Xattrs = nil
 		return inode, nil
 	}
 	return nil, errHidden
@@ -122,18 +121,10 @@ func (s scope) guardOf(dir realm.Ino, at realm.Position) *pb.Inode {
 	for _, subtree := range s.Subtrees {
 		way := slices.Collect(s.Above(at, uint64(subtree)))
 		if inode := s.Inode(dir, at); inode != nil && slices.Contains(way[:slices.Index(way, top)+1], dir) {
-			return &pb.Inode{
-				Ino: inode.Ino, Mode: inode.Mode, Uid: inode.Uid, Gid: inode.Gid, Xattrs: accessACLOf(inode),
-				Links: 1, Parents: inode.Parents, Revision: 1,
-			}
+			return &pb.Inode{Ino: inode.Ino, Mode: inode.Mode, Uid: inode.Uid, Gid: inode.Gid, Links: 1, Parents: inode.Parents, Revision: 1}
 		}
 	}
 	return nil
-}
-
-// accessACLOf leaves of a directory's extended attributes the one that says who may pass it.
-func accessACLOf(dir *pb.Inode) []*pb.Xattr {
-	return slices.DeleteFunc(dir.Xattrs, func(xattr *pb.Xattr) bool { return string(xattr.Name) != acl.AccessName })
 }
 
 // shown takes from an inode, which may be nil, a name that may be a hidden link's.

@@ -6,18 +6,12 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/replica"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
-
-// cachePerDir lets each shard cache one directory for so many bytes of the node's cache of
-// blocks. A directory takes about 200 bytes, so that adds one part in 64 for each shard.
-const cachePerDir = 64 * 200
 
 // Service answers calls to one shard while this node leads it.
 type Service struct {
@@ -27,40 +21,33 @@ type Service struct {
 	outage  func() bool
 	load    func() nodeLoad
 	log     *slog.Logger
-	audits  *audits
 	leader  atomic.Pointer[leader]
 }
 
 // Dispatcher passes a node's calls to the shards that it hosts.
 type Dispatcher struct {
-	router     *wire.Router
-	outage     func() bool
-	log        *slog.Logger
-	cachedDirs int
-	audits     audits
-	shards     sync.Map // From realm.Shard to *Service.
+	router *wire.Router
+	outage func() bool
+	log    *slog.Logger
+	shards sync.Map // From realm.Shard to *Service.
 }
 
 // Attach serves a shard from now on.
 func (d *Dispatcher) Attach(group *replica.Group) *Machine {
 	s := &Service{machine: NewMachine(group.ID()), group: group, router: d.router, outage: d.outage, load: d.load, log: d.log.With("shard", group.ID())}
-	s.audits, s.machine.cachedDirs = &d.audits, d.cachedDirs
 	group.OnLead(s.lead)
 	d.shards.Store(group.ID(), s)
 	return s.machine
 }
 
 // Serve makes the router's node answer calls to shards. While outage reports that
-// some Raft group has no leader, no client is blamed for being slow. The shards' caches of
-// directories are sized in proportion to the node's cache of blocks.
-func Serve(router *wire.Router, outage func() bool, cacheBytes int64, log *slog.Logger) *Dispatcher {
-	d := &Dispatcher{router: router, outage: outage, log: log, cachedDirs: int(cacheBytes / cachePerDir)}
-	d.audits.turn, d.audits.jobs = make(chan struct{}, 1), map[auditName]*auditJob{}
+// some Raft group has no leader, no client is blamed for being slow.
+func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatcher {
+	d := &Dispatcher{router: router, outage: outage, log: log}
 	handle(d, wire.Lookup, (*leader).lookup)
 	handle(d, wire.Stat, (*leader).stat)
 	handle(d, wire.List, (*leader).list)
-	handle(d, wire.Renew, (*leader).renewAll)
-	handle(d, wire.RenewBatch, (*leader).renewBatch)
+	handle(d, wire.Renew, (*leader).renew)
 	handle(d, wire.Snapshots, (*leader).snapshots)
 	handle(d, wire.Acquire, (*leader).acquire)
 	handle(d, wire.Attend, (*leader).attend)
@@ -74,14 +61,13 @@ func Serve(router *wire.Router, outage func() bool, cacheBytes int64, log *slog.
 	handle(d, wire.Exclusive, (*leader).exclusive)
 	handle(d, wire.Quotas, (*leader).quotas)
 	handle(d, wire.Usage, (*leader).usage)
-	handleAnywhere(d, wire.Audit, (*Service).audit)
+	handle(d, wire.Audit, (*leader).audit)
 	handle(d, wire.Survey, (*leader).survey)
 	handle(d, wire.Standing, (*leader).standing)
-	handleAnywhere(d, wire.Crossings, (*Service).crossings)
+	handle(d, wire.Crossings, (*leader).crossings)
 	handle(d, wire.Locate, (*leader).locate)
 	handle(d, wire.GiveUp, (*leader).giveUp)
 	handle(d, wire.Found, (*leader).found)
-	handle(d, wire.Void, (*leader).void)
 	handle(d, wire.Edits, (*leader).edits)
 	handle(d, wire.RecallAhead, (*leader).recallAhead)
 	handle(d, wire.Discard, (*leader).discard)
@@ -94,10 +80,15 @@ func Serve(router *wire.Router, outage func() bool, cacheBytes int64, log *slog.
 // the caller (R3).
 func handle[Q, R any](d *Dispatcher, method wire.Method[Q, R], answer func(*leader, context.Context, *Q) (*R, error)) {
 	method.Handle(d.router.Node, func(ctx context.Context, request *Q) (*R, error) {
-		s, header, err := d.addressee(request)
-		if err != nil {
-			return nil, err
+		header := any(request).(interface{ GetHeader() *pb.Header }).GetHeader()
+		if header.GetShard() == 0 || header.Shard > realm.MaxShards {
+			return nil, wire.Malformed("there is no shard %d", header.GetShard())
 		}
+		hosted, ok := d.shards.Load(realm.Shard(header.Shard))
+		if !ok {
+			return nil, wire.NotLeader("")
+		}
+		s := hosted.(*Service)
 		if err := s.group.Leading(); err != nil {
 			return nil, err
 		}
@@ -111,42 +102,8 @@ func handle[Q, R any](d *Dispatcher, method wire.Method[Q, R], answer func(*lead
 		if err := l.guardSession(ctx, header); err != nil {
 			return nil, err
 		}
-		s.prefetch(request)
 		return answer(l, ctx, request)
 	})
-}
-
-// handleAnywhere passes a call to this node's replica of its shard, leader or not, once that
-// has caught up with the caller.
-func handleAnywhere[Q, R any](d *Dispatcher, method wire.Method[Q, R], answer func(*Service, context.Context, *Q) (*R, error)) {
-	method.Handle(d.router.Node, func(ctx context.Context, request *Q) (*R, error) {
-		s, header, err := d.addressee(request)
-		if err != nil {
-			return nil, err
-		}
-		poll, done := context.WithTimeout(ctx, wire.LongPoll)
-		defer done()
-		if s.group.Await(poll, func(pebble.Reader) bool { return s.machine.totals.Position >= max(header.Position, 1) }) != nil {
-			return nil, wire.Unavailable("this replica of shard %d has not yet heard of position %d", header.Shard, header.Position)
-		}
-		if err := s.machine.checkEra(method.ID, header); err != nil {
-			return nil, err
-		}
-		return answer(s, ctx, request)
-	})
-}
-
-// addressee returns the shard that a request is for, and the request's header.
-func (d *Dispatcher) addressee(request any) (*Service, *pb.Header, error) {
-	header := request.(interface{ GetHeader() *pb.Header }).GetHeader()
-	if header.GetShard() == 0 || header.Shard > realm.MaxShards {
-		return nil, nil, wire.Malformed("there is no shard %d", header.GetShard())
-	}
-	hosted, ok := d.shards.Load(realm.Shard(header.Shard))
-	if !ok {
-		return nil, nil, wire.NotLeader("")
-	}
-	return hosted.(*Service), header, nil
 }
 
 // admit waits until the shard has caught up with a caller, and refuses one that a

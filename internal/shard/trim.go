@@ -11,9 +11,7 @@ import (
 const (
 	// While clients commit on this node, trimming rests this many times as long as it
 	// works, for each of the node's shards that is being trimmed.
-	trimRest = 8
-	// gentleTrim is the size of a command while trimming rests. Commits wait while it is applied.
-	gentleTrim = trimBudget / 2
+	trimRest = 6
 	// trimLead is how many records trimming visits for each old version that is made
 	// meanwhile. It visits most of them once or twice, so this keeps it ahead.
 	trimLead = 3
@@ -51,11 +49,11 @@ func (p *trimPace) next(load nodeLoad, kept int) (records, rest int) {
 	if load.commits != p.commits {
 		p.commits, p.committed = load.commits, time.Now()
 	}
-	records, p.kept = min(trimLead*(kept-p.kept), maxTrim), kept
-	if records > gentleTrim || time.Since(p.committed) > tick {
-		return max(records, trimBudget), 0
+	records, p.kept = min(max(trimLead*(kept-p.kept), trimBudget), maxTrim), kept
+	if records > trimBudget || time.Since(p.committed) > tick {
+		return records, 0
 	}
-	return gentleTrim, trimRest * max(load.trimming, 1)
+	return records, trimRest * max(load.trimming, 1)
 }
 
 func (l *leader) trim() {

@@ -198,13 +198,13 @@ func TestTrimmingYieldsToClientsUnlessItWouldFallBehind(t *testing.T) {
 			records int
 			rest    int
 		}{
-			{"a client commits", 0, 1, 0, gentleTrim, trimRest},
-			{"soon after", tick / 2, 0, 0, gentleTrim, trimRest},
+			{"a client commits", 0, 1, 0, trimBudget, trimRest},
+			{"soon after", tick / 2, 0, 0, trimBudget, trimRest},
 			{"all is quiet", tick, 0, 0, trimBudget, 0},
-			{"a few overwrites", 0, 2, 4, gentleTrim, trimRest},
+			{"a few overwrites", 0, 2, 4, trimBudget, trimRest},
 			{"many overwrites", 0, 50, 100, 100 * trimLead, 0},
 			{"a flood", 0, 1, 1 << 20, maxTrim, 0},
-			{"only new files again", 0, 1, 0, gentleTrim, trimRest},
+			{"only new files again", 0, 1, 0, trimBudget, trimRest},
 		} {
 			time.Sleep(step.wait)
 			commits, kept = commits+step.commits, kept+step.kept

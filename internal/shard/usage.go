@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,31 +19,18 @@ import (
 
 // How a shard comes to know the usage of quotas. See package quota.
 
-// gatherLimit is how long a refusal waits for shards that are away or counting.
-const gatherLimit = time.Second
+const (
+	// countStride is how many inodes are counted between two rests.
+	countStride = 4096
+	// gatherLimit is how long a refusal waits for shards that are away or counting.
+	gatherLimit = time.Second
+)
 
-// loadQuotas needs the totals.
 func (m *Machine) loadQuotas(state pebble.Reader) {
-	limits, used := quota.Limits{}, map[uint64]quota.Usage{}
-	for key, value := range kv.Under(state, m.keys.quotas) {
-		limits[key.LastUint()] = kv.Decode[pb.Quota](value)
+	m.meter.Reset()
+	for _, value := range kv.Under(state, m.keys.quotas) {
+		m.meter.Set(kv.Decode[pb.Quota](value))
 	}
-	for key, value := range kv.Under(state, m.keys.usage) {
-		used[key.LastUint()] = quota.Usage{Bytes: int64(kv.Key(value).UintAt(0)), Files: int64(kv.Key(value).UintAt(8))}
-	}
-	m.meter.Load(limits, used, m.totals.QuotaEpoch, m.totals.QuotaCounted)
-}
-
-// storeUsage follows each command.
-func (u *update) storeUsage() {
-	u.totals.QuotaEpoch, u.totals.QuotaCounted = u.meter.Epoch(), u.meter.Counted()
-	u.meter.Save(func(dir uint64, used quota.Usage) {
-		if key := u.keys.usage.Uint(dir); used == (quota.Usage{}) {
-			kv.Delete(u.state, key)
-		} else {
-			kv.Set(u.state, key, kv.Key(nil).Uint(uint64(used.Bytes)).Uint(uint64(used.Files)))
-		}
-	})
 }
 
 func (u *update) watchInodes() {
@@ -85,7 +73,7 @@ type accounts struct {
 
 // reviewUsage is called in a View, after a command that may have changed inodes.
 func (l *leader) reviewUsage() {
-	if book, meter := l.accounts.book, &l.machine.meter; meter.Outdated() || meter.Any() && book.Urgent(meter) {
+	if book, meter := l.accounts.book, &l.machine.meter; book.Outdated(meter) || meter.Any() && book.Urgent(meter) {
 		select {
 		case l.accounts.wake <- struct{}{}:
 		default:
@@ -95,10 +83,9 @@ func (l *leader) reviewUsage() {
 
 func (l *leader) keepCounting() {
 	for {
-		l.publishUsage()
-		l.followOthers()
 		l.count()
 		l.publishUsage()
+		l.followOthers()
 		select {
 		case <-l.accounts.wake:
 		case <-l.ctx.Done():
@@ -107,23 +94,45 @@ func (l *leader) keepCounting() {
 	}
 }
 
-// count reads a frozen state, so that commits go on meanwhile. If it fails, the next tick wakes it again.
+// count reads a frozen state, so that commits go on meanwhile.
 func (l *leader) count() {
-	m := l.machine
+	m, book := l.machine, l.accounts.book
 	var frozen *kv.State
 	var reading quota.Reading
 	l.group.View(func(state pebble.Reader) {
-		if m.meter.Outdated() {
+		if book.Outdated(&m.meter) {
 			frozen, reading = m.records.Read(state).Freeze(), m.meter.Read()
 		}
 	})
 	if frozen == nil {
 		return
 	}
-	r, pace := records.Load(frozen, m.keys.records, m.id).Read(frozen), pacer{ctx: l.ctx}
-	count := reading.Count(r, stepping(r.Inodes(), pace.step))
-	if l.thaw(frozen) == nil {
-		_ = l.run(l.ctx, &pb.ShardCommand{What: &pb.ShardCommand_Counted{Counted: count}})
+	defer frozen.Close()
+	totals := map[uint64]quota.Usage{}
+	if len(reading.Limits) > 0 {
+		r := records.Load(frozen, m.keys.records, m.id).Read(frozen)
+		totals = reading.Limits.Count(r, l.leisurely(r.Inodes()))
+	}
+	if l.ctx.Err() == nil {
+		book.Counted(reading, totals)
+	}
+}
+
+// leisurely rests as long as it works, and stops when the leadership ends.
+func (l *leader) leisurely(inodes iter.Seq[*pb.Inode]) iter.Seq[*pb.Inode] {
+	return func(yield func(*pb.Inode) bool) {
+		seen, since := 0, time.Now()
+		for inode := range inodes {
+			if seen++; seen%countStride == 0 {
+				if wire.Sleep(l.ctx, time.Since(since)) != nil {
+					return
+				}
+				since = time.Now()
+			}
+			if !yield(inode) {
+				return
+			}
+		}
 	}
 }
 

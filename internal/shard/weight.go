@@ -91,10 +91,7 @@ func (s *scale) addChanges(changes *pb.Changes) bool {
 	before := s.weight
 	for _, change := range changes.GetFiles() {
 		s.addInode(change.Ino)
-		s.weight += wire.RecordWeight * (len(change.Objects) + len(change.Holes))
-		for _, staged := range change.Objects {
-			s.weight += len(staged.Object.GetData())
-		}
+		s.weight += wire.RecordWeight * len(change.Objects)
 	}
 	for _, ino := range changes.GetReleases() {
 		s.addInode(ino)
@@ -129,7 +126,7 @@ func (s *scale) addEvent(event *pb.Event) {
 		s.weight += wire.RecordWeight * (s.writing(id) + int(s.sessions[id].GetLockedFiles()))
 	}
 	if decision := event.GetDecision(); decision != nil {
-		part := s.prepared[laneOf(decision.Attempt)].GetPart()
+		part := s.prepared[realm.Session(decision.Attempt.GetSession())].GetPart()
 		for _, edit := range part.GetEntries() {
 			s.addInode(edit.Dir)
 		}
@@ -164,7 +161,7 @@ func (l *leader) lighten(ctx context.Context, request *pb.CommitRequest) (err er
 			}
 			weight = s.weight
 			if !fits {
-				if earlier, _ := l.machine.answered(request); earlier == nil {
+				if earlier, _ := l.machine.answered(realm.Session(request.Header.Session), request.Number); earlier == nil {
 					err = errTooHeavy
 				}
 				return

@@ -68,7 +68,7 @@ func (w *world) restart() {
 
 func (w *world) audit() {
 	for id, m := range w.shards {
-		for _, problem := range m.audit(w.db, func(bool) bool { return true }).Problems {
+		for _, problem := range m.audit(w.db).Problems {
 			w.Errorf("shard %d: %s", id, problem)
 		}
 	}
@@ -189,7 +189,7 @@ func (w *world) offer(number uint64, step *pb.Step) any {
 func (w *world) try(step *pb.Step) syscall.Errno {
 	w.Helper()
 	if done, ok := w.offer(w.next(), step).(*answer); ok {
-		return syscall.Errno(done.Outcomes[0].Errno)
+		return syscall.Errno(done.outcomes[0].Errno)
 	}
 	a := w.begin(step)
 	if !a.prepare() {
@@ -197,7 +197,7 @@ func (w *world) try(step *pb.Step) syscall.Errno {
 	}
 	a.decide(true)
 	w.advance()
-	return syscall.Errno(lastInLane(w.shards[wire.Home(step)].sessions[realm.Session(w.session)], 0).GetOutcomes()[0].Errno)
+	return syscall.Errno(w.shards[wire.Home(step)].sessions[realm.Session(w.session)].Outcomes[0].Errno)
 }
 
 func (w *world) do(step *pb.Step) {

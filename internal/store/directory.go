@@ -80,21 +80,6 @@ func openDirectory(disk vfs.FS, path string) (*directory, error) {
 	return d, nil
 }
 
-// checkIndexDir does not make the directory. If it is missing, its disk may not be
-// mounted, and a new index would take a reading of the whole store.
-func checkIndexDir(config Config) error {
-	if config.IndexDir == "" {
-		return nil
-	}
-	info, err := config.FS.Stat(config.IndexDir)
-	if err != nil {
-		return fmt.Errorf("the directory for the index must exist: %w", err)
-	} else if !info.IsDir() {
-		return fmt.Errorf("%s is not a directory, so it cannot hold the index", config.IndexDir)
-	}
-	return nil
-}
-
 // checkOwn refuses a directory that holds things but was never a store's.
 func (d *directory) checkOwn() error {
 	names, err := d.fs.List(d.path)

@@ -64,19 +64,14 @@ func (s *store) noteRestores(dir *directory, restores uint64) {
 
 // readNumber returns 0 if the file is missing or damaged.
 func (d *directory) readNumber(name string) uint64 {
-	number, _ := strconv.ParseUint(d.readLine(name), 10, 64)
-	return number
-}
-
-// readLine returns what can be read of a short file.
-func (d *directory) readLine(name string) string {
 	file, err := d.fs.Open(d.fs.PathJoin(d.path, name))
 	if err != nil {
-		return ""
+		return 0
 	}
 	defer file.Close()
-	text, _ := io.ReadAll(io.LimitReader(file, 256))
-	return string(text)
+	text, _ := io.ReadAll(io.LimitReader(file, 32))
+	number, _ := strconv.ParseUint(string(text), 10, 64)
+	return number
 }
 
 func (d *directory) writeNumber(name string, number uint64) error {

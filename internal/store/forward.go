@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/realm"
@@ -136,7 +135,6 @@ type transit struct {
 type passing struct {
 	calls   int           // transit.mu guards it.
 	arrived chan struct{} // Closed when data is first set.
-	used    atomic.Bool   // It is a part of a preload, and a write has read it.
 
 	mu   sync.RWMutex
 	data []byte // The buffer of the client's call, for as long as that lasts.

@@ -57,9 +57,6 @@ type ledger struct {
 	wanted   int                     // Versions in all backlogs.
 	reviews  map[uint32]*review      // Groups to reconcile.
 
-	joined          time.Time
-	nextRoutinePage time.Time // No routine review lists another page before then.
-
 	// When the disk first and last had no room for a copy, since one last fitted.
 	firstRefusal, lastRefusal time.Time
 }
@@ -74,7 +71,7 @@ func newLedger() *ledger {
 
 func (l *ledger) join(reply *pb.JoinReply) {
 	l.mu.Lock()
-	l.self, l.joined = reply.Id, time.Now()
+	l.self = reply.Id
 	l.mu.Unlock()
 	l.hear(&pb.ReportReply{Position: reply.Incarnation, Map: reply.Map})
 }

@@ -25,14 +25,7 @@ const (
 	minReconcileRest = 30 * time.Second
 	maxReconcileRest = 24 * time.Hour
 	restPerPage      = 100 * time.Millisecond
-	storesPerRest    = 10 // The shards then get about 100 routine calls a second, however many stores there are.
 	restPerName      = time.Millisecond
-
-	// A routine review also rests between its pages, for so long a name.
-	pacePerName = 100 * time.Microsecond
-	// takeBackWithin is how long a store that has just joined keeps the groups that have
-	// moved on without it. The timeline may yet give them back, which spares copying them.
-	takeBackWithin = 10 * time.Second
 
 	judgeEvery = time.Second
 	// askLimit keeps one shard that is away from holding up all other work.
@@ -41,24 +34,22 @@ const (
 
 // reconcileRest is the time between routine reviews. It grows faster than the number of
 // versions: a store with a million is listed about every half hour, and one with ten
-// million once a day. All stores ask the same shards, so the rest for a page also grows with their number.
-func reconcileRest(pages, stores int, versions uint64) time.Duration {
-	pages *= max(stores/storesPerRest, 1)
+// million once a day.
+func reconcileRest(pages int, versions uint64) time.Duration {
 	forNames := float64(restPerName) * float64(versions) * (1 + float64(versions)/1e6)
 	return time.Duration(min(float64(minReconcileRest+time.Duration(pages)*restPerPage)+forNames, float64(maxReconcileRest)))
 }
 
 func (s *store) reconcileLoop(ctx context.Context) {
 	var last time.Time
-	var jitter float64 // It spreads the stores' reviews over a third of the rest.
+	var jitter time.Duration
 	var pages int
 	var names uint64
 	for ctx.Err() == nil {
-		rest := reconcileRest(pages, len(s.ledger.currentMap().Stores), names)
-		rest += time.Duration(jitter * float64(rest))
+		rest := reconcileRest(pages, names) + jitter
 		if time.Since(last) >= rest {
 			s.ledger.review(s.heldGroups())
-			last, pages, names, jitter = time.Now(), 0, 0, rand.Float64()/3
+			last, pages, names, jitter = time.Now(), 0, 0, rand.N(minReconcileRest/3)
 			continue
 		}
 		review, limit, wait := s.ledger.nextReview(rest - time.Since(last))
@@ -69,7 +60,7 @@ func (s *store) reconcileLoop(ctx context.Context) {
 		listed, err := s.reconcilePage(ctx, review, limit)
 		if err == nil {
 			pages, names = pages+1, names+uint64(listed)
-			s.ledger.advance(review, listed, review.after.Shard > s.router.Cluster().Shards)
+			s.ledger.advance(review, review.after.Shard > s.router.Cluster().Shards)
 		} else if ctx.Err() == nil {
 			s.log.Warn("could not reconcile", "group", review.group, "error", err)
 		}
@@ -113,11 +104,6 @@ func (s *store) reconcilePage(ctx context.Context, r *review, limit int) (listed
 	}
 	if err := s.compare(ctx, r.after, last, idsOf(page.Versions)); err != nil {
 		return 0, err
-	}
-	if next.Shard > s.router.Cluster().Shards {
-		if err := s.dropForgottenShards(r.group); err != nil {
-			return 0, err
-		}
 	}
 	r.after = next
 	return len(page.Versions), nil

@@ -25,9 +25,6 @@ const (
 	// While clients write, each repair worker rests this many times as long as it works:
 	// hardly at all if another store of the group is down.
 	repairRest, endangeredRest = 11, 1
-	// On a strained disk, copying a whole object counts as taking at least strainedCopy. The
-	// workers then copy about 15 MiB a second together, unless another store of the group is down.
-	strainedCopy = 45 * time.Millisecond
 	// hedgeAfter is how long a peer may be silent before the next is asked too.
 	hedgeAfter = 100 * time.Millisecond
 	fetchLimit = 3 * time.Second
@@ -48,7 +45,7 @@ func (s *store) obtainBase(ctx context.Context, base engine.ID, mapPosition uint
 		if try > 0 {
 			_ = s.refresh(ctx, mapPosition) // The old map may do.
 		}
-		if _, err = s.fetch(ctx, base, true); !errors.Is(err, engine.ErrAbsent) {
+		if err = s.fetch(ctx, base, true); !errors.Is(err, engine.ErrAbsent) {
 			return err
 		}
 	}
@@ -57,9 +54,9 @@ func (s *store) obtainBase(ctx context.Context, base engine.ID, mapPosition uint
 
 // fetch copies a version from the group, and asks the stores that are down only if it
 // is to be thorough. It fails with engine.ErrAbsent if no store gave the version.
-func (s *store) fetch(ctx context.Context, id engine.ID, thorough bool) (size int, _ error) {
+func (s *store) fetch(ctx context.Context, id engine.ID, thorough bool) error {
 	if err := s.fetches.take(ctx); err != nil {
-		return 0, err
+		return err
 	}
 	defer s.fetches.give()
 	peers := s.peers(id.Group)
@@ -68,13 +65,13 @@ func (s *store) fetch(ctx context.Context, id engine.ID, thorough bool) (size in
 	}
 	c, err := s.download(ctx, id, peers)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	if err := s.keepCopy(ctx, c); err != nil {
-		return 0, err
+		return err
 	}
 	s.repaired.Add(1)
-	return len(c.whole.Data), nil
+	return nil
 }
 
 // peers returns a group's other stores, the likeliest first.
@@ -183,8 +180,7 @@ func (s *store) repairSome(ctx context.Context, ids []engine.ID) (got int, faile
 				if i >= len(ids) {
 					return
 				}
-				var size int
-				size, err = s.repair(ctx, ids[i])
+				err = s.repair(ctx, ids[i])
 				mu.Lock()
 				if err == nil {
 					got++
@@ -192,7 +188,9 @@ func (s *store) repairSome(ctx context.Context, ids []engine.ID) (got int, faile
 					failed = append(failed, ids[i])
 				}
 				mu.Unlock()
-				_ = wire.Sleep(ctx, s.restAfterCopy(ids[i].Group, time.Since(start), size))
+				if s.engine.Busy() {
+					_ = wire.Sleep(ctx, min(time.Duration(s.ledger.rest(ids[i].Group))*time.Since(start), hedgeAfter))
+				}
 			}
 		})
 	}
@@ -200,27 +198,14 @@ func (s *store) repairSome(ctx context.Context, ids []engine.ID) (got int, faile
 	return got, failed
 }
 
-// restAfterCopy returns how long a repair worker gives way to clients.
-func (s *store) restAfterCopy(group uint32, took time.Duration, size int) (rest time.Duration) {
-	times := s.ledger.rest(group)
-	if s.engine.Busy() {
-		rest = min(time.Duration(times)*took, hedgeAfter)
-	}
-	if s.engine.Strained() {
-		rest = max(rest, strainedCopy*time.Duration(times*size)/realm.ObjectSize)
-	}
-	return rest
-}
-
-// repair returns how many bytes it copied.
-func (s *store) repair(ctx context.Context, id engine.ID) (int, error) {
+func (s *store) repair(ctx context.Context, id engine.ID) error {
 	tries, wanted := s.ledger.stillWanted(id, s.engine.Sound)
 	if !wanted {
-		return 0, nil
+		return nil
 	}
 	// A first try does not wait for stores that are down, so that many versions
 	// without a source are passed over quickly.
-	size, err := s.fetch(ctx, id, tries > 0)
+	err := s.fetch(ctx, id, tries > 0)
 	s.ledger.tried(id, err)
-	return size, err
+	return err
 }

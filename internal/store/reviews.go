@@ -78,8 +78,7 @@ func (l *ledger) nextReview(wait time.Duration) (*review, int, time.Duration) {
 	defer l.mu.Unlock()
 	var due []*review
 	for r := range maps.Values(l.reviews) {
-		until := l.untilDue(r)
-		if until > 0 {
+		if until := time.Until(r.due); until > 0 {
 			wait = min(wait, until)
 		} else if l.canList(r.group) {
 			due = append(due, r)
@@ -107,22 +106,10 @@ func (l *ledger) nextReview(wait time.Duration) (*review, int, time.Duration) {
 	return next, l.pageSize(), 0
 }
 
-// untilDue returns how long a review has to wait. One that may find missing copies is not paced.
-func (l *ledger) untilDue(r *review) time.Duration {
-	switch {
-	case r.lacking || r.mustList:
-		return time.Until(r.due)
-	case l.roleIn(l.cluster.Group(r.group)) == stranger:
-		return max(time.Until(r.due), time.Until(l.joined.Add(takeBackWithin)))
-	}
-	return max(time.Until(r.due), time.Until(l.nextRoutinePage))
-}
-
 // advance follows each page of a review, and ends the pass after the last.
-func (l *ledger) advance(r *review, listed int, last bool) {
+func (l *ledger) advance(r *review, last bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.nextRoutinePage = time.Now().Add(time.Duration(listed) * pacePerName)
 	if l.reviews[r.group] != r {
 		return
 	}

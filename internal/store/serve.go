@@ -113,17 +113,13 @@ func (s *store) parseWrite(ctx context.Context, request *pb.WriteRequest, data [
 // write does not ask whether the store is a member of the group. The shard does,
 // with the true map, and what a stranger staged goes once the shard has spoken.
 func (s *store) write(ctx context.Context, request *pb.WriteRequest, data []byte) (*pb.WriteReply, []byte, error) {
-	var err error
-	if request.Preloaded != nil {
-		if data, err = s.assemble(ctx, request, data); err != nil {
+	if request.Forwarder != 0 && len(data) == 0 {
+		forwarded, err := s.askForwarder(ctx, request)
+		if err != nil {
 			return nil, nil, err
 		}
-		defer wire.ReturnBuffer(data)
-	} else if request.Forwarder != 0 && len(data) == 0 {
-		if data, err = s.askForwarder(ctx, request); err != nil {
-			return nil, nil, err
-		}
-		defer wire.ReturnBuffer(data)
+		defer wire.ReturnBuffer(forwarded)
+		data = forwarded
 	} else if request.Forwarder != 0 {
 		// The other members check the rest for themselves, and need not wait while this store does.
 		if err := s.guardWrite(ctx, request); err != nil {

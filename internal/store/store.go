@@ -11,7 +11,7 @@
 //   - The store calls itself caught up with a group only while it has listed what the
 //     shards name of it, and lacks none of that, nor any that it was told to keep.
 //
-// Only the stamp, the versions and the scrub's place survive a crash. What is staged and what is
+// Only the stamp and the versions survive a crash. What is staged and what is
 // missing is learnt again from the shards at each start, since the store cannot
 // know that its disk is current (R11).
 package store
@@ -47,15 +47,8 @@ type Config struct {
 	Domain    string // Its failure domain.
 	Metas     []string
 	Capacity  int64 // In bytes; 0 for all of the disk.
-	// IndexDir, IndexCache and Shrunk are those of engine.Config. The directory must exist.
-	IndexDir   string
-	IndexCache int64
-	Shrunk     func()
-	Log        *slog.Logger
+	Log       *slog.Logger
 }
-
-// MinIndexCache is the least that Config.IndexCache counts for.
-const MinIndexCache = engine.MinIndexCache
 
 // errSuperseded means that the map shows another incarnation of this store.
 var errSuperseded = errors.New("the cluster knows this store under another incarnation")
@@ -69,9 +62,6 @@ func Run(ctx context.Context, config Config) error {
 	config.Advertise = cmp.Or(config.Advertise, config.Listen)
 	if config.Capacity < 0 {
 		return fmt.Errorf("a capacity of %d bytes makes no sense", config.Capacity)
-	}
-	if err := checkIndexDir(config); err != nil {
-		return err
 	}
 	dir, err := openDirectory(config.FS, config.Dir)
 	if err != nil {
@@ -112,8 +102,6 @@ type store struct {
 	keeping  atomic.Bool // It deletes nothing: see era.go.
 	restores uint64      // What restoresFile holds. Only the loop that joins and reports uses it.
 
-	backups uint64 // The position of the list in backupsFile. The same loop uses it.
-
 	reads   slots
 	fetches slots
 	kin     kin
@@ -144,7 +132,6 @@ func runIncarnation(ctx context.Context, config Config, dir *directory) (err err
 	}
 	s.engine, err = engine.Open(ctx, engine.Config{
 		FS: config.FS, Dir: config.Dir, Salt: dir.stamp.Salt, Capacity: config.Capacity, Log: config.Log,
-		IndexDir: config.IndexDir, IndexCache: config.IndexCache, Shrunk: config.Shrunk,
 	})
 	if err != nil {
 		return fmt.Errorf("opening %s: %w", config.Dir, err)
@@ -153,17 +140,12 @@ func runIncarnation(ctx context.Context, config Config, dir *directory) (err err
 	s.ledger = newLedger()
 
 	wire.Write.HandleBulk(s.node, s.write)
-	wire.Preload.HandleBulk(s.node, s.preload)
 	wire.Forward.HandleBulk(s.node, s.forward)
 	wire.Ping.Handle(s.node, func(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) { return &pb.Empty{}, s.awaitJoin(ctx) })
 	wire.Read.HandleBulk(s.node, s.read)
 	wire.Notify.Handle(s.node, s.notify)
 	wire.StoreStatus.Handle(s.node, s.serveStatus)
 	wire.Inventory.Handle(s.node, s.inventory)
-	cluster := dir.stamp.Cluster
-	wire.StoreNote.Handle(s.node, func(context.Context, *pb.Empty) (*pb.StoreNote, error) {
-		return &pb.StoreNote{Cluster: cluster, Backups: dir.backups()}, nil
-	})
 	s.furthest.Store(dir.era())
 	wire.Witness.Handle(s.node, func(context.Context, *pb.Empty) (*pb.Milestone, error) {
 		return &pb.Milestone{Position: max(s.furthest.Load(), uint64(s.ledger.currentMap().Position))}, nil
@@ -180,13 +162,12 @@ func runIncarnation(ctx context.Context, config Config, dir *directory) (err err
 		if err := s.join(ctx, config, dir); err != nil {
 			return err
 		}
-		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.watchLoop, s.proxyLoop} {
+		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.scrubLoop, s.watchLoop, s.proxyLoop} {
 			loops.Go(func() error { loop(ctx); return nil })
 		}
 		for in := range lanes {
 			loops.Go(func() error { s.repairLoop(ctx, in); return nil })
 		}
-		loops.Go(func() error { s.scrubLoop(ctx, dir); return nil })
 		loops.Go(func() error { s.probeLoop(ctx, dir); return nil })
 		return s.reportLoop(ctx, dir)
 	})
@@ -206,11 +187,10 @@ func discover(ctx context.Context, node *wire.Node, config Config, cluster uint6
 }
 
 func (s *store) join(ctx context.Context, config Config, dir *directory) error {
-	s.restores, s.backups = dir.readNumber(restoresFile), dir.backups().GetPosition()
+	s.restores = dir.readNumber(restoresFile)
 	reply, err := wire.Join.Ask(ctx, s.router, realm.Timeline, &pb.JoinRequest{
 		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: rand.Uint64(),
 		Capacity: uint64(s.engine.Stats().CapacityBytes), Era: dir.era(), Held: s.heldGroups(), Restores: s.restores,
-		Backups: dir.backups(),
 	})
 	if err != nil {
 		return fmt.Errorf("joining the cluster: %w", err)
@@ -272,7 +252,6 @@ func (s *store) reportLoop(ctx context.Context, dir *directory) error {
 			}
 			s.heedRecovery(reply.Recovery)
 			s.noteRestores(dir, reply.Restores)
-			s.noteBackups(dir, reply.Backups)
 			fencedAfter = reply.Position
 			s.furthest.Store(max(s.furthest.Load(), fencedAfter))
 			s.router.Learn(reply.Roster) // First, so that a review asks every shard that the map's position has.
@@ -289,7 +268,7 @@ func (s *store) reportLoop(ctx context.Context, dir *directory) error {
 			return nil
 		}
 		if !errors.Is(err, context.DeadlineExceeded) {
-			await(ctx, s.ledger.report, wire.UntilOwnMoment(uint64(s.id), wire.HeartbeatEvery, time.Now()))
+			await(ctx, s.ledger.report, wire.HeartbeatEvery-minReportGap)
 		}
 	}
 }

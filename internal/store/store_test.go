@@ -405,12 +405,12 @@ func TestOverflowOfWantedFallsBackToAListing(t *testing.T) {
 		ids[i] = engine.ID{Group: 1, Number: uint64(i)}
 	}
 	l.want(ids, 0)
-	l.advance(underWay, 0, true)
+	l.advance(underWay, true)
 	l.forget(ids[:maxWanted])
 	if l.wanted != 0 || len(l.behind()) == 0 {
 		t.Fatalf("%d are wanted, and the groups %v are behind", l.wanted, l.behind())
 	}
-	l.advance(l.reviews[1], 0, true)
+	l.advance(l.reviews[1], true)
 	if len(l.behind()) > 0 {
 		t.Fatal("not caught up after the listing")
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/schedule"
 	"github.com/realmfs/realmfs/internal/wire"
-	"github.com/realmfs/realmfs/internal/wire/activity"
 	"github.com/realmfs/realmfs/internal/wire/latency"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 	"github.com/realmfs/realmfs/internal/wire/roster"
@@ -54,9 +53,7 @@ type leader struct {
 	capacity uint64
 	metas    roster.Health
 	saves    latency.History
-	backup   backupWriter
 
-	activity      activity.Board
 	drivers       drivers
 	snapshotTerms *snapshotTerms
 	expiries      sync.WaitGroup // Deletions by schedules that wait for promises to run out.
@@ -64,8 +61,6 @@ type leader struct {
 	shardLost      atomic.Bool            // Some shard has said that it needs a recovery.
 	witnessed      atomic.Uint64          // A position that a store knew and the timeline did not.
 	recoveryAwaits atomic.Pointer[string] // For people, while one is under way.
-
-	outranked bool // This leader has raised the roster's version after a restore. Only its loop uses this.
 
 	seedMu  sync.Mutex // May be taken around a View.
 	seeding *seeding
@@ -97,10 +92,8 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		l.tendCrews()
 		l.driveRestores()
 		clock.Tick(ctx, l.currentSchedules())
-		l.expireBackup()
 		l.forgetEvents()
 		l.snapshotTerms.sweep()
-		l.activity.Sweep(time.Now())
 	}
 }
 
@@ -133,14 +126,13 @@ func (l *leader) status(ctx context.Context, _ *pb.Empty) (*pb.TimelineStatus, e
 		m := l.machine
 		cluster = m.cluster
 		status = &pb.TimelineStatus{Position: m.totals.Position, Snapshots: m.totals.Snapshots, Sessions: uint64(len(m.sessions))}
-		status.Backups = m.backupsFor(wire.Caller(ctx))
 		status.Restores = l.describeRestores(state, wire.Caller(ctx))
 		m.describeRecovery(state, wire.Caller(ctx), status)
 	})
 	if awaits := l.recoveryAwaits.Load(); awaits != nil {
 		status.RecoveryAwaits = *awaits
 	}
-	status.Map, status.OutAfter, status.Time = cluster.Since(0), l.outAfter(), time.Now().UnixNano()
+	status.Map = cluster.Since(0)
 	status.Settled = l.plan(cluster) == nil &&
 		!slices.ContainsFunc(cluster.Groups, func(group *pb.Group) bool { return len(group.Former) > 0 })
 	return status, nil

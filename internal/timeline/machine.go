@@ -109,9 +109,6 @@ func (m *Machine) Events(state pebble.Reader, after uint64) (events []*pb.Event)
 		kv.Read(state, eventKeys.Uint(position), func(value []byte) {
 			events, size = append(events, kv.Decode[pb.Event](value)), size+len(value)
 		})
-		if len(events) > 0 && events[len(events)-1].GetBackups() != nil {
-			break // A shard freezes its state after a whole command, so a backup's event must end one.
-		}
 	}
 	return events
 }
@@ -135,8 +132,6 @@ func (m *Machine) Apply(state *kv.State, _ uint64, encoded []byte) any {
 	switch what := command.What.(type) {
 	case *pb.TimelineCommand_Recovery:
 		return u.stepRecovery(what.Recovery)
-	case *pb.TimelineCommand_Backup:
-		return u.changeBackups(what.Backup)
 	case *pb.TimelineCommand_Open:
 		return u.open(what.Open)
 	case *pb.TimelineCommand_End:
@@ -171,8 +166,6 @@ func (m *Machine) Apply(state *kv.State, _ uint64, encoded []byte) any {
 		if realm.Position(what.Replan.Base) == m.cluster.Position {
 			u.changeMap(what.Replan.Change)
 		}
-	case *pb.TimelineCommand_OutAfter:
-		u.setOutAfter(what.OutAfter)
 	case *pb.TimelineCommand_Roster:
 		return u.setRoster(what.Roster)
 	case *pb.TimelineCommand_Secret:

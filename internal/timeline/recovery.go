@@ -72,7 +72,6 @@ func (m *Machine) continues(state pebble.Reader, applied uint64, time int64) boo
 
 func (m *Machine) eraStart(state pebble.Reader) *pb.EraStart {
 	start := &pb.EraStart{Era: m.era(), Time: m.totals.Recovery.Time, Map: m.cluster.Since(0), Resumed: slices.Sorted(maps.Keys(m.restores))}
-	start.Backups = m.totals.Backups
 	for _, value := range kv.Under(state, quotaKeys) {
 		start.Quotas = append(start.Quotas, kv.Decode[pb.Quota](value))
 	}
@@ -85,14 +84,13 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 	switch what := step.What.(type) {
 	case *pb.RecoveryStep_Halt:
 		if !u.recovering() {
-			recovery = &pb.Recovery{Era: recovery.Era, Backup: step.Restored}
+			recovery = &pb.Recovery{Era: recovery.Era}
 		}
 		recovery.Stage, recovery.Pending, u.totals.Forced = pb.Recovery_HALTED, true, what.Halt
 	case *pb.RecoveryStep_Begin_:
 		recovery.Stage, recovery.Era, recovery.Time = pb.Recovery_MENDING, what.Begin.Era, u.time
 		recovery.Stopped = mergeTraces(recovery.Stopped, what.Begin.Stopped...)
 		u.beginEra(what.Begin)
-		u.keepOnlyBackup(recovery.Backup)
 	case *pb.RecoveryStep_Stop:
 		job := u.restores[what.Stop]
 		if recovery.Stage == pb.Recovery_MENDING && job != nil {
@@ -156,13 +154,7 @@ func (l *leader) proposeStep(ctx context.Context, step *pb.RecoveryStep) (*pb.Re
 
 func (l *leader) halt(why string) error {
 	l.log.Warn("halting for a recovery", "cause", why)
-	step := &pb.RecoveryStep{What: &pb.RecoveryStep_Halt{Halt: l.group.Forced()}}
-	l.group.View(func(pebble.Reader) {
-		if step.GetHalt() != l.machine.totals.Forced {
-			step.Restored = l.group.RestoredFrom()
-		}
-	})
-	_, err := l.proposeStep(l.ctx, step)
+	_, err := l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Halt{Halt: l.group.Forced()}})
 	return err
 }
 
@@ -173,7 +165,7 @@ func (l *leader) haltIfForced() error {
 	if l.group.Forced() == known {
 		return nil
 	}
-	return l.halt("an operator has forced the timeline's crew to recover, or has restored it")
+	return l.halt("an operator has forced the timeline's crew to recover")
 }
 
 // checkWitness takes a position that a store has heard of. If the timeline has not reached
@@ -240,9 +232,6 @@ func (l *leader) advanceRecovery() error {
 	})
 	if stage == pb.Recovery_HALTED {
 		if err := l.adoptNewestRoster(); err != nil {
-			return err
-		}
-		if err := l.outrankLostRosters(); err != nil {
 			return err
 		}
 	}

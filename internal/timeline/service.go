@@ -32,8 +32,6 @@ type Config struct {
 	Stored func() *pb.Cluster
 	// ReplaceAfter is how long a meta node may be silent and keep its seat.
 	ReplaceAfter time.Duration
-	// OutAfter is how long a store may be silent and keep its groups, until an operator sets that.
-	OutAfter time.Duration
 }
 
 // Service answers calls to the timeline while this node leads it.
@@ -67,7 +65,6 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.ReportMeta, (*leader).reportMeta)
 	handle(s, wire.Arrange, (*leader).arrange)
 	handle(s, wire.ArrangeStores, (*leader).arrangeStores)
-	handle(s, wire.SetOutAfter, (*leader).setOutAfter)
 	handle(s, wire.Restore, (*leader).restore)
 	handle(s, wire.AbortRestore, (*leader).abortRestore)
 	handle(s, wire.Keep, (*leader).keep)
@@ -75,10 +72,8 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.Schedules, (*leader).schedules)
 	handle(s, wire.Catalog, (*leader).catalog)
 	handle(s, wire.SaveTimes, (*leader).saveTimes)
-	handle(s, wire.Top, (*leader).top)
 	handle(s, wire.Deeds, (*leader).deeds)
 	handle(s, wire.AcceptRecovery, (*leader).acceptRecovery)
-	handle(s, wire.ChangeBackups, (*leader).changeBackups)
 	handle(s, wire.Spread, (*leader).spread)
 	return s
 }
@@ -214,9 +209,6 @@ func (l *leader) flush(ctx context.Context, request *pb.Ticket, top uint64, wait
 }
 
 func (l *leader) decide(ctx context.Context, decision *pb.Decision) (*pb.Milestone, error) {
-	if decision.Attempt.GetLane() >= wire.Lanes {
-		return nil, wire.Malformed("a session has %d lanes", wire.Lanes)
-	}
 	makes := slices.ContainsFunc(decision.Moves, func(move *pb.Decision_Move) bool { return move.Dir == 0 })
 	if makes != (decision.Made != nil) || makes && (len(decision.Moves) != 1 || decision.Moves[0].Parent == 0) {
 		return nil, wire.Malformed("a new directory needs one move and an inode")

@@ -170,7 +170,6 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 			err = wire.Ended(id)
 		default:
 			l.silent[id] = 0
-			l.activity.Post(time.Now(), request.Session, request.Activity)
 		}
 	})
 	return reply, err

@@ -1,7 +1,6 @@
 package timeline
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"net"
@@ -43,7 +42,7 @@ func (u update) join(request *pb.JoinRequest) any {
 		kv.PutUint(u.state, key, request.Nonce)
 		store := &pb.Store{
 			Id: id, Address: request.Address, Domain: request.Domain, Capacity: request.Capacity,
-			Full: old.GetFull(), Draining: old.GetDraining(), MaintenanceUntil: old.GetMaintenanceUntil(),
+			Full: old.GetFull(), Draining: old.GetDraining(),
 		}
 		change := &pb.MapChange{Stores: []*pb.Store{store}}
 		if returning {
@@ -53,9 +52,6 @@ func (u update) join(request *pb.JoinRequest) any {
 			u.totals.Restores = max(u.totals.Restores, request.Restores+realm.RestoreGap)
 		}
 		u.changeMap(change)
-		if returning {
-			u.checkRestoredBackup(request.Backups)
-		}
 	}
 	return &pb.JoinReply{
 		Id: id, Incarnation: u.cluster.Store(id).Incarnation, Map: u.cluster.Since(0), Roster: u.roster,
@@ -66,11 +62,6 @@ func (u update) join(request *pb.JoinRequest) any {
 func (u update) changeMap(change *pb.MapChange) {
 	if placement.Stamp(change, u.next()) {
 		u.totals.Reshuffled = u.next()
-	}
-	for _, store := range change.Stores {
-		if u.cluster.Store(store.Id).GetMaintenanceUntil() != 0 {
-			u.totals.Maintained = u.time
-		}
 	}
 	u.cluster = u.cluster.With(change)
 	saved.Change(u.state, mapKeys, change)
@@ -106,7 +97,6 @@ func (l *leader) report(ctx context.Context, request *pb.ReportRequest) (reply *
 		m := l.machine
 		reply = &pb.ReportReply{Position: m.totals.Position, Map: m.cluster.Since(realm.Position(request.MapPosition))}
 		reply.Roster, reply.Recovery, reply.Restores = m.rosterAfter(request.RosterVersion), m.totals.Recovery, m.totals.Restores
-		reply.Backups = m.totals.Backups
 		for _, event := range slices.Backward(m.fenced) {
 			if event.Position <= request.FencedAfter {
 				break
@@ -123,16 +113,16 @@ func (l *leader) report(ctx context.Context, request *pb.ReportRequest) (reply *
 }
 
 func (l *leader) tendMap() {
-	cluster, outAfter := l.clusterMap(), l.policy().OutAfter
+	cluster := l.clusterMap()
 	l.mu.Lock()
 	l.free, l.capacity = 0, 0
 	for _, store := range cluster.Stores {
 		health, known := l.health[store.Id]
 		if !known && store.Down {
 			// Leaders that come and go must not put off repair for good.
-			health.Silent = min(max(time.Since(time.Unix(0, store.DownSince)), 0), outAfter-inheritedGrace)
+			health.Silent = min(max(time.Since(time.Unix(0, store.DownSince)), 0), placement.OutAfter-inheritedGrace)
 		}
-		l.health[store.Id] = health.After(tick, store.Spared)
+		l.health[store.Id] = health.After(tick)
 		if !store.Out && !store.Draining {
 			l.free += health.Status.GetFreeBytes() / placement.Replicas
 			l.capacity += health.Status.GetCapacityBytes() / placement.Replicas
@@ -146,41 +136,17 @@ func (l *leader) tendMap() {
 		return
 	}
 	if change := l.plan(cluster); change != nil {
+		for _, store := range change.Stores {
+			if store.Down && !cluster.Store(store.Id).Down {
+				store.DownSince = time.Now().UnixNano()
+			}
+		}
 		_ = l.replan(l.ctx, cluster, change) // A failure is tried again at the next tick.
 	}
 }
 
 func (l *leader) plan(cluster *placement.Map) *pb.MapChange {
-	return placement.Plan(cluster, l.storeHealth(), l.policy())
-}
-
-func (l *leader) policy() placement.Policy {
-	policy := placement.Policy{OutAfter: time.Duration(l.outAfter().Nanoseconds), Now: time.Now()}
-	l.group.View(func(pebble.Reader) { policy.LastMaintenance = time.Unix(0, l.machine.totals.Maintained) })
-	return policy
-}
-
-func (l *leader) outAfter() (setting *pb.OutAfter) {
-	l.group.View(func(pebble.Reader) { setting = l.machine.totals.OutAfter })
-	return cmp.Or(setting, &pb.OutAfter{Nanoseconds: int64(l.config.OutAfter)})
-}
-
-func (u update) setOutAfter(request *pb.OutAfter) {
-	if request.Changes == u.totals.OutAfter.GetChanges() {
-		u.totals.OutAfter = &pb.OutAfter{Nanoseconds: request.Nanoseconds, Changes: request.Changes + 1}
-	}
-}
-
-func (l *leader) setOutAfter(ctx context.Context, request *pb.OutAfter) (*pb.OutAfter, error) {
-	if err := placement.CheckOutAfter(time.Duration(request.Nanoseconds)); err != nil {
-		return nil, wire.Denied(syscall.EINVAL, "%v", err)
-	}
-	if _, err := propose[pb.Empty](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_OutAfter{OutAfter: request}}); err != nil {
-		return nil, err
-	}
-	setting := l.outAfter()
-	l.log.Info("the delay before a silent store is replaced was set", "to", time.Duration(setting.Nanoseconds))
-	return setting, nil
+	return placement.Plan(cluster, l.storeHealth())
 }
 
 func (l *leader) storeHealth() map[uint32]placement.Health {
@@ -197,10 +163,6 @@ func (l *leader) clusterMap() (cluster *placement.Map) {
 func (l *leader) arrangeStores(ctx context.Context, request *pb.ArrangeStoresRequest) (*pb.MapChange, error) {
 	if err := l.group.Barrier(ctx); err != nil {
 		return nil, err
-	}
-	if until := time.Unix(0, request.MaintenanceUntil); request.MaintenanceUntil != 0 && (time.Until(until) <= 0 || time.Until(until) > placement.MaxAbsence) {
-		return nil, wire.Denied(syscall.EINVAL, "a maintenance must end within the next %.0f hours, and not at %s",
-			placement.MaxAbsence.Hours(), until.UTC().Format(time.RFC3339))
 	}
 	cluster, health := l.clusterMap(), l.storeHealth()
 	if slices.ContainsFunc(cluster.Stores, func(store *pb.Store) bool { return !store.Down && health[store.Id].Status == nil }) {
@@ -226,8 +188,7 @@ func (l *leader) replan(ctx context.Context, base *placement.Map, change *pb.Map
 	}
 	for _, store := range change.Stores {
 		l.log.Info("store changed", "store", store.Id, "address", store.Address,
-			"down", store.Down, "out", store.Out, "full", store.Full, "draining", store.Draining, "removed", store.Removed,
-			"maintenance", store.MaintenanceUntil != 0, "spared", store.Spared)
+			"down", store.Down, "out", store.Out, "full", store.Full, "draining", store.Draining, "removed", store.Removed)
 	}
 	if len(change.Groups) > 0 {
 		l.log.Info("groups changed", "groups", len(change.Groups))

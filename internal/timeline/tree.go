@@ -91,8 +91,6 @@ func (u update) placeDir(ino uint64, dir *pb.TimelineDir, parent uint64, name []
 	if parent != from {
 		u.changeBranch(parent, none, height(dir))
 		u.changeBranch(from, height(dir), none)
-		u.countDescendants(parent, int64(dir.Descendants)+1)
-		u.countDescendants(from, -int64(dir.Descendants)-1)
 		u.extend(parent, dir.Shards)
 	}
 }
@@ -101,16 +99,7 @@ func (u update) removeDir(ino uint64) {
 	dir := readDir(u.state, ino)
 	kv.Delete(u.state, dirKeys.Uint(ino))
 	u.changeBranch(dir.GetParent(), height(dir), none)
-	u.countDescendants(dir.GetParent(), -int64(dir.GetDescendants())-1)
 	u.dropQuota(ino)
-}
-
-// countDescendants tells a directory and its ancestors that directories have come or gone below them.
-func (u update) countDescendants(parent uint64, change int64) {
-	for ino, dir := range u.upward(parent) {
-		dir.Descendants = uint64(max(0, int64(dir.Descendants)+change))
-		kv.Put(u.state, dirKeys.Uint(ino), dir)
-	}
 }
 
 // changeBranch tells a directory that one of its subdirectories has changed its height.

@@ -16,14 +16,5 @@ __attribute__((constructor)) static void limit_arenas(void) {
 	if (getenv("MALLOC_ARENA_MAX") == NULL) mallopt(M_ARENA_MAX, 1);
 #endif
 }
-
-static void trim_malloc(void) {
-#ifdef __GLIBC__
-	malloc_trim(0);
-#endif
-}
 */
 import "C"
-
-// trimMalloc also returns the free pages that lie between those in use.
-func trimMalloc() { C.trim_malloc() }

@@ -11,8 +11,6 @@ const (
 	// MaxMessage and MaxBulk bound what a peer can make a node allocate.
 	MaxMessage = 8 << 20
 	MaxBulk    = 8 << 20
-	// MaxParts is how many preloaded parts one write may name.
-	MaxParts = 8
 	// MaxSteps and MaxCommitBytes keep one commit from holding up a shard's log.
 	MaxSteps       = 256
 	MaxCommitBytes = 2 << 20
@@ -26,10 +24,6 @@ const (
 	MaxVersionsPerPage = 4096
 	// MaxSnapshotsPerPage is how many snapshots one call to Exclusive may ask about.
 	MaxSnapshotsPerPage = 256
-	// MaxOtherRenewals is how many terms with other shards a client may renew along with one.
-	MaxOtherRenewals = 16
-	// MaxTop is how many clients and directories one call to Top may ask for.
-	MaxTop = 500
 	// MaxQuotas bounds what the shards tell each other.
 	MaxQuotas = 10000
 
@@ -80,8 +74,6 @@ var (
 	SetQuota       = Method[pb.SetQuotaRequest, pb.KeepReply]{ID: 35, Who: Administrators}
 	// ConfirmSnapshot spares a busy reader the lookups of .snap/NAME.
 	ConfirmSnapshot = Method[pb.ConfirmSnapshotRequest, pb.ConfirmSnapshotReply]{ID: 36, Who: Everyone}
-	// Top ranks the clients and directories. It adds up a report from every busy client.
-	Top = Method[pb.TopRequest, pb.TopReply]{ID: 37, Who: Observers, Work: 20 * searchWork}
 	// Spread asks the timeline which shards may hold something below a directory,
 	// now or in a snapshot.
 	Spread = Method[pb.Place, pb.Milestone]{ID: 55, Who: Everyone}
@@ -103,11 +95,7 @@ var (
 	Arrange    = Method[pb.ArrangeRequest, pb.Cluster]{ID: 68, Who: Administrators}
 	// AcceptRecovery lets the stores delete again after a recovery.
 	AcceptRecovery = Method[pb.AcceptRecoveryRequest, pb.Recovery]{ID: 140, Who: Administrators}
-	// ChangeBackups begins, completes or releases a backup of the metadata.
-	ChangeBackups = Method[pb.BackupRequest, pb.Backups]{ID: 230, Who: Administrators}
-	// SetOutAfter sets how long a store may be silent before its data is copied elsewhere.
-	SetOutAfter = Method[pb.OutAfter, pb.OutAfter]{ID: 247, Who: Administrators}
-	// ArrangeStores drains or removes stores, or announces their maintenance.
+	// ArrangeStores drains or removes stores.
 	ArrangeStores = Method[pb.ArrangeStoresRequest, pb.MapChange]{ID: 69, Who: Administrators}
 )
 
@@ -140,11 +128,8 @@ var (
 	// The timeline and other shards make these.
 	Prepare = Method[pb.PrepareRequest, pb.PrepareReply]{ID: 70, Who: Servers}
 	Flush   = Method[pb.FlushRequest, pb.Empty]{ID: 71, Who: Servers}
-	Void    = Method[pb.VoidRequest, pb.VoidReply]{ID: 76, Who: Servers}
 	Edits   = Method[pb.EditsRequest, pb.EditsReply]{ID: 75, Who: Servers}
 	Discard = Method[pb.DiscardRequest, pb.DiscardReply]{ID: 121, Who: Servers}
-	// RenewBatch passes on the renewals that clients have sent to another shard.
-	RenewBatch = Method[pb.RenewRequest, pb.RenewReply]{ID: 191, Who: Servers}
 	// RecallAhead applies nothing. It recalls the read leases that the edits will break.
 	RecallAhead = Method[pb.EditsRequest, pb.Empty]{ID: 190, Who: Servers}
 
@@ -162,12 +147,8 @@ var (
 	// Witness asks a store for the furthest position of the timeline that it has heard of.
 	Witness   = Method[pb.Empty, pb.Milestone]{ID: 85, Who: Servers}
 	Inventory = Method[pb.InventoryRequest, pb.InventoryReply]{ID: 84, Who: Inspectors}
-	// StoreNote works while no meta node does, since a restore asks it.
-	StoreNote = Method[pb.Empty, pb.StoreNote]{ID: 231, Who: Inspectors}
 	// Forward is how the other members of a group get the bytes that a client has sent to one.
 	Forward = Method[pb.ForwardRequest, pb.Empty]{ID: 220, Who: Servers, Lane: Bulk, Pooled: true}
 	// Ping shares a connection with the caller's writes, so its answer shows that the earlier ones have arrived.
 	Ping = Method[pb.Empty, pb.Empty]{ID: 221, Who: Writers, Lane: Bulk}
-	// Preload has a store keep a part of a coming write in memory, for as long as the call lasts.
-	Preload = Method[pb.WriteRequest, pb.Empty]{ID: 222, Who: Writers, Lane: Bulk}
 )

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/realm"
@@ -16,12 +15,6 @@ const (
 	// ClientTerm is how long the client uses them after it sent that request. The
 	// difference allows for clocks that run at different rates.
 	ClientTerm = LeaseTerm * 9 / 10
-	// ShortTermDivisor divides both terms for a holder that has been late.
-	ShortTermDivisor = 25
-	// Postponed is the outcome of a step that would have had to wait for a late holder. It has had no
-	// effect, and the client offers it again after PostponeTime.
-	Postponed    = syscall.ERESTART
-	PostponeTime = 20 * time.Millisecond
 	// MaxBriefMap is the most objects of a file whose map comes with a lookup or a listing.
 	MaxBriefMap = 16
 )
@@ -65,10 +58,7 @@ func CoverOf(inode *pb.Inode) (lease ReadLease, ok bool) {
 }
 
 // BeingWritten reports whether a file can change without a recall, so that no lease covers it.
-// That includes a file with cuts, since their sweep lowers its count of allocated bytes.
-func BeingWritten(inode *pb.Inode) bool {
-	return inode.Writer != 0 || len(inode.OpenIn) > 0 || len(inode.Cuts) > 0
-}
+func BeingWritten(inode *pb.Inode) bool { return inode.Writer != 0 || len(inode.OpenIn) > 0 }
 
 // LeasesOn returns the leases that a change to an inode's attributes or links must recall.
 func LeasesOn(inode *pb.Inode) []ReadLease {

@@ -63,21 +63,7 @@ func Crosses(step *pb.Step) bool {
 	return false
 }
 
-// IsInline reports whether an object, which may be nil, has its bytes in the object map and none at the stores.
-func IsInline(object *pb.Object) bool { return len(object.GetData()) > 0 }
-
-// InlineBytes returns how many bytes of a file are in a page of its object map.
-func InlineBytes(page []*pb.Object) int {
-	if len(page) == 0 {
-		return 0
-	}
-	return len(page[0].Data)
-}
-
-// Lanes is how many commits across shards one session may have in flight.
-const Lanes = 4
-
-// CompareAttempts orders two attempts of one session and lane. Nil comes first.
+// CompareAttempts orders two attempts of one session. Nil comes first.
 func CompareAttempts(a, b *pb.Attempt) int {
 	return cmp.Or(
 		cmp.Compare(a.GetNumber(), b.GetNumber()),
@@ -86,27 +72,18 @@ func CompareAttempts(a, b *pb.Attempt) int {
 		cmp.Compare(a.GetTry(), b.GetTry()))
 }
 
-// IsDecided reports whether an attempt has been decided, or ruled out by a later one. The
-// list has the last such attempt of each lane that the session has used.
-func IsDecided(decided []*pb.Attempt, attempt *pb.Attempt) bool {
-	return slices.ContainsFunc(decided, func(last *pb.Attempt) bool {
-		return last.Lane == attempt.Lane && CompareAttempts(attempt, last) <= 0
-	})
-}
-
-// WithDecision updates the list for IsDecided. An abort rules out its own attempt, and
-// any other decision rules out every attempt at that commit.
-func WithDecision(decided []*pb.Attempt, decision *pb.Decision) []*pb.Attempt {
-	through := decision.Attempt
-	if decision.Commit || decision.Errno != 0 {
-		through = LastAttempt(through.Lane, through.Number)
+// DecidedThrough returns the last attempt that a decision rules out: its own if
+// it is an abort, and otherwise every attempt at that commit.
+func DecidedThrough(decision *pb.Decision) *pb.Attempt {
+	if !decision.Commit && decision.Errno == 0 {
+		return decision.Attempt
 	}
-	return append(slices.DeleteFunc(decided, func(last *pb.Attempt) bool { return last.Lane == through.Lane }), through)
+	return LastAttempt(decision.Attempt.GetNumber())
 }
 
 // LastAttempt returns an attempt that comes after every real one at a commit.
-func LastAttempt(lane uint32, number uint64) *pb.Attempt {
-	return &pb.Attempt{Lane: lane, Number: number, Home: math.MaxUint32, Term: math.MaxUint64, Try: math.MaxUint64}
+func LastAttempt(number uint64) *pb.Attempt {
+	return &pb.Attempt{Number: number, Home: math.MaxUint32, Term: math.MaxUint64, Try: math.MaxUint64}
 }
 
 // TraceOf returns what is remembered of a rollback or a clone that is under way.

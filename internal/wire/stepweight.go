@@ -17,8 +17,6 @@ const (
 	MaxStepWeight = 64 << 20
 	// MaxStepFiles bounds each list of files in a step.
 	MaxStepFiles = 2048
-	// MaxHoles bounds the holes that a step punches in one file.
-	MaxHoles = 16
 
 	// RecordWeight is for rewriting one small record, such as an inode or an entry.
 	RecordWeight = 2 << 10

@@ -35,11 +35,8 @@ var fieldLimits = map[protoreflect.FullName]int{
 	"realmfs.Changes.settle_on":        realm.MaxShards,
 	"realmfs.Claims.pending":           MaxClaims,
 	"realmfs.CommitRequest.steps":      MaxSteps,
-	"realmfs.Header.kept":              8 * MaxSteps,
 	"realmfs.Header.surrendered":       8 * MaxSteps,
-	"realmfs.Object.data":              realm.MaxInline,
 	"realmfs.Relayed.message":          MaxMessage,
-	"realmfs.RenewRequest.others":      MaxOtherRenewals,
 	"realmfs.Staged.holders":           16,
 }
 

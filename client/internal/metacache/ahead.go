@@ -1,13 +1,9 @@
 package metacache
 
-import (
-	"syscall"
-
-	"github.com/realmfs/realmfs/internal/wire/pb"
-)
+import "github.com/realmfs/realmfs/internal/wire/pb"
 
 const (
-	// A reader that skips fewer than maxSkip files still counts as going through the listing.
+	// A reader that skips fewer than maxSkip entries still counts as going through the listing.
 	maxSkip = 4
 	// The window of entries to read ahead begins at firstWindow, and doubles with each file.
 	firstWindow = 4
@@ -21,22 +17,6 @@ type reading struct {
 	next    int // The entry after the latest that was read, or 0.
 	ahead   int // Entries before this have been offered.
 	window  int
-}
-
-// isNear reports whether a reader that goes from one entry to a later one skips fewer than maxSkip
-// files. Entries with nothing to read do not count, as long as there are few of them.
-func (c *Cache) isNear(h *holding, from, to int) bool {
-	if to-from >= maxWindow {
-		return false
-	}
-	skipped := 0
-	for _, entry := range h.listed[from:to] {
-		file := c.files[ID{h.key.tree.snapshot, entry.Ino}]
-		if entry.Type == syscall.S_IFREG && (file == nil || file.Inode.Size > 0) {
-			skipped++
-		}
-	}
-	return skipped < maxSkip
 }
 
 // ReadAhead notes that a file is being read. If its directory is being read in the order of the
@@ -59,8 +39,7 @@ func (c *Cache) ReadAhead(file ID) (objects []*pb.Object) {
 	if !listed || at == r.next-1 {
 		return nil
 	}
-	// A snapshot is mostly read whole, and its directories are often small. So there the first file counts too.
-	if (r.next > 0 || file.Snapshot != 0) && at >= r.next && c.isNear(h, r.next, at) {
+	if r.next > 0 && at >= r.next && at < r.next+maxSkip {
 		r.window = min(max(2*r.window, firstWindow), maxWindow)
 	} else {
 		r.window, r.ahead = 0, 0

@@ -1,15 +1,14 @@
 // Package metacache is a client's cache of names, absent names, listings, inodes and object maps.
 // It does no I/O and takes no locks.
 //
-// What lies in a snapshot never changes, and stays until the room is needed, or maxSnapshots others
-// have been used since. Everything else is held under a read lease (R17), and these invariants make it true:
+// What lies in a snapshot never changes, and stays until the room is needed. Everything else is
+// held under a read lease (R17), and these invariants make it true:
 //
 //  1. A record is kept only if the answer that brought it also granted its lease.
 //  2. A recall drops all that its lease covers. An answer from before a recall that has been
 //     heard adds nothing.
 //  3. A lease that this client's own change may break is dropped before the change is sent, and
-//     no answer that overlaps the change brings it back. The exception is a lease that is kept
-//     (see keep.go). It answers nothing until the change's outcomes have been worked in.
+//     no answer that overlaps the change brings it back.
 //  4. A caller may use a record only if the term with its shard was running at some moment since
 //     its call began (RanSince). The record was true at that moment, or was read later.
 package metacache
@@ -66,10 +65,6 @@ type holding struct {
 
 	reading reading
 
-	suspended bool // The lease is being kept across a commit that has not been answered.
-	kept      bool // It has been kept at least once.
-	pageDue   bool // A kept lease has nothing listed, or has lost its last listed name. It gets one try at a page.
-
 	placed *pb.Inode // Of a place lease: the directory, whose times may be old.
 }
 
@@ -104,9 +99,6 @@ type Cache struct {
 	files        map[ID]*File
 	places       map[place]*holding
 
-	// snapshots has each snapshot that has a holding, with the value of uses at its latest use.
-	snapshots     map[uint64]uint64
-	uses          uint64
 	snapshotNames map[place]*SnapshotName
 
 	termLength time.Duration
@@ -119,28 +111,18 @@ func New(limit int64, termLength time.Duration) *Cache {
 	return &Cache{
 		limit: limit, termLength: termLength,
 		holdings: map[tree]map[wire.ReadLease]*holding{}, files: map[ID]*File{}, places: map[place]*holding{},
-		snapshots: map[uint64]uint64{}, snapshotNames: map[place]*SnapshotName{}, terms: map[realm.Shard]*term{}, own: ownChanges{leases: map[wire.ReadLease]*ownChange{}},
+		snapshotNames: map[place]*SnapshotName{}, terms: map[realm.Shard]*term{}, own: ownChanges{leases: map[wire.ReadLease]*ownChange{}},
 	}
 }
 
 // Bytes returns how much is cached.
 func (c *Cache) Bytes() int64 { return c.bytes }
 
-// touch records a use of a holding.
-func (c *Cache) touch(h *holding) {
-	c.recent.MoveToFront(h.use)
-	if snapshot := h.key.tree.snapshot; snapshot != 0 {
-		c.uses++
-		c.snapshots[snapshot] = c.uses
-	}
-}
-
 func (c *Cache) find(in tree, lease wire.ReadLease) *holding {
 	h := c.holdings[in][lease]
-	if h == nil || h.suspended {
-		return nil
+	if h != nil {
+		c.recent.MoveToFront(h.use)
 	}
-	c.touch(h)
 	return h
 }
 
@@ -158,7 +140,7 @@ func (c *Cache) Name(dir ID, name string) (ino uint64, from Source, known bool) 
 	if h == nil || dir.Snapshot != 0 {
 		return 0, 0, false
 	}
-	c.touch(h)
+	c.recent.MoveToFront(h.use)
 	return h.placed.Ino, h.key.tree.shard, true
 }
 
@@ -180,10 +162,9 @@ func (h *holding) search(name string) (int, bool) {
 // File returns an inode that is covered whole, or nil. Its source is SourceOf(id).
 func (c *Cache) File(id ID) *File {
 	file := c.files[id]
-	if file == nil || file.holding.suspended {
-		return nil
+	if file != nil {
+		c.recent.MoveToFront(file.holding.use)
 	}
-	c.touch(file.holding)
 	return file
 }
 
@@ -199,7 +180,7 @@ func (c *Cache) Placed(dir ID) *pb.Inode {
 // SourceOf returns the source of an inode, and of a directory's listing.
 func SourceOf(id ID) Source { return treeOf(id).shard }
 
-// Listing returns up to limit entries that follow a name. The caller must not change the entries.
+// Listing returns up to limit entries that follow a name. The caller must not change them.
 func (c *Cache) Listing(dir ID, after string, limit int) (entries []*pb.Entry, more, known bool) {
 	h := c.contents(dir)
 	if h == nil {
@@ -210,7 +191,7 @@ func (c *Cache) Listing(dir ID, after string, limit int) (entries []*pb.Entry, m
 		first++
 	}
 	end := min(first+limit, len(h.listed))
-	return slices.Clone(h.listed[first:end]), end < len(h.listed) || !h.complete, first < end || h.complete
+	return h.listed[first:end:end], end < len(h.listed) || !h.complete, first < end || h.complete
 }
 
 // missesPerPage is how many names are asked for one by one before a page is worth its cost. A
@@ -221,10 +202,6 @@ const missesPerPage = 2
 // be worth more than asking for one more name.
 func (c *Cache) NextPage(dir ID) (after string, worthIt bool) {
 	h := c.contents(dir)
-	if h != nil && h.pageDue {
-		h.pageDue = false
-		return h.lastListed(), !h.complete
-	}
 	if h == nil || h.complete || h.misses < missesPerPage || dir.Snapshot == 0 && c.own.isRecent(h.key.lease) {
 		return "", false
 	}
@@ -276,7 +253,6 @@ func (c *Cache) drop(h *holding) {
 	delete(c.holdings[h.key.tree], h.key.lease)
 	if len(c.holdings[h.key.tree]) == 0 {
 		delete(c.holdings, h.key.tree)
-		delete(c.snapshots, h.key.tree.snapshot)
 	}
 	c.recent.Remove(h.use)
 	c.bytes -= h.bytes

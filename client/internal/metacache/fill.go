@@ -16,27 +16,10 @@ type Answer struct {
 	granted []uint64
 }
 
-// maxSnapshots is how many snapshots the cache keeps anything of. It does not hear when another
-// client deletes one. Without this limit it would fill with those, and each collection of
-// garbage would trace them all while saves wait.
-const maxSnapshots = 64
-
 // InSnapshot returns the Answer for a read in a snapshot.
 func (c *Cache) InSnapshot(sequence uint64) Answer {
 	c.evict()
-	if _, known := c.snapshots[sequence]; !known && len(c.snapshots) >= maxSnapshots {
-		c.DropSnapshot(c.leastUsedSnapshot())
-	}
 	return Answer{cache: c, tree: tree{snapshot: sequence}}
-}
-
-func (c *Cache) leastUsedSnapshot() (least uint64) {
-	for snapshot, use := range c.snapshots {
-		if least == 0 || use < c.snapshots[least] {
-			least = snapshot
-		}
-	}
-	return least
 }
 
 func (c *Cache) evict() {
@@ -60,7 +43,6 @@ func (a Answer) holding(lease wire.ReadLease) *holding {
 		}
 		c.holdings[a.tree][lease] = h
 		c.charge(h, holdingBytes)
-		c.touch(h)
 	}
 	return h
 }
@@ -91,16 +73,11 @@ func (a Answer) Name(dir uint64, name string, entry *pb.Entry) {
 func (a Answer) Page(after string, page *pb.ListReply) {
 	a.File(File{Inode: page.Dir})
 	a.entries(page.Dir.GetIno(), after, page.Entries, page.More)
-	a.Files(page)
-}
-
-// Files keeps only the inodes and the maps of a page, which may be nil.
-func (a Answer) Files(page *pb.ListReply) {
-	maps := make(map[uint64]*pb.ListReply_Map, len(page.GetMaps()))
-	for _, m := range page.GetMaps() {
+	maps := make(map[uint64]*pb.ListReply_Map, len(page.Maps))
+	for _, m := range page.Maps {
 		maps[m.Ino] = m
 	}
-	for _, inode := range page.GetInodes() {
+	for _, inode := range page.Inodes {
 		m := maps[inode.Ino]
 		a.File(File{Inode: inode, Objects: m.GetObjects(), Mapped: m != nil})
 	}
@@ -147,7 +124,7 @@ func (a Answer) File(file File) {
 	}
 	file.holding, h.files = h, append(h.files, inode.Ino)
 	a.cache.files[id] = &file
-	a.cache.charge(h, sizeOf(inode)+objectBytes*len(file.Objects)+wire.InlineBytes(file.Objects))
+	a.cache.charge(h, sizeOf(inode)+objectBytes*len(file.Objects))
 }
 
 func (a Answer) place(dir *pb.Inode) {

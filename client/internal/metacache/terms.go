@@ -78,9 +78,6 @@ func (c *Cache) Accept(shard realm.Shard, sent Request, news *pb.Leases) Answer 
 	if t.compare(news) != 0 || news.NoTerm {
 		return Answer{}
 	}
-	if news.ShortTerm { // It ends when a full one that began so much earlier would.
-		sent.At = sent.At.Add(c.termLength/wire.ShortTermDivisor - c.termLength)
-	}
 	if sent.At.After(t.began) {
 		t.began = sent.At
 	}
@@ -108,14 +105,6 @@ type ownChanges struct {
 type ownChange struct {
 	underWay int
 	ended    Request
-	streak   int // How many commits in a row have changed the directory's names while its lease was held.
-}
-
-func (o *ownChanges) to(lease wire.ReadLease) *ownChange {
-	if o.leases[lease] == nil {
-		o.leases[lease] = &ownChange{}
-	}
-	return o.leases[lease]
 }
 
 func (o *ownChanges) overlaps(lease wire.ReadLease, tick uint64) bool {
@@ -135,7 +124,10 @@ func (c *Cache) Surrender(leases []wire.ReadLease) {
 		for shard := range c.terms {
 			c.drop(c.holdings[tree{shard: shard}][lease])
 		}
-		c.own.to(lease).underWay++
+		if c.own.leases[lease] == nil {
+			c.own.leases[lease] = &ownChange{}
+		}
+		c.own.leases[lease].underWay++
 	}
 }
 

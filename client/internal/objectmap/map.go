@@ -68,11 +68,7 @@ func (m *Map) shrink(around uint64) {
 // Apply moves the map on by one generation, as the shard did.
 func (m *Map) Apply(change *pb.FileChange) {
 	if change.Cut != nil {
-		m.Size = min(m.Size, *change.Cut)
-		m.punch(*change.Cut, realm.MaxFileSize)
-	}
-	for _, hole := range change.Holes {
-		m.punch(hole.From, hole.To)
+		m.cut(*change.Cut)
 	}
 	var number uint64
 	for _, staged := range change.Objects {
@@ -91,21 +87,14 @@ func (m *Map) Apply(change *pb.FileChange) {
 	m.shrink(number)
 }
 
-// punch removes the bytes from one offset to another, which is the end of an object.
-func (m *Map) punch(from, to uint64) {
+func (m *Map) cut(size uint64) {
+	m.Size = min(m.Size, size)
 	for _, objects := range m.pages {
 		for index, o := range objects {
-			start := index * realm.ObjectSize
-			if start >= to {
-				continue
-			}
-			if start >= from {
+			if start := index * realm.ObjectSize; start >= size {
 				delete(objects, index)
-			} else if start+uint64(o.Length) > from {
-				length := int(from - start)
-				objects[index] = &pb.Object{
-					Index: index, Version: o.Version, Length: uint32(length), Sequence: o.Sequence, Data: o.Data[:min(len(o.Data), length)],
-				}
+			} else if start+uint64(o.Length) > size {
+				objects[index] = &pb.Object{Index: index, Version: o.Version, Length: uint32(size - start), Sequence: o.Sequence}
 			}
 		}
 	}

@@ -1,7 +1,6 @@
 package oplog
 
 import (
-	"bytes"
 	"slices"
 	"sort"
 )
@@ -37,18 +36,6 @@ func (e Extents) Put(offset int, data []byte) Extents {
 		with = append(with, Extent{end, e[after-1].Data[end-e[after-1].Offset:]})
 	}
 	return slices.Replace(e, first, after, with...)
-}
-
-// Over returns a new list, in which base, the start of the object, shows between the extents.
-func (e Extents) Over(base []byte) Extents {
-	var all Extents
-	if len(base) > 0 {
-		all = Extents{{0, slices.Clip(base)}}
-	}
-	for _, extent := range e {
-		all = all.Put(extent.Offset, extent.Data)
-	}
-	return all
 }
 
 // adjoin reports whether b follows a in the same buffer.
@@ -95,35 +82,6 @@ func (e Extents) Covers(from, to int) bool {
 		from = extent.End()
 	}
 	return from >= to
-}
-
-// Prefix returns how many bytes are written without a gap from the object's start.
-func (e Extents) Prefix() int {
-	end := 0
-	for _, extent := range e {
-		if extent.Offset > end {
-			break
-		}
-		end = extent.End()
-	}
-	return end
-}
-
-// Unlike returns pieces of e which, laid over earlier, give all of e's bytes. It leaves out each piece that
-// earlier has too. Those mostly share their memory, and comparing them then costs nothing.
-func (e Extents) Unlike(earlier Extents) Extents {
-	var unlike Extents
-	from := 0
-	for _, old := range earlier {
-		unlike = append(unlike, e.Within(from, old.Offset)...)
-		for _, piece := range e.Within(old.Offset, old.End()) {
-			if !bytes.Equal(piece.Data, old.Data[piece.Offset-old.Offset:][:len(piece.Data)]) {
-				unlike = append(unlike, piece)
-			}
-		}
-		from = old.End()
-	}
-	return append(unlike, e.Within(from, e.End())...)
 }
 
 // End returns the offset after the last written byte.

@@ -19,16 +19,12 @@ func TestViewsOfDeltasMatchAPlainBuffer(t *testing.T) {
 		want := append(slices.Clone(committed), make([]byte, 2*half-len(committed))...)
 		deltas := []*Delta{NewDelta(start + uint64(len(committed)))}
 		for step := range 20 {
-			switch d, at := deltas[len(deltas)-1], random.IntN(2*half); random.IntN(7) {
+			switch d, at := deltas[len(deltas)-1], random.IntN(2*half); random.IntN(6) {
 			case 0:
 				deltas = append(deltas, NewDelta(d.Size))
 			case 1:
 				d.Truncate(start + uint64(at))
 				clear(want[at:])
-			case 2:
-				objects := at/half + 1
-				d.Punch(Hole{start + uint64(at), uint64(objects) * realm.ObjectSize})
-				clear(want[at : objects*half])
 			default:
 				data := bytes.Repeat([]byte{byte(step + 1)}, 1+random.IntN(min(12, 2*half-at)))
 				d.Write(start+uint64(at), d.Copy(data))
@@ -94,7 +90,6 @@ func TestPick(t *testing.T) {
 	data := func(shard realm.Shard) Traits { return Traits{Shard: shard, Ready: true, Ordered: true} }
 	offered := func(t Traits) Traits { t.Offered = true; return t }
 	crossing := Traits{Shard: 3, Ready: true, Crosses: true}
-	crossingData := Traits{Shard: 3, Ready: true, Crosses: true, Ordered: true}
 	unstaged, mark := Traits{Shard: 1, Ordered: true}, Traits{Ready: true}
 	large := Traits{Shard: 1, Ready: true, Ordered: true, Bytes: wire.MaxCommitBytes + 1}
 	for name, test := range map[string]struct {
@@ -109,13 +104,8 @@ func TestPick(t *testing.T) {
 		"except for writes in flight":      {[]Traits{offered(data(1)), op(2)}, ""},
 		"or writes for a busy shard":       {[]Traits{offered(op(1)), data(1), op(2)}, ""},
 		"a crossing step goes alone":       {[]Traits{crossing, op(3)}, "a"},
-		"beside other commits":             {[]Traits{offered(op(3)), crossing, op(2)}, "b"},
-		"and others start beside it":       {[]Traits{offered(crossing), op(3), data(3)}, "bc"},
-		"also those that cross":            {[]Traits{offered(crossing), crossing, crossing}, "b"},
-		"while there is a lane":            {append(slices.Repeat([]Traits{offered(crossing)}, wire.Lanes), crossing), ""},
-		"it waits for earlier writes":      {[]Traits{offered(data(1)), crossing}, ""},
-		"crossing writes overtake":         {[]Traits{offered(op(3)), offered(crossing), crossingData, op(2)}, "c"},
-		"and are not overtaken":            {[]Traits{offered(crossingData), crossing, op(2)}, ""},
+		"once the others are answered":     {[]Traits{offered(op(1)), crossing, op(2)}, ""},
+		"and nothing starts beside it":     {[]Traits{op(1), offered(crossing)}, ""},
 		"a large step goes alone":          {[]Traits{large, data(1)}, "a"},
 	} {
 		var log []item

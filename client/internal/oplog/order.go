@@ -7,9 +7,9 @@ import (
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
-// MaxRuns is how many local commits in a row are cheaper than one across
+// maxRuns is how many local commits in a row are cheaper than one across
 // shards, which takes a prepare, a timeline entry and an apply.
-const MaxRuns = 3
+const maxRuns = 3
 
 // Span places a delta in its stretch: the serial numbers of its first and last
 // writes, and the shard of its file.
@@ -27,7 +27,7 @@ func Split(spans []Span) []int {
 	var last uint64
 	for i, span := range spans {
 		if i == 0 || span.Shard != spans[i-1].Shard {
-			if (i > 0 && span.First < last) || len(steps) == MaxRuns {
+			if (i > 0 && span.First < last) || len(steps) == maxRuns {
 				return []int{len(spans)}
 			}
 			steps = append(steps, 0)
@@ -47,8 +47,8 @@ type Traits struct {
 	Ordered bool
 	// Ready says that its data is staged.
 	Ready bool
-	// Crosses says that its step may need other shards. Such a step has a commit
-	// of its own, which takes one of the session's lanes.
+	// Crosses says that its step may need other shards. The timeline orders such
+	// attempts by session, so no other commit may be in flight beside it.
 	Crosses bool
 	// Offered says that it is in a commit in flight.
 	Offered bool
@@ -59,37 +59,17 @@ type Traits struct {
 // Entry is an element of the log.
 type Entry interface{ Traits() Traits }
 
-// flight is what a log has in flight.
-type flight struct {
-	shards   []realm.Shard // Each has a commit that stays on it.
-	crossing int           // How many commits may need several shards.
-}
-
-func flightOf[E Entry](log []E) (f flight) {
+// Pick returns the entries of a commit that may start now, all for one shard that
+// has none in flight. If the first of them crosses, nothing is in flight.
+func Pick[E Entry](log []E) []E {
+	var busy []realm.Shard
 	for _, entry := range log {
-		switch traits := entry.Traits(); {
-		case !traits.Offered:
-		case traits.Crosses:
-			f.crossing++
-		case !slices.Contains(f.shards, traits.Shard):
-			f.shards = append(f.shards, traits.Shard)
+		if traits := entry.Traits(); traits.Offered && traits.Crosses {
+			return nil
+		} else if traits.Offered && !slices.Contains(busy, traits.Shard) {
+			busy = append(busy, traits.Shard)
 		}
 	}
-	return f
-}
-
-// admits reports whether a commit may start with an entry.
-func (f flight) admits(traits Traits) bool {
-	if traits.Crosses {
-		return !traits.Offered && f.crossing < wire.Lanes
-	}
-	return !slices.Contains(f.shards, traits.Shard)
-}
-
-// Pick returns the entries of a commit that may start now. They are either one entry that
-// crosses, or entries for one shard.
-func Pick[E Entry](log []E) []E {
-	inFlight := flightOf(log)
 	var batch []E
 	var shard realm.Shard
 	bytes := 0
@@ -97,14 +77,15 @@ func Pick[E Entry](log []E) []E {
 		traits := entry.Traits()
 		fits := traits.Shard == shard && bytes+traits.Bytes <= wire.MaxCommitBytes && !traits.Crosses
 		if len(batch) == 0 {
-			fits = inFlight.admits(traits)
+			fits = !slices.Contains(busy, traits.Shard) && (!traits.Crosses || len(busy) == 0)
 		}
 		if traits.Shard != 0 && traits.Ready && fits {
 			batch, shard, bytes = append(batch, entry), traits.Shard, bytes+traits.Bytes
 		} else if traits.Ordered {
 			break
 		}
-		if traits.Crosses && fits || len(batch) == wire.MaxSteps {
+		// One that crosses goes alone, or waits for its turn and must not starve.
+		if traits.Crosses || len(batch) == wire.MaxSteps {
 			break
 		}
 	}

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -78,12 +77,6 @@ func (p *Pool) bar(store uint32) {
 	})
 }
 
-func (p *Pool) barred(store uint32) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return time.Since(p.records[store].failed) < barredFor
-}
-
 // countLarge counts a large write as under way until done is called.
 func (p *Pool) countLarge(bytes int) (done func()) {
 	add := func(bytes int) {
@@ -99,7 +92,7 @@ func (p *Pool) countLarge(bytes int) (done func()) {
 func (p *Pool) grace() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return minGrace + 2*p.writeTime + time.Duration(p.largeBytes+p.preloads*realm.ObjectSize)*byteTime
+	return minGrace + 2*p.writeTime + time.Duration(p.largeBytes)*byteTime
 }
 
 // candidates returns the members that may forward, and those of them that have just answered.
@@ -194,27 +187,28 @@ func (p *Pool) startForwarding(ctx context.Context, forwarder *pb.Store, request
 	return f
 }
 
-// deliver gets the write to one member. It tries the ways in which the client sends least first:
-// on top of a preload, through the forwarder, and with all of its bytes.
+// deliver gets the write to one member, through the forwarder if that works.
 func (s *sending) deliver(ctx context.Context, store uint32, address string) (*pb.WriteReply, error) {
 	p, f := s.pool, s.forwarding
-	if f == nil {
-		return s.write(ctx, store, address, s.request, s.bulk)
-	}
-	if s.preloaded != nil {
-		reply, err := s.deliverPreloaded(store, address)
-		if err == nil || ctx.Err() != nil {
-			return reply, err
+	write := func(ctx context.Context, request *pb.WriteRequest, bulk [][]byte) (*pb.WriteReply, error) {
+		reply, _, err := wire.Write.CallBulk(ctx, p.node, address, request, bulk)
+		// An answer after the quorum may come from a store that is about to stall again.
+		if err == nil && f != nil && f.open.Err() == nil {
+			p.noteAnswer(store)
 		}
+		return reply, err
+	}
+	if f == nil {
+		return write(ctx, s.request, s.bulk)
 	}
 	if store == f.request.Forwarder {
-		reply, err := s.write(ctx, store, address, f.request, s.bulk)
+		reply, err := write(ctx, f.request, s.bulk)
 		if err != nil {
 			f.giveUp()
 		}
 		return reply, err
 	}
-	reply, err := s.write(f.trusted, store, address, f.request, nil)
+	reply, err := write(f.trusted, f.request, nil)
 	if err == nil || ctx.Err() != nil {
 		return reply, err
 	}
@@ -222,15 +216,5 @@ func (s *sending) deliver(ctx context.Context, store uint32, address string) (*p
 	if wire.Is(err, pb.Failure_LACKS) && f.open.Err() == nil {
 		p.bar(f.request.Forwarder)
 	}
-	return s.write(ctx, store, address, s.request, s.bulk)
-}
-
-// write makes one call.
-func (s *sending) write(ctx context.Context, store uint32, address string, request *pb.WriteRequest, bulk [][]byte) (*pb.WriteReply, error) {
-	reply, _, err := wire.Write.CallBulk(ctx, s.pool.node, address, request, bulk)
-	// An answer after the quorum may come from a store that is about to stall again.
-	if err == nil && s.forwarding != nil && s.forwarding.open.Err() == nil {
-		s.pool.noteAnswer(store)
-	}
-	return reply, err
+	return write(ctx, s.request, s.bulk)
 }

@@ -58,13 +58,11 @@ type Pool struct {
 	behind    map[uint32]int       // Bytes of third copies still on their way, by store,
 	behindAll int                  // and in all.
 	turn      int                  // Bytes of new objects so far.
-	strain    strain
-	writeTime time.Duration // Moving averages.
+	writeTime time.Duration        // Moving averages.
 	readTime  time.Duration
 
 	records    map[uint32]record // By store.
 	largeBytes int               // Of the writes above forwardAbove that have no quorum yet.
-	preloads   int               // How many have not ended. At most maxPreloads.
 
 	hotFor      int    // How many more reads go through the proxy, unless one is hot.
 	proxyChoice uint64 // The proxy's place in this client's random sequence of stores.
@@ -75,8 +73,6 @@ type Pool struct {
 type view struct {
 	*placement.Map
 	ranked []*pb.Group // In this client's own lasting order.
-	// smallProxies are the stores through which small ranges of hot data are read.
-	smallProxies []*pb.Store
 	// visit is how many bytes each favourite gets before others are chosen. It is 0
 	// among few stores, where each object goes to the next group.
 	visit int
@@ -115,14 +111,13 @@ func (p *Pool) Update(change *pb.MapChange, era uint64) {
 	defer p.mu.Unlock()
 	next := *p.current.Load()
 	if uint64(next.Position) < era {
-		next.Map, next.ranked, next.smallProxies = &placement.Map{}, nil, nil
+		next.Map, next.ranked = &placement.Map{}, nil
 	}
 	next.Map = next.With(change)
 	if len(change.GetStores())+len(change.GetGroups()) > 0 {
 		next.ranked = slices.SortedFunc(slices.Values(next.Groups), func(a, b *pb.Group) int {
 			return cmp.Compare(p.scatter(uint64(a.Id)), p.scatter(uint64(b.Id)))
 		})
-		next.smallProxies = spreadOverDomains(next.Stores, maxSmallProxies)
 		if present := next.Present(); next.manyStores() && len(present) > 0 {
 			smallest := slices.MinFunc(present, func(a, b *pb.Store) int { return cmp.Compare(a.Capacity, b.Capacity) })
 			next.visit = int(smallest.Capacity / visitOneIn)
@@ -232,7 +227,7 @@ func (p *Pool) choose(v *view, base *pb.Group, needsBase bool, bytes int) *pb.Gr
 		bytes = bytes * turnBytes / v.visit
 	}
 	p.turn += min(max(bytes, minTurnCost), turnBytes)
-	return p.restrain(v, candidates[p.turn/turnBytes%len(candidates)], now)
+	return candidates[p.turn/turnBytes%len(candidates)]
 }
 
 // judge records how a store has just done.

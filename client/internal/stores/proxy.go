@@ -1,32 +1,23 @@
 package stores
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // Data is hot when many clients read it at once. A client reads hot data through one store,
-// its proxy, which keeps copies in memory. Each client picks its proxy at random, so the load is
-// even, and the price is one connection. If the proxy fails in any way, the client asks the
-// groups for a few seconds, and then picks another proxy.
-//
-// Every proxy must fetch every hot version. Large files lie in many groups, and need the links of all
-// the stores. Small files lie in few groups, which hundreds of proxies would overload just as the
-// clients would. So all clients pick their proxies for small reads from the same few stores.
+// its proxy, which keeps copies in memory. Each client picks its proxy at random from all the
+// stores, so the load is even, and the price is one connection. If the proxy fails in any
+// way, the client asks the groups for a few seconds, and then picks another proxy.
 
 const (
 	// coldReads is how many reads in a row must turn out not to be hot before a client leaves its proxy.
 	coldReads = 16
 	// proxyPatience allows for a new connection, and for the proxy's own fetch.
 	proxyPatience = 500 * time.Millisecond
-	// maxSmallProxies is about the square root of a large farm's clients. A group then has as many
-	// proxies to serve as a proxy has clients.
-	maxSmallProxies = 64
 	// minRedirect is the size from which sending a range costs a member more than a new connection does.
 	minRedirect = 256 << 10
 )
@@ -89,7 +80,7 @@ func (p *Pool) noteHeat(hot bool) {
 
 // readFromProxy returns no error, because what a proxy fails to get says nothing about the version.
 func (p *Pool) readFromProxy(ctx context.Context, v *view, request *pb.ReadRequest, least int) (data []byte, ok bool) {
-	proxy, choice := p.proxy(v, least >= minRedirect)
+	proxy, choice := p.proxy(v)
 	if proxy == nil {
 		return nil, false
 	}
@@ -107,33 +98,16 @@ func (p *Pool) readFromProxy(ctx context.Context, v *view, request *pb.ReadReque
 
 // proxy returns the first store that is up in this client's own random sequence, from
 // its present place in that sequence. It returns nil if it finds none soon.
-func (p *Pool) proxy(v *view, large bool) (store *pb.Store, choice uint64) {
+func (p *Pool) proxy(v *view) (store *pb.Store, choice uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	among := v.smallProxies
-	if large {
-		among = v.Stores
-	}
-	for range among {
-		store := among[p.scatter(1<<32+p.proxyChoice)%uint64(len(among))]
+	count := uint64(len(v.Stores))
+	for range count {
+		store := v.Stores[p.scatter(1<<32+p.proxyChoice)%count]
 		if !store.Down && !store.Out && !store.Removed {
 			return store, p.proxyChoice
 		}
 		p.proxyChoice++
 	}
 	return nil, 0
-}
-
-// spreadOverDomains returns at most so many stores, evenly from all the failure domains. Every client gets the same.
-func spreadOverDomains(stores []*pb.Store, most int) (picked []*pb.Store) {
-	if len(stores) <= most {
-		return stores
-	}
-	sorted := slices.DeleteFunc(slices.Clone(stores), func(s *pb.Store) bool { return s.Out || s.Removed })
-	slices.SortStableFunc(sorted, func(a, b *pb.Store) int { return cmp.Compare(a.Domain, b.Domain) })
-	count := min(most, len(sorted))
-	for i := range count {
-		picked = append(picked, sorted[i*len(sorted)/count])
-	}
-	return picked
 }

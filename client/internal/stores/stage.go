@@ -53,10 +53,6 @@ type Numbers struct {
 // Last returns the highest number given out so far.
 func (n *Numbers) Last() uint64 { return n.last.Load() }
 
-func (n *Numbers) version(group *pb.Group, shard realm.Shard, number uint64) *pb.Version {
-	return &pb.Version{Group: group.Id, Shard: uint32(shard), Session: uint64(n.Session), Number: number, Permit: n.Pass}
-}
-
 // Write describes the new contents of an object: the first Keep bytes of Base,
 // overlaid with Extents.
 type Write struct {
@@ -73,11 +69,9 @@ type Write struct {
 	// Since. That is tried first.
 	Earlier *Staged
 	Since   oplog.Extents
-	// Preload, if it is set, has sent some of the bytes already. Stage ends it. It excludes Earlier.
-	Preload *Preload
 }
 
-// Staged is a version that a quorum of its group holds, or an inline object.
+// Staged is a version that a quorum of its group holds.
 type Staged struct {
 	Object *pb.Object
 	// Abandoned says that other versions were staged on the way to this one.
@@ -87,13 +81,6 @@ type Staged struct {
 
 	mu      sync.Mutex
 	holders []*pb.Staged_Holder
-}
-
-// Inline returns a file's first object in the form that a commit carries itself. No store hears of it.
-func Inline(extents oplog.Extents) *Staged {
-	data := make([]byte, extents.End())
-	extents.CopyTo(data, 0)
-	return &Staged{Object: &pb.Object{Length: uint32(len(data)), Data: data}}
 }
 
 // Record returns the version as a commit names it, with its holders so far.
@@ -180,21 +167,11 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience
 	if w.Earlier != nil {
 		plan.Base, plan.Keep, plan.Extents = w.Earlier.Object.Version, int(w.Earlier.Object.Length), w.Since
 	}
-	var group *pb.Group
-	preload := w.takePreload(ctx, v)
-	if preload != nil {
-		group, w.Keep = preload.group, 0 // Its bytes cover the base's.
-	} else {
-		group = p.choose(v, v.Group(plan.Base.GetGroup()), plan.Keep > 0, plan.Extents.Bytes())
-	}
+	group := p.choose(v, v.Group(plan.Base.GetGroup()), plan.Keep > 0, plan.Extents.Bytes())
 	if group == nil {
 		return nil, errors.New("the cluster has no replica group yet")
 	}
 	if err := p.probe(ctx, v, group.Members, placement.Quorum, patience); err != nil {
-		preload.End()
-		if ctx.Err() == nil {
-			p.noteStuck(group.Id)
-		}
 		return nil, err
 	}
 	if group.Id != plan.Base.GetGroup() {
@@ -206,15 +183,14 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience
 	}
 	request, bulk := plan.encode()
 	request.MapPosition = uint64(v.Position)
-	request.Version = numbers.version(group, w.Shard, numbers.last.Add(1))
+	request.Version = &pb.Version{
+		Group: group.Id, Shard: uint32(w.Shard), Session: uint64(numbers.Session), Number: numbers.last.Add(1), Permit: numbers.Pass,
+	}
 	staged := &Staged{
 		Object: &pb.Object{Index: w.Index, Version: request.Version, Length: request.Length, Sequence: request.Context.GetSequence()},
 		ended:  make(map[uint32]chan struct{}, placement.Replicas),
 	}
 	out := &sending{pool: p, staged: staged, earlier: plan.Earlier, request: request, bulk: bulk, bytes: plan.Extents.Bytes()}
-	if preload != nil {
-		out.preloaded = preload.complete(plan.Extents, request)
-	}
 	return out, out.run(ctx, v, group, patience)
 }
 
@@ -274,23 +250,16 @@ func (w *Write) encode() (*pb.WriteRequest, [][]byte) {
 	request := &pb.WriteRequest{
 		Base: w.Base, Keep: uint32(w.Keep), Length: uint32(max(w.Keep, w.Extents.End())), Context: w.Context(),
 	}
-	var bulk [][]byte
-	request.Extents, bulk = encodeExtents(w.Extents)
-	request.Checksums = wire.Checksums(bulk...)
-	return request, bulk
-}
-
-// encodeExtents joins the extents that adjoin, and returns their bytes apart.
-func encodeExtents(extents oplog.Extents) (encoded []*pb.WriteRequest_Extent, bulk [][]byte) {
-	bulk = make([][]byte, len(extents))
-	for i, extent := range extents {
-		if i == 0 || extents[i-1].End() != extent.Offset {
-			encoded = append(encoded, &pb.WriteRequest_Extent{Offset: uint32(extent.Offset)})
+	bulk := make([][]byte, len(w.Extents))
+	for i, extent := range w.Extents {
+		if i == 0 || w.Extents[i-1].End() != extent.Offset {
+			request.Extents = append(request.Extents, &pb.WriteRequest_Extent{Offset: uint32(extent.Offset)})
 		}
-		encoded[len(encoded)-1].Length += uint32(len(extent.Data))
+		request.Extents[len(request.Extents)-1].Length += uint32(len(extent.Data))
 		bulk[i] = extent.Data
 	}
-	return encoded, bulk
+	request.Checksums = wire.Checksums(bulk...)
+	return request, bulk
 }
 
 // sending is one version on its way to the members of a group.
@@ -303,7 +272,6 @@ type sending struct {
 	bytes   int
 
 	forwarding *forwarding // Nil if every member gets the bytes from this client.
-	preloaded  *preloaded  // If it is set, so is forwarding.
 
 	started time.Time
 	cancel  context.CancelFunc // Ends the calls.
@@ -324,14 +292,7 @@ func (s *sending) run(ctx context.Context, v *view, group *pb.Group, patience ti
 	calls, cancel := context.WithCancel(p.ctx)
 	if s.bytes > p.forwardAbove && len(s.request.Extents) == 1 && s.earlier == nil {
 		defer p.countLarge(s.bytes)()
-		var forwarder *pb.Store
-		if s.preloaded != nil {
-			forwarder = s.preloaded.forwarder
-			context.AfterFunc(calls, s.preloaded.End)
-		} else {
-			forwarder = p.chooseForwarder(ctx, v, group)
-		}
-		if forwarder != nil {
+		if forwarder := p.chooseForwarder(ctx, v, group); forwarder != nil {
 			s.forwarding = p.startForwarding(calls, forwarder, s.request)
 			defer s.forwarding.settle()
 		}
@@ -420,11 +381,6 @@ func (s *sending) quorum(ctx context.Context, patience time.Duration) error {
 				failure = a.err
 			}
 		case <-timer.C:
-			s.pool.noteStuck(s.request.Version.Group)
-			if more := s.pool.morePatience(time.Since(s.started)); more > 0 {
-				timer.Reset(more)
-				continue
-			}
 			for _, store := range s.silent {
 				s.pool.judge(store, false)
 			}

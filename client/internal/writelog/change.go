@@ -1,13 +1,11 @@
 package writelog
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/oplog"
-	"github.com/realmfs/realmfs/client/internal/stores"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -39,12 +37,6 @@ func (c Changes) Staging() bool {
 // Open reports whether the file has a change in the open stretch.
 func (c Changes) Open() bool { return len(c) > 0 && !c[len(c)-1].sealed }
 
-// HaveRoomForHole reports whether one more hole may be logged before the next cut.
-func (c Changes) HaveRoomForHole() bool { return !c.Open() || len(c[len(c)-1].Holes) < wire.MaxHoles }
-
-// Last returns the latest change, of which there must be one.
-func (c Changes) Last() *Change { return c[len(c)-1] }
-
 // Size returns a file's size with its uncommitted changes.
 func Size(inode Inode) uint64 {
 	if changes := *inode.Uncommitted(); len(changes) > 0 {
@@ -60,18 +52,10 @@ type Change struct {
 	Inode   Inode
 	Authors []Handle // Each appears once. They lose a write if the change is lost.
 	Mtime   int64
-	Ctime   int64 // When it last took a write or attributes.
-	// Set has the other attributes that it changes.
-	Set     Attributes
 	Written uint64             // The sum of the lengths of its writes, which may overlap.
 	Drop    *pb.DropPrivileges // Nil if all its writers may keep the file's privileges.
 	// Mapped is the host's to set. It says that the kernel wrote some of the bytes back from a mapping.
 	Mapped bool
-	// Caller is the host's to set. It names the thread that made the latest write, or is 0.
-	Caller uint64
-
-	// hasAttributes says that SetAttributes has been called for it.
-	hasAttributes bool
 
 	span oplog.Span
 	// sealed says that its stretch has been cut, so that it takes no more writes.
@@ -80,33 +64,9 @@ type Change struct {
 	// sealed, not deferred and has none running, every patch has one that has succeeded.
 	jobs map[uint64]*Job
 	// running counts its jobs that have not ended, also those that were dropped from jobs.
-	running  int
-	deferred bool // Some patch has no job yet, since it waits for its base to be committed.
-	// preloads has those of the patches that have no job yet, by the object's index.
-	preloads map[uint64]*stores.Preload
-}
-
-// Attributes are those that a change may set besides the size and the mtime. Those that are nil stay.
-type Attributes struct {
-	UID, GID *uint32
-	Atime    *int64
-}
-
-// Shared reports whether the change has something that came through no handle in particular:
-// stores into a mapping, or attributes. Any handle that may write the file confirms those.
-func (ch *Change) Shared() bool { return ch.Mapped || ch.hasAttributes }
-
-// SetAttributes adds attributes, and an mtime unless that is nil, to a file's change in the
-// open stretch. There must be one. The values must never change.
-func (l *Log) SetAttributes(inode Inode, set Attributes, mtime *int64) *Change {
-	ch := inode.Uncommitted().Last()
-	l.extend(ch)
-	ch.hasAttributes = true
-	ch.Set = Attributes{UID: cmp.Or(set.UID, ch.Set.UID), GID: cmp.Or(set.GID, ch.Set.GID), Atime: cmp.Or(set.Atime, ch.Set.Atime)}
-	if mtime != nil {
-		ch.Mtime = *mtime
-	}
-	return ch
+	running     int
+	deferred    bool // Some patch has no job yet, since it waits for its base to be committed.
+	headerWaits bool // A timer will stage its first object. See stageEarly.
 }
 
 // Write logs bytes, and stages the objects that they fill. The data is copied, unless the
@@ -124,7 +84,9 @@ func (l *Log) Write(inode Inode, author Handle, offset uint64, data []byte, piec
 	ch.Written += uint64(len(data))
 	l.charge(ch.Cost - cost)
 	for index := offset / realm.ObjectSize; index*realm.ObjectSize < end; index++ {
-		l.sendEarly(ch, index)
+		if ch.Patches[index].Ripe() {
+			l.stageEarly(ch, index)
+		}
 	}
 	return ch
 }
@@ -133,62 +95,37 @@ func (l *Log) Write(inode Inode, author Handle, offset uint64, data []byte, piec
 func (l *Log) Truncate(inode Inode, author Handle, size uint64) *Change {
 	ch := l.openChange(inode, author)
 	ch.Truncate(size)
-	l.dropOutdatedJobs(ch)
-	return ch
-}
-
-// Punch logs a hole, and abandons the versions that it outdates. See HaveRoomForHole.
-func (l *Log) Punch(inode Inode, author Handle, hole oplog.Hole) {
-	ch := l.openChange(inode, author)
-	cost := ch.Cost
-	ch.Punch(hole)
-	l.charge(ch.Cost - cost)
-	l.dropOutdatedJobs(ch)
-}
-
-func (l *Log) dropOutdatedJobs(ch *Change) {
 	for index := range ch.jobs {
 		if patch := ch.Patches[index]; patch == nil || !patch.Sent {
 			l.dropJob(ch, index)
 		}
 	}
-	for index := range ch.preloads {
-		if ch.Patches[index] == nil {
-			ch.takePreload(index).End()
-		}
-	}
+	return ch
 }
 
 // openChange returns the open stretch's change to a file, for one more write.
 func (l *Log) openChange(inode Inode, author Handle) *Change {
-	changes, open := inode.Uncommitted(), &l.open
+	changes, open, now := inode.Uncommitted(), &l.open, time.Now()
+	open.writes++
 	if !changes.Open() {
 		ch := &Change{
-			Delta: oplog.NewDelta(Size(inode)), Inode: inode, jobs: map[uint64]*Job{}, preloads: map[uint64]*stores.Preload{},
-			span: oplog.Span{Shard: inode.Ino().Shard(), First: open.writes + 1},
+			Delta: oplog.NewDelta(Size(inode)), Inode: inode, jobs: map[uint64]*Job{},
+			span: oplog.Span{Shard: inode.Ino().Shard(), First: open.writes},
 		}
 		if len(open.changes) == 0 {
-			open.began = time.Now()
+			open.began = now
 			l.tendSoon()
 		}
 		*changes, open.changes = append(*changes, ch), append(open.changes, ch)
 		open.weight += wire.InodeWeight(inode.Record())
 		l.charge(ch.Cost)
 	}
-	ch := changes.Last()
-	l.extend(ch)
-	ch.Mtime = ch.Ctime
+	ch := (*changes)[len(*changes)-1]
+	ch.span.Last, ch.Mtime, open.latest = open.writes, now.UnixNano(), now
 	if !slices.Contains(ch.Authors, author) {
 		ch.Authors = append(ch.Authors, author)
 	}
 	return ch
-}
-
-// extend makes an open change reach to the end of the log.
-func (l *Log) extend(ch *Change) {
-	l.open.writes++
-	l.open.latest = time.Now()
-	ch.span.Last, ch.Ctime = l.open.writes, l.open.latest.UnixNano()
 }
 
 // DropPrivileges adds what one more writer drops, which may be nil, to a change that is still open.
@@ -217,13 +154,10 @@ func (ch *Change) earlier() Changes {
 func (ch *Change) encode() *pb.FileChange {
 	file := &pb.FileChange{
 		Ino: uint64(ch.Inode.Ino()), Base: ch.Inode.Record().Generation + uint64(len(ch.earlier())),
-		Size: ch.Size, Mtime: ch.Mtime, Drop: ch.Drop, Uid: ch.Set.UID, Gid: ch.Set.GID, Atime: ch.Set.Atime,
+		Size: ch.Size, Mtime: ch.Mtime, Drop: ch.Drop,
 	}
 	if ch.Cuts() {
 		file.Cut = new(ch.Kept)
-	}
-	for _, hole := range ch.Holes {
-		file.Holes = append(file.Holes, &pb.Hole{From: hole.From, To: hole.To})
 	}
 	for _, index := range slices.Sorted(maps.Keys(ch.jobs)) {
 		file.Objects = append(file.Objects, ch.jobs[index].staged.Record())

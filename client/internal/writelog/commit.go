@@ -19,7 +19,6 @@ type Commit struct {
 	// Local says that the shard must not involve others. If the first step needs them, the
 	// shard gives no outcome, and the step is offered again.
 	Local   bool
-	Lane    uint32     // Of one that is not local. No other commit in flight has the same.
 	Entries []*Entry   // In the order of the log. Never empty.
 	Steps   []*pb.Step // One for each entry.
 
@@ -31,30 +30,17 @@ func (l *Log) Commits() uint64 { return l.commits }
 
 // Dispatch starts the commits that can start.
 func (l *Log) Dispatch() {
-	l.joinWrites()
 	for !l.ended {
 		batch := oplog.Pick(l.queue)
 		if len(batch) == 0 {
 			return
 		}
-		first := batch[0]
-		if first.crosses {
-			first.lane = l.freeLane()
-		}
 		for _, e := range batch {
 			e.offered = true
 		}
 		l.commits++
-		l.host.Send(&Commit{Shard: first.shard, Number: l.commits, Local: !first.crosses, Lane: first.lane, Entries: batch, Steps: l.encode(batch)})
+		l.host.Send(&Commit{Shard: batch[0].shard, Number: l.commits, Local: !batch[0].crosses, Entries: batch, Steps: l.encode(batch)})
 	}
-}
-
-// freeLane returns the lowest, since the servers keep a record for each lane that a session has used.
-func (l *Log) freeLane() (lane uint32) {
-	for slices.ContainsFunc(l.queue, func(e *Entry) bool { return e.offered && e.crosses && e.lane == lane }) {
-		lane++
-	}
-	return lane
 }
 
 // encode turns entries into steps. Each step of changes says which version numbers are settled
@@ -168,7 +154,7 @@ func (l *Log) committed(e *Entry, step *pb.Changes) {
 		}
 		for _, staged := range step.Files[i].Objects {
 			// Once released, such a version would look as if it could still be committed.
-			if version := staged.Object.Version; version != nil && version.Number >= step.Settled {
+			if staged.Object.Version.Number >= step.Settled {
 				l.noteAbandoned(ch.span.Shard)
 			}
 		}

@@ -29,10 +29,9 @@ type Entry struct {
 	settles        bool        // It exists only to tell its shard of abandoned versions.
 	crosses        bool        // Its step is known or expected to need other shards.
 
-	orphaned bool   // Its caller does not wait, and may have issued more since.
-	offered  bool   // It is in a commit in flight.
-	lane     uint32 // Of that commit, if it crosses.
-	refusals int    // How often its shard has found that too few stores hold its versions.
+	orphaned bool // Its caller does not wait, and may have issued more since.
+	offered  bool // It is in a commit in flight.
+	refusals int  // How often its shard has found that too few stores hold its versions.
 
 	// over and err are set once, and then done is closed. Only entries that the host made have done.
 	over bool
@@ -56,10 +55,7 @@ func NewOperation(operation Operation, crosses bool) *Entry {
 func newChangesEntry(changes []*Change) *Entry {
 	e := &Entry{shard: changes[0].span.Shard, Changes: changes}
 	for _, ch := range changes {
-		e.bytes += recordBytes * (1 + len(ch.Patches) + len(ch.Holes))
-		if ch.Size <= realm.MaxInline {
-			e.bytes += int(ch.Size) // The step may carry the contents.
-		}
+		e.bytes += recordBytes * (1 + len(ch.Patches))
 		e.crosses = e.crosses || ch.span.Shard != e.shard
 	}
 	return e

@@ -5,7 +5,7 @@
 // A write passes through the log like this:
 //
 //  1. It joins its file's Change in the open stretch, where writes coalesce. Each object
-//     that is full is staged at once, by a Job. One that is filling may be preloaded.
+//     that is full is staged at once, by a Job.
 //  2. A cut seals the open stretch, stages what is left of it, and moves it to the queue as
 //     entries. Every operation and barrier causes a cut, and follows it in the queue.
 //  3. An Entry whose jobs have all ended goes to its shard in a Commit, once oplog.Pick allows it.
@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client/internal/oplog"
-	"github.com/realmfs/realmfs/client/internal/stores"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -44,16 +43,11 @@ const (
 	recordBytes = 192
 )
 
-// The inline objects of one step take at most half of a commit.
-const _ uint = wire.MaxCommitBytes/2 - maxStepFiles*realm.MaxInline
-
 // Host is what a log needs of its client. The log calls it with the host's lock held,
 // so none of its methods may wait.
 type Host interface {
 	// Stage starts a job. The host calls Log.Staged when the job ends, even after cancel.
 	Stage(job *Job) (cancel func())
-	// Preload may start to send an object that is not full yet. It returns nil if it does not.
-	Preload(inode Inode, index uint64, written oplog.Extents) *stores.Preload
 	// Send starts a commit. The host repeats it unchanged until the shard gives a final
 	// answer, and then calls Log.Answered.
 	Send(commit *Commit)
@@ -80,7 +74,7 @@ type Log struct {
 	// splitWrites has the write() calls that may continue. While it has any, nothing is cut.
 	splitWrites map[Handle]*splitWrite
 
-	// commits is the number of the latest commit. oplog.Pick says which may be in flight together.
+	// commits is the number of the latest commit. A shard has at most one in flight.
 	commits uint64
 	// abandoned gives, by shard, a bound on the numbers of versions that were staged and will
 	// never be committed. A shard keeps its key until it has been told of a floor above the bound.
@@ -129,14 +123,8 @@ func (l *Log) Append(entries ...*Entry) {
 
 // Release gives up a file's write lease after all that is in the log, and cuts it.
 func (l *Log) Release(inode Inode) {
-	l.ReleaseWithNext(inode)
+	l.open.releases = append(l.open.releases, inode)
 	l.Cut()
-}
-
-// ReleaseWithNext is Release for a caller that calls Append next. The release and
-// the appended entries can then share a commit.
-func (l *Log) ReleaseWithNext(inode Inode) {
-	l.open.releases, l.open.cutWanted = append(l.open.releases, inode), true
 }
 
 // QueueBarrier returns a barrier for the writes that have been cut off already. It leaves the
@@ -228,7 +216,7 @@ func (l *Log) Changes() iter.Seq[*Change] {
 
 // End drops all that is in the log (R14). Entries whose commit is in flight may take effect
 // or not, and complete with the error unknown. The others complete with the error unsent.
-// The host must cancel the jobs, preloads and commits that are running.
+// The host must cancel the jobs and commits that are running.
 func (l *Log) End(unknown, unsent error) {
 	l.ended = true
 	if l.tender != nil {

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/realmfs/realmfs/client/internal/oplog"
 	"github.com/realmfs/realmfs/client/internal/stores"
 	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -40,8 +39,6 @@ func (h *host) Send(commit *writelog.Commit)   { h.commits = append(h.commits, c
 func (h *host) LastVersion() uint64            { return h.version }
 func (h *host) Progressed()                    {}
 func (h *host) SplitWriteEnded(writelog.Inode) {}
-
-func (h *host) Preload(writelog.Inode, uint64, oplog.Extents) *stores.Preload { return nil }
 
 func (h *host) After(delay time.Duration, do func()) *time.Timer {
 	return time.AfterFunc(delay, func() { h.due <- do })
@@ -217,25 +214,6 @@ func TestTheWindowHoldsBackOnlyFilesThatAreStaging(t *testing.T) {
 		h.equal("room for a frame", h.HasRoom(frame, frame, false), true)
 		h.finish(0)
 		h.equal("room for the stream", h.HasRoom(stream, stream, false), true)
-	})
-}
-
-// Each object takes 30 ms however many are on their way, as it does when the stores are far off.
-func TestALoneStreamsWindowGrowsWhileNothingQueues(t *testing.T) {
-	run(t, func(h *host) {
-		stream, finished := newFile(1), 0
-		for range 3 {
-			for h.HasRoom(stream, stream, false) {
-				h.write(stream, uint64(1+len(h.jobs))*mib, mib)
-			}
-			h.pass(30 * time.Millisecond)
-			for ; finished < len(h.jobs)-1; finished++ {
-				h.finish(finished)
-			}
-		}
-		if len(h.jobs) <= 3*8 {
-			t.Errorf("%d objects were staged in three rounds", len(h.jobs))
-		}
 	})
 }
 

@@ -10,6 +10,9 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
+// headerGrace is how long a file's first object waits for a write back into its header.
+const headerGrace = 5 * time.Millisecond
+
 // Job stages a patch as it was at one moment. The patch keeps its bytes until it is
 // committed, in case the job has to be done again. The exported fields never change, so
 // the host may read them without its lock.
@@ -19,8 +22,6 @@ type Job struct {
 	Write stores.Write
 	// Earlier is a job of the same patch. It is set if this one sends only what came since.
 	Earlier *Job
-	// FileSize is the size of the whole file with this change.
-	FileSize uint64
 
 	change *Change
 	// floor is at most the number of any version that the job makes or builds on.
@@ -49,35 +50,25 @@ func (ch *Change) floor() uint64 {
 	return floor
 }
 
-// sendEarly follows a write to an object. It stages an object that is full. Before that it
-// preloads the object, but only until the change has staged one. Parts cost more calls than a
-// whole object does, and a long file would gain for its last object at most.
-//
-// A file's first object stays a preload until another is full. Its bytes are on their way either
-// way, and a write back into its header then costs the stores no second sync.
-func (l *Log) sendEarly(ch *Change, index uint64) {
-	patch, preload := ch.Patches[index], ch.preloads[index]
-	switch {
-	case patch.Ripe() && (index > 0 || preload == nil):
-		if ch.preloads[0] != nil && ch.Patches[0].Ripe() {
+// stageEarly stages an object that has just been filled. The first of a file waits
+// for a moment, or until the stream has filled another: a write back into its
+// header is likely, and patching a version still on its way takes a second sync.
+func (l *Log) stageEarly(ch *Change, index uint64) {
+	header := func() {
+		if patch := ch.Patches[0]; patch != nil && patch.Ripe() && !ch.sealed && !l.ended {
 			l.startJob(ch, 0)
 		}
-		l.startJob(ch, index)
-	case preload != nil:
-		preload.Extend(patch.All)
-	case len(ch.jobs) == 0 && !ch.Inode.Uncommitted().Staging():
-		if preload = l.host.Preload(ch.Inode, index, patch.All); preload != nil {
-			ch.preloads[index] = preload
-			preload.Extend(patch.All)
-		}
 	}
-}
-
-// takePreload hands over an object's preload, or nil.
-func (ch *Change) takePreload(index uint64) *stores.Preload {
-	preload := ch.preloads[index]
-	delete(ch.preloads, index)
-	return preload
+	if index > 0 {
+		header()
+		l.startJob(ch, index)
+	} else if !ch.headerWaits {
+		ch.headerWaits = true
+		l.host.After(headerGrace, func() {
+			ch.headerWaits = false
+			header()
+		})
+	}
 }
 
 // stageRest stages what is left of a sealed change. A patch that builds on an
@@ -107,12 +98,11 @@ func (l *Log) stageRest(ch *Change) {
 func (l *Log) startJob(ch *Change, index uint64) {
 	patch := ch.Patches[index]
 	j := &Job{
-		Inode: ch.Inode, FileSize: ch.Size,
-		Write:  stores.Write{Shard: ch.span.Shard, Index: index, Extents: slices.Clone(patch.All), Preload: ch.takePreload(index)},
+		Inode: ch.Inode, Write: stores.Write{Shard: ch.span.Shard, Index: index, Extents: slices.Clone(patch.All)},
 		change: ch, floor: l.host.LastVersion() + 1, bytes: int64(patch.All.Bytes()), started: time.Now(), done: make(chan struct{}),
 	}
 	if ch.NeedsBase(index) {
-		j.Write.Keep = ch.KeptOf(index)
+		j.Write.Keep = oplog.Share(ch.Kept, index)
 	}
 	earlier, since := ch.jobs[index], int64(patch.Since.Bytes())
 	if earlier != nil && since < j.bytes/2 {
@@ -132,7 +122,7 @@ func (l *Log) startJob(ch *Change, index uint64) {
 func (l *Log) Staged(j *Job, staged *stores.Staged) {
 	j.staged = staged
 	close(j.done)
-	l.backlog.staged(j)
+	l.backlog.staged(j.bytes, time.Since(j.started))
 	l.host.Progressed()
 	if staged == nil || staged.Abandoned || j.dropped || j.Earlier != nil {
 		l.noteAbandoned(j.Write.Shard)

@@ -1,5 +1,5 @@
-// The cluster's health and space.
-import { $, bytes, clock, count, element, get, load, note, redraw, shotLink, tableRows, when } from "./kit.js";
+// The cluster's health, and how long saves take.
+import { $, bytes, count, duration, element, get } from "./kit.js";
 
 const maxProblems = 12;
 // With more stores than this, each is a square without a name.
@@ -10,7 +10,7 @@ const chip = (node, detail) => element("span.chip", { title: node.state }, eleme
 
 function describe(store) {
   const state = `${store.name} (${store.address}) in ${store.domain} is ${store.state}${store.draining ? ", and set to drain" : ""}.`;
-  if (stateOf(store) === "silent") return `${state} ${store.why ?? ""}`;
+  if (stateOf(store) === "silent") return state;
   return `${state} It holds ${bytes(store.stored_bytes)}, has ${bytes(store.free_bytes)} free, and lacks ${store.missing_copies} copies.`;
 }
 
@@ -18,38 +18,13 @@ function brief(tone, text) {
   Object.assign($("#health-brief"), { className: `pill ${tone}`, textContent: text });
 }
 
-// The problems that are open, by the start of their text. The rest of it may be an error that keeps changing.
-const opened = new Set();
-const keyOf = (what) => what.split(/[(:]/)[0];
-
-/** Returns a problem as one line, which opens to say what follows from it and what to do. */
-function problem({ what, response, advice }, effects) {
-  const line = (label, text) => element("p", null, element("span.dim", null, label), text);
-  const shown = element("details", { open: opened.has(keyOf(what)), ontoggle: () => opened[shown.open ? "add" : "delete"](keyOf(what)) },
-    element("summary.error", null, what),
-    ...(response ? [line("Meanwhile", response)] : []),
-    ...effects.map((effect) => line("Also", [effect.what, effect.response, effect.advice].filter(Boolean).join("; "))),
-    ...(advice ? [line("To do", advice)] : []));
-  if (shown.children.length === 1) shown.append(line("To do", "nothing, unless it lasts; “realmfs status --all” has the details"));
-  return shown;
-}
-
-/** Opens one problem, or without an argument all. */
-export function explain(what) {
-  for (const shown of $("#problems").querySelectorAll("details")) {
-    if (!what || shown.firstChild.textContent === what) shown.open = true;
-  }
-  $("#problems").scrollIntoView({ block: "nearest" });
-}
-
 export async function refreshHealth() {
   const report = await get("health").catch((error) => {
     brief("bad", "Unknown");
     throw error;
   });
-  const problems = report.troubles.filter((trouble) => !trouble.because);
   if (report.healthy) brief("good", "Healthy");
-  else brief("bad", count(problems.length, "problem"));
+  else brief("bad", count(report.problems.length, "problem"));
 
   const up = (nodes) => `${nodes.filter((node) => node.state === "up").length} of ${nodes.length}`;
   const [metas, stores] = [report.metas ?? [], report.stores ?? []];
@@ -65,19 +40,19 @@ export async function refreshHealth() {
   $("#figures").replaceChildren(...Object.entries(figures).map(([name, value]) =>
     element("section", null, element("span.dim", null, name), element("strong", null, value))));
 
-  redraw($("#problems"), report.troubles, () => [
-    ...problems.slice(0, maxProblems).map((trouble) => problem(trouble, report.troubles.filter((other) => other.because === trouble.what))),
-    ...(problems.length > maxProblems ? [note(`And ${problems.length - maxProblems} more: see “realmfs status --all”.`)] : []),
-  ]);
+  const problems = report.troubles.slice(0, maxProblems);
+  if (report.troubles.length > maxProblems) problems.push({ what: `And ${report.troubles.length - maxProblems} more: see “realmfs status --all”.` });
+  $("#problems").replaceChildren(...problems.map(({ what, response, advice }) => element("p", null,
+    element("span.error", null, what),
+    ...(response ? [element("span.dim", null, `Meanwhile: ${response}`)] : []),
+    ...(advice ? [element("span", null, `To do: ${advice}`)] : []))));
   $("#problems").hidden = problems.length === 0;
-  if ($("#stores :active")) return; // A store that is drawn anew between press and release gets no click.
 
   const led = (meta) => (report.groups ?? []).filter((group) => group.leader === meta.address).length;
   $("#metas").replaceChildren(...metas.map((meta) => chip(meta, meta.crew < 0 ? "spare" : `leads ${count(led(meta), "group")}`)));
   const show = (store) => {
     const shown = stores.length > maxNamed ? element(`i.${stateOf(store)}`, { title: store.name }) : chip(store, stateOf(store) === "silent" ? "" : bytes(store.stored_bytes));
     shown.onpointerenter = () => ($("#store").textContent = describe(store));
-    shown.onclick = () => store.trouble && explain(store.trouble);
     return shown;
   };
   const domains = [...Map.groupBy(stores, (store) => store.domain)].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
@@ -87,18 +62,38 @@ export async function refreshHealth() {
     stores.map(show)));
 }
 
-export async function refreshCapacity() {
-  if ($("#cluster").hidden) return;
-  const { capacity_bytes: all, free_bytes: free } = await get("capacity");
-  $("#capacity").textContent = `${bytes(free)} free of ${bytes(all)}, for files that have three copies`;
-  $("#fullness i").style.width = `${all > 0 ? (100 * (all - free)) / all : 0}%`;
+export async function refreshSaves() {
+  const { windows, all } = await get("saves");
+  $("#saves-brief").textContent = all.saves === 0 ? "No saves in the last 3 minutes" :
+    `${count(all.saves, "save")} in 3 minutes · median ${duration(all.p50_ms)} · p99 ${duration(all.p99_ms)}`;
+  drawChart(windows);
 }
 
-/** Is called only when the view is opened, since the answer is work for every shard. */
-export function showCostliest() {
-  load($("#costliest"), "costliest", {}, ({ snapshots, measured_ms: measured }) => {
-    if (snapshots.length === 0) return [note(`As of ${clock(measured)}, no snapshot holds data that nothing else does.`)];
-    const rows = snapshots.map((s) => [shotLink(s.path, s), when(s.created_ms), s.held ? "held" : "", bytes(s.bytes)]);
-    return [element("table", null, ...tableRows([`Snapshots that hold the most, as of ${clock(measured)}`, "Taken", "", "Deleting frees"], rows))];
+function shape(tag, attributes, text = "") {
+  const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) made.setAttribute(name, value);
+  made.textContent = text;
+  return made;
+}
+
+function drawChart(windows) {
+  const [left, right, top, bottom] = [60, 1195, 10, 165];
+  const highest = Math.max(1, ...windows.map((w) => w.p99_ms));
+  const decade = 10 ** Math.floor(Math.log10(highest));
+  const ceiling = decade * [2, 4, 6, 10].find((step) => step * decade >= highest);
+  const x = (i) => left + ((right - left) * i) / (windows.length - 1);
+  const y = (ms) => bottom - ((bottom - top) * ms) / ceiling;
+  // A window without saves breaks the line, and one on its own is a dot.
+  const line = (name) => shape("path", {
+    class: name,
+    d: windows.map((w, i) => (w.saves ? `${windows[i - 1]?.saves ? "L" : "M"}${x(i)} ${y(w[`${name}_ms`])}h0` : "")).join(""),
   });
+  $("#chart").replaceChildren(
+    ...[0, ceiling / 2, ceiling].flatMap((ms) => [
+      shape("line", { x1: left, x2: right, y1: y(ms), y2: y(ms) }),
+      shape("text", { x: left - 8, y: y(ms) + 4, "text-anchor": "end" }, ms ? duration(ms) : "0"),
+    ]),
+    shape("text", { x: left, y: bottom + 20 }, "3 minutes ago"),
+    shape("text", { x: right, y: bottom + 20, "text-anchor": "end" }, "now"),
+    line("p99"), line("p50"));
 }

@@ -1,4 +1,4 @@
-// What all views use: calls to the server, building elements, and formatting.
+// What both views use: calls to the server, building elements, and formatting.
 // Names come from users, so text only ever enters the page as text nodes.
 
 export const $ = (selector) => document.querySelector(selector);
@@ -18,31 +18,11 @@ export const note = (text) => element("p.dim", null, text);
 
 /** Moves the token out of the address bar, where it would be seen and shared. */
 export function takeToken() {
-  const { token } = address();
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token) {
     localStorage.setItem("token", token);
-    setAddress({ token: "" });
+    history.replaceState(null, "", location.pathname);
   }
-}
-
-/** Returns what the address says is shown: the view, the shot, the snapshot and the filters. */
-export const address = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
-
-/** Returns the fragment of an address. It leaves out empty values, and keeps paths readable. */
-export const fragment = (values) => `#${new URLSearchParams(Object.entries(values).filter(([, value]) => value))}`.replaceAll("%2F", "/");
-
-/** Changes a part of the address. With a step, the browser's Back button undoes that. */
-export function setAddress(changes, step = false) {
-  const next = fragment({ ...address(), ...changes });
-  if (next !== (location.hash || "#")) history[step ? "pushState" : "replaceState"](null, "", next);
-}
-
-/** Replaces an element's children only if what they show has changed, so that they keep the focus and get their clicks. */
-export function redraw(target, state, render) {
-  const text = JSON.stringify(state);
-  if (target.shown === text) return;
-  target.shown = text;
-  target.replaceChildren(...render());
 }
 
 async function call(path, options) {
@@ -50,9 +30,8 @@ async function call(path, options) {
   const response = await fetch(`api/${path}`, { ...options, headers }).catch(() => {
     throw new Error("The console's server does not answer.");
   });
-  if (response.headers.get("Content-Type") === "image/jpeg") return response.blob();
   const result = await response.json();
-  if (!response.ok) throw Object.assign(new Error(result.error), { status: response.status });
+  if (!response.ok) throw new Error(result.error);
   return result;
 }
 
@@ -116,15 +95,6 @@ export function ask({ title, body, verb, tone, act }) {
   dialog.showModal();
   return submit;
 }
-
-/** Returns a link to a directory, or to one of its snapshots. */
-export function shotLink(path, snapshot) {
-  const text = snapshot ? `${path} · ${snapshot.name}` : path;
-  return element("a", { href: fragment({ shot: path, snapshot: snapshot?.sequence }), title: text }, text);
-}
-
-export const tableRows = (heads, rows) =>
-  [heads, ...rows].map((cells, i) => element("tr", null, ...cells.map((cell) => element(i === 0 ? "th" : "td", null, cell))));
 
 export const count = (n, noun) => `${n.toLocaleString("en")} ${noun}${n === 1 ? "" : "s"}`;
 

@@ -1,29 +1,24 @@
-// One snapshot: its verdict, its frames, and what has changed.
-import { $, bytes, count, element, get, load, note, when } from "./kit.js";
-import { isFaulty, sequencesOf } from "./pictures.js";
-import { strips } from "./strips.js";
-import { openViewer } from "./viewer.js";
+// One snapshot: its frames, and what has changed.
+import { $, bytes, count, element, load, note, when } from "./kit.js";
 
 const maxStrips = 200;
-
-let shownRange; // What the verdict on the page went by.
+const maxRanges = 400;
+const faults = { missing: "missing", empty: "empty", damaged: "cut short or damaged", links: "not a regular file", open: "being written" };
 
 /** Shows what may change while a snapshot is being looked at. */
-export function describe(shot, snapshot) {
-  const inherited = snapshot.of.dir === shot.dir ? "" : `of ${snapshot.of.path} `;
+export function describe(snapshot) {
   $("#name").replaceChildren(snapshot.name, snapshot.held ? element("span.pill.hold", null, "Held") : "");
-  $("#origin").textContent = `Taken ${inherited}${when(snapshot.created_ms)} by ${snapshot.by}${snapshot.scheduled ? "’s schedule" : ""}`;
+  $("#origin").textContent = `Taken ${when(snapshot.created_ms)} by ${snapshot.by}${snapshot.scheduled ? "’s schedule" : ""}`;
   $("#hold").textContent = snapshot.held ? "Release…" : "Hold";
 }
 
-/** Takes the shot as a function, since its list of snapshots grows. */
-export function showSnapshot(currentShot, snapshot) {
-  const shot = currentShot();
+export function showSnapshot(shot, snapshot) {
   const args = { dir: shot.dir, sequence: snapshot.sequence };
   load($("#frees"), "frees", args, (result) => [` · deleting it would free ${bytes(result.bytes)}`]);
-  showFrames(currentShot, snapshot);
+  $("#verdict").replaceChildren();
+  load($("#frames"), "frames", args, strips);
 
-  const others = shot.snapshots.filter((s) => s.sequence !== snapshot.sequence).reverse();
+  const others = shot.snapshots.filter((s) => s !== snapshot).reverse();
   const option = (s) => new Option(`${s.sequence < snapshot.sequence ? "since" : "until"} ${s.name}`, s.sequence);
   $("#against").replaceChildren(new Option("from then until now", ""), ...others.map(option));
   $("#against").onchange = () => {
@@ -34,22 +29,7 @@ export function showSnapshot(currentShot, snapshot) {
   $("#against").onchange();
 }
 
-function showFrames(currentShot, snapshot) {
-  shownRange = undefined;
-  $("#verdict").replaceChildren();
-  load($("#frames"), "frames", { dir: currentShot().dir, sequence: snapshot.sequence }, (report) => {
-    shownRange = report.range;
-    return frames(report, snapshot, (sequence, frame, play) => openViewer({ shot: currentShot(), snapshot, sequence, frame, play }));
-  });
-}
-
-/** Checks the frames again if the range that they inherit from above the snapshot has changed. */
-export async function keepVerdictTrue(currentShot, snapshot) {
-  const [before, shown] = [shownRange, $("#verdict").firstChild];
-  if (before === undefined) return;
-  const range = await get("range", { dir: currentShot().dir, sequence: snapshot.sequence });
-  if (range !== before && shown.isConnected) showFrames(currentShot, snapshot);
-}
+const isFaulty = (sequence) => Object.keys(faults).some((kind) => sequence[kind].length > 0);
 
 /** The server decides the verdict, as it does for the command. This only words it. */
 function verdict(report, unfinished) {
@@ -63,15 +43,14 @@ function verdict(report, unfinished) {
   return element(`span.pill.${tone}`, null, words);
 }
 
-function frames(report, snapshot, view) {
-  const all = sequencesOf(report, snapshot);
-  const faulty = all.filter(isFaulty);
+function strips(report) {
+  const faulty = report.sequences.filter(isFaulty);
   $("#verdict").append(verdict(report, faulty.length + report.not_begun.length));
-  const ordered = [...faulty, ...all.filter((s) => !isFaulty(s))];
-  const parts = all.length > 0 ? [strips(ordered.slice(0, maxStrips), report.pictures && view)] : [];
-  if (all.length > 0 && !report.pictures) {
-    parts.push(note("There are no pictures, because OpenImageIO’s oiiotool is not installed where the console runs. Install it, and start the console again."));
-  }
+  const ordered = [...faulty, ...report.sequences.filter((s) => !isFaulty(s))];
+  const shown = ordered.slice(0, maxStrips);
+  const axis = { first: Math.min(...shown.map((s) => s.first)), last: Math.max(...shown.map((s) => s.last)) };
+  const parts = shown.map((s) => strip(s, axis));
+  if (shown.length > 0) parts.push(ruler(axis));
   if (ordered.length > maxStrips) parts.push(note(`And ${count(ordered.length - maxStrips, "more sequence")}.`));
   parts.push(...report.not_begun.slice(0, maxStrips).map((dir) => element("p.says-missing", null, `${dir} has a frame range, and no frames.`)));
   if (ordered.some((s) => !s.range_known)) {
@@ -80,6 +59,47 @@ function frames(report, snapshot, view) {
   if (report.partial) parts.push(note("This tree is large, and only a part was checked. “realmfs snapshot frames” checks all of it."));
   if (report.other_open.length > 0) parts.push(note(`Also being written: ${report.other_open.slice(0, 5).join(", ")}`));
   return parts.length > 0 ? parts : [note("It has no frames.")];
+}
+
+const span = ([first, last]) => (first === last ? `${first}` : `${first}–${last}`);
+
+/** Returns the style that puts a run of frames in its place on an axis. */
+function place([first, last], axis) {
+  const share = (frames) => `${(100 * frames) / (axis.last - axis.first + 1)}%`;
+  return { left: share(first - axis.first), width: share(last - first + 1) };
+}
+
+/** Returns the frame numbers that go under the strips. */
+function ruler(axis) {
+  const steps = [0, 0.25, 0.5, 0.75, 1];
+  const numbers = new Set(steps.map((step) => Math.round(axis.first + step * (axis.last - axis.first))));
+  return element("div.ruler.dim", null, ...[...numbers].map((n) => element("span", { style: place([n, n], axis) }, n)));
+}
+
+/** Draws a sequence. All strips share the axis, so a frame is at the same place in each. */
+function strip(sequence, axis) {
+  const bar = element(axis.last - axis.first < 300 ? "div.strip.ruled" : "div.strip");
+  bar.style.setProperty("--frame", place([0, 0], axis).width);
+  bar.append(element("i.done", { style: place([sequence.first, sequence.last], axis) }));
+  const words = [];
+  for (const [kind, word] of Object.entries(faults)) {
+    const ranges = sequence[kind];
+    const stride = Math.ceil(ranges.length / maxRanges);
+    for (const range of ranges.filter((_, i) => i % stride === 0)) {
+      bar.append(element(`i.${kind}`, { style: place(range, axis), title: `${word}: ${span(range)}` }));
+    }
+    if (ranges.length > 0) {
+      words.push(element(`span.says-${kind}`, null, `${word} ${ranges.slice(0, 4).map(span).join(", ")}${ranges.length > 4 ? "…" : ""}`));
+    }
+  }
+  const facts = [
+    span([sequence.first, sequence.last]) + (sequence.range_known ? "" : "?"),
+    count(sequence.frames, "frame"),
+    sequence.outside > 0 && `${sequence.outside} outside the range`,
+    !sequence.contents_checked && "contents not checked",
+  ];
+  const range = element("span.dim.grow", null, facts.filter(Boolean).join(" · "));
+  return element("div.sequence", null, element("div.bar", null, element("code", null, sequence.path), range, ...words), bar);
 }
 
 /** Returns a diff's lines. Verbs, if given, say what will be done about each kind. */

@@ -3,25 +3,16 @@ package mounts
 import (
 	"errors"
 	"os"
-	"os/exec"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/control"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 	"github.com/realmfs/realmfs/internal/wire/transport"
 )
-
-// inlineNothing makes the mounts send even tiny files to the stores, so that pausing those holds up any write.
-func inlineNothing(node local.Node, cmd *exec.Cmd) {
-	if node.Kind == local.Mount {
-		cmd.Args = append(cmd.Args, "--inline", "0")
-	}
-}
 
 // fenceAll ends every session, and waits until the first mount has heard.
 func fenceAll(t *testing.T, cluster *local.Cluster) {
@@ -59,7 +50,7 @@ func loseWrite(t *testing.T, cluster *local.Cluster, path string) writer {
 
 func TestFencedWriters(t *testing.T) {
 	t.Parallel()
-	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, Prepare: inlineNothing})
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
 	dir := cluster.MountPath(0)
 
 	t.Run("every descriptor that was open for writing fails", func(t *testing.T) {
@@ -103,14 +94,14 @@ func TestFencedWriters(t *testing.T) {
 
 func TestRollbackUnderAWriter(t *testing.T) {
 	t.Parallel()
-	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: inlineNothing})
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 	a, b := cluster.MountPath(0), cluster.MountPath(1)
 	check(t, errors.Join(os.Mkdir(a+"/shot", 0o755), os.Mkdir(a+"/other", 0o755)))
 	inside, outside := startWriter(t, a+"/shot/frame"), startWriter(t, a+"/other/frame")
 	inside.do("good", fine)
 	inside.do("sync", fine)
 	outside.do("sync", fine)
-	approved, err := control.CreateSnapshot(b+"/shot", "approved", client.SnapshotOptions{})
+	approved, err := control.CreateSnapshot(b+"/shot", "approved", 0)
 	check(t, err)
 
 	eachStore(t, cluster, cluster.Pause) // So that the writes cannot be flushed.

@@ -50,10 +50,6 @@ type scenario struct {
 var slowScenarios = []scenario{
 	{"posixtest OpenSymlinkRace", func(t *testing.T, d dirs) { posixtest.OpenSymlinkRace(t, d.a) }},
 	{"a listing keeps its place", testListing},
-	{"random users get the rights that a local disk gives", testRandomAccess},
-	{"punched holes", testPunch},
-	{"random holes, against a local disk", testRandomHoles},
-	{"files without a name", testUnnamedFiles},
 	{"an open file grows", testOpenFileGrows},
 	{"an unlinked file stays readable", testUnlinkedButOpen},
 }

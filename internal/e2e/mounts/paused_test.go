@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/control"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
@@ -134,7 +133,7 @@ func TestPausedWriters(t *testing.T) {
 	write(t, shot+"/tmp", "other")
 	check(t, os.Rename(shot+"/tmp", shot+"/other"))
 	check(t, os.Rename(shot+"/short", shot+"/moved"))
-	_, err := control.CreateSnapshot(shot, "flushed", client.SnapshotOptions{Flush: 200 * time.Millisecond})
+	_, err := control.CreateSnapshot(shot, "flushed", 200*time.Millisecond)
 	check(t, err)
 	if took := time.Since(paused); took > 5*time.Second {
 		t.Fatalf("the paused writers held up the others for %v", took)
@@ -219,7 +218,7 @@ func testLinkToReaped(t *testing.T, cluster *local.Cluster) {
 	wantFile(t, a+"/source", "/second") // A name that has just changed is not cached.
 	ahead := open(t, a+"/ahead", os.O_CREATE|os.O_WRONLY)
 	eachStore(t, cluster, cluster.Pause)
-	_, err := ahead.WriteString(needsStores)
+	_, err := ahead.WriteString("x")
 	linked := make(chan error, 1)
 	go func() { linked <- os.Link(a+"/source", a+"/link") }()
 	time.Sleep(300 * time.Millisecond)
@@ -246,7 +245,7 @@ func testBesideOwnRename(t *testing.T, cluster *local.Cluster) {
 	ahead := open(t, a+"/ahead", os.O_CREATE|os.O_WRONLY)
 	wantFile(t, a+"/shot/shot", "")
 	eachStore(t, cluster, cluster.Pause)
-	_, err := ahead.WriteString(needsStores)
+	_, err := ahead.WriteString("x")
 	renamed := make(chan error, 1)
 	go func() { renamed <- syscall.Rename(a+"/shot", a+"/retired") }()
 	time.Sleep(100 * time.Millisecond)
@@ -261,9 +260,6 @@ func testBesideOwnRename(t *testing.T, cluster *local.Cluster) {
 	check(t, errors.Join(err, <-renamed, ahead.Close()))
 	wantErrno(t, <-opened, syscall.ENOENT)
 }
-
-// needsStores is too large to travel in a commit.
-var needsStores = strings.Repeat("x", client.MaxInlineBytes+1)
 
 func eachStore(t *testing.T, cluster *local.Cluster, do func(local.Node) error) {
 	for _, store := range cluster.Nodes(local.Store) {

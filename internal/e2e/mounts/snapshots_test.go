@@ -4,12 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/control"
 )
 
@@ -18,7 +16,6 @@ var snapshotScenarios = []scenario{
 	{"flush takes in unconfirmed writes", testFlush},
 	{"a split write is in a snapshot whole or not at all", testWholeWrites},
 	{"many snapshots with odd names", testManySnapshots},
-	{"what the kernel keeps of a snapshot is right", testKeptSnapshot},
 }
 
 func testDirtyMove(t *testing.T, d dirs) {
@@ -52,7 +49,7 @@ func testFlush(t *testing.T, d dirs) {
 		want := random(1000)
 		writeAt(t, file, 0, want)
 		// Not through the command: starting one would close a copy of the file.
-		_, err := control.CreateSnapshot(d.b, fmt.Sprint(i), client.SnapshotOptions{Flush: 20 * time.Second})
+		_, err := control.CreateSnapshot(d.b, fmt.Sprint(i), 20*time.Second)
 		check(t, err)
 		writeAt(t, file, 0, "late")
 		wantFile(t, fmt.Sprint(d.b, "/.snap/", i, "/frame"), want)
@@ -80,7 +77,7 @@ func testManySnapshots(t *testing.T, d dirs) {
 	var want []string
 	for i := range 70 {
 		want = append(want, fmt.Sprint(i, "\xff\n", strings.Repeat("<", 220)))
-		_, err := control.CreateSnapshot(d.a, want[i], client.SnapshotOptions{})
+		_, err := control.CreateSnapshot(d.a, want[i], 0)
 		check(t, err)
 	}
 	snapshots, err := control.Snapshots(d.b)
@@ -92,41 +89,6 @@ func testManySnapshots(t *testing.T, d dirs) {
 	for i, s := range snapshots {
 		if s.Name != want[i] {
 			t.Fatalf("snapshot %d is called %q", i, s.Name)
-		}
-	}
-}
-
-// testKeptSnapshot has several threads open each file at once, since the first open fills the kernel's pages.
-func testKeptSnapshot(t *testing.T, d dirs) {
-	want := map[string]string{}
-	for i, size := range slices.Repeat([]int{0, 1, 4095, 4096, 4097, 20000, 32 << 10, 32<<10 + 1}, 10) {
-		name := fmt.Sprintf("%03d", i)
-		want[name] = random(size)
-		write(t, d.a+"/"+name, want[name])
-	}
-	readAll := func() error {
-		entries, err := os.ReadDir(d.b + "/.snap/s")
-		if err != nil || len(entries) != len(want) {
-			return fmt.Errorf("%d names are listed, want %d: %w", len(entries), len(want), err)
-		}
-		for _, entry := range entries {
-			data, err := os.ReadFile(d.b + "/.snap/s/" + entry.Name())
-			if err != nil || string(data) != want[entry.Name()] {
-				return fmt.Errorf("%s has the wrong %d bytes: %w", entry.Name(), len(data), err)
-			}
-		}
-		return nil
-	}
-	for round := range 3 {
-		check(t, os.Mkdir(d.a+"/.snap/s", 0o755))
-		together(t, readAll, readAll, readAll)
-		check(t, readAll())
-		check(t, os.Remove(d.a+"/.snap/s"))
-		wantMissing(t, d.b+"/.snap/s/001")
-		// The next snapshot has the same name, and other contents.
-		for _, name := range []string{"001", fmt.Sprint("new", round)} {
-			want[name] = random(100)
-			write(t, d.a+"/"+name, want[name])
 		}
 	}
 }

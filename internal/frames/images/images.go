@@ -30,14 +30,6 @@ func CanCheck(name string) bool {
 	return slices.Contains([]string{".exr", ".sxr", ".png", ".jpg", ".jpeg"}, strings.ToLower(path.Ext(name)))
 }
 
-// Announces reports whether the first bytes of a file are those of a format that Check knows.
-// If they cannot be read it says yes, so that Check gets to report why.
-func Announces(file io.ReaderAt) bool {
-	start := make([]byte, len(jpegStart))
-	_, err := file.ReadAt(start, 0)
-	return err != nil || slices.ContainsFunc([]string{exrStart, pngStart, jpegStart}, func(s string) bool { return strings.HasPrefix(s, string(start)) })
-}
-
 // Check returns nil if an image is whole, ErrDamaged if it is not, or the error of a
 // read. It tells the format from the contents.
 func Check(file io.ReaderAt, size int64) error {

@@ -191,21 +191,6 @@ func TestRoundsArePooledByName(t *testing.T) {
 	}
 }
 
-func TestTheControlSwapsPlacesWithTheFirstPhase(t *testing.T) {
-	target, c := newReference(t, ""), tiny(t, "churn")
-	c.Rounds = 2
-	var order []string
-	target.Progress = func(p *Phase) { order = append(order, p.Name) }
-	result, err := Run(t.Context(), target, c)
-	if got, want := strings.Join(order, ", "), "no snapshots, control, churn, control, no snapshots, churn"; err != nil || got != want {
-		t.Fatalf("error %v, and the phases came as %s, want %s", err, got, want)
-	}
-	first, control := result.Phases[0], result.Phases[1]
-	if result.Control != control.Ops[opSave].P99/first.Ops[opSave].P99 || len(control.TurnP99s) != c.Rounds {
-		t.Errorf("the control is %v, from %+v over %+v", result.Control, control, first)
-	}
-}
-
 func TestOnlyAnOverlappingSaveMayFallEitherWay(t *testing.T) {
 	f, data := (&folder{}).add(), map[uint64][]byte{}
 	for key := range uint64(3) { // Saves over the ticks 10-15, 20-25 and 30-35.

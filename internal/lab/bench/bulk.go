@@ -5,15 +5,11 @@ import (
 	"errors"
 	"runtime"
 	"slices"
-
-	"github.com/realmfs/realmfs/client"
 )
 
 const (
 	// countedSize is the size of the files that are made for their number alone.
 	countedSize = 512
-	// storedSize is for those whose clones matter. It is too large for a commit to carry, so the stores hold them.
-	storedSize = client.MaxInlineBytes + 512
 	// A client of the library gets so many files at once, which share its commits.
 	bulkClients, bulkWidth = 32, 64
 )
@@ -56,7 +52,7 @@ func (r *run) inBulk(work func(bulk) error) error {
 // saveAll saves each file, at the given size if it is new.
 func (r *run) saveAll(all bulk, files []*file, how way, size int64) error {
 	c := r.config
-	c.Size, c.MaxSize, c.Writes = size, 0, Plain
+	c.Size, c.MaxSize = size, 0
 	return all(files, func(w *worker, f *file) error { return w.save(c, f, how, opUntimed) })
 }
 

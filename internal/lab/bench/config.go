@@ -30,9 +30,8 @@ type Config struct {
 	Saturate bool    `json:"saturate"` // Ignore Rate, and save as fast as Workers can.
 	Workers  int     `json:"workers"`
 	Size     int64   `json:"size_bytes"`
-	MaxSize  int64   `json:"max_size_bytes"` // Counts only if it is above Size. See Writes.
-	Chunk    int64   `json:"chunk_bytes"`    // Of each write call, if Writes is Plain.
-	Writes   Writes  `json:"writes"`
+	MaxSize  int64   `json:"max_size_bytes"` // If above Size, sizes are uniform between the two.
+	Chunk    int64   `json:"chunk_bytes"`    // Of each write call.
 	Mix      Mix     `json:"mix"`
 	Fsync    bool    `json:"fsync"`
 
@@ -65,7 +64,7 @@ type Config struct {
 func mainJob() Config {
 	return Config{
 		Scenario: "main", Seed: 1, Duration: 30 * time.Second, Warmup: 2 * time.Second,
-		Rate: 70, Workers: 64, Size: 1 << 20, Chunk: 256 << 10, Writes: Plain,
+		Rate: 70, Workers: 64, Size: 1 << 20, Chunk: 256 << 10,
 		Mix:   Mix{wayNew: 40, wayRename: 25, wayRewrite: 20, wayPatch: 15},
 		Reads: 200, Snapshots: 3, Publishes: 1, Retain: 12, Review: 2,
 		Shots: 8, Frames: 16, Held: 48, Assets: 64, Rounds: 1, Job: UsualJob(),
@@ -87,12 +86,16 @@ func (c Config) validate() error {
 		return errors.New("--reads needs some --assets")
 	case c.Mix.total() == 0:
 		return errors.New("--mix needs at least one way to save")
-	case c.Mix[wayPatch] > 0 && (c.Held == 0 || c.Size < blockSize || c.Writes == Mixed && c.Size < 2*blockSize):
-		return errors.New("patches need some --held files, and a --size of at least 4KiB, or 8KiB with mixed writes")
+	case c.Mix[wayPatch] > 0 && (c.Held == 0 || c.Size < blockSize):
+		return errors.New("patches need some --held files, and a --size of at least 4KiB")
 	case c.Mix[wayRename]+c.Mix[wayRewrite]+c.Mix[wayOverwrite] > 0 && c.Frames == 0:
 		return errors.New("saving over a frame needs some --frames")
 	}
 	return c.Job.Validate()
+}
+
+func (c Config) drawSize(random *rand.Rand) int {
+	return int(c.Size) + random.IntN(int(max(c.MaxSize-c.Size, 0))+1)
 }
 
 // A way is how a tool saves a file.

@@ -32,8 +32,6 @@ type Target struct {
 	Revive func(context.Context) error
 	// Extra connects more clients, which set large scenarios up faster than mounts.
 	Extra func(ctx context.Context, count int) (clients []FS, disconnect func() error, err error)
-	// Progress is told of each phase, or turn of one, as it ends.
-	Progress func(*Phase)
 }
 
 // A run is one scenario in progress. Its phases follow one another.
@@ -53,10 +51,8 @@ type run struct {
 	retained shelf // What supervise has made.
 	stock    shelf // What a scenario has made for its own ends.
 
-	freshP99 float64 // Of a save in the first warm-up.
 	recorder *recorder
 	result   *Result
-	round    int // Of the phases that take turns, from 0.
 	ended    chan error
 }
 
@@ -106,7 +102,6 @@ func Run(ctx context.Context, target Target, config Config) (*Result, error) {
 	}
 	r.result.Checked, r.result.Wrong, r.result.Failed = r.recorder.checked.Load(), r.recorder.wrong, r.recorder.failed
 	r.result.Problems = r.recorder.problems
-	r.result.compare()
 	return r.result, err
 }
 
@@ -123,7 +118,11 @@ func (r *run) play(s scenario) error {
 			return fmt.Errorf("%w (on a file system without .snap, pass --snapshots 0)", err)
 		}
 	}
-	r.freshP99 = r.warmUp(r.config)
+	if warm := r.config; warm.Warmup > 0 {
+		warm.Duration = warm.Warmup
+		r.measure("warm-up", warm)
+		r.result.Phases = r.result.Phases[:len(r.result.Phases)-1]
+	}
 	return errors.Join(s.play(r, r.config), r.ctx.Err())
 }
 
@@ -288,7 +287,7 @@ func (p *span) finish() {
 // beside it, and adds it to the result. The phase lasts c.Duration, unless some
 // streams have a count.
 func (r *run) measure(name string, c Config, others ...stream) *Phase {
-	meter, machine := startMeter(r.Dir), readProcessors()
+	meter := startMeter(r.Dir)
 	start := r.recorder.reset()
 	phase := &span{limit: c.Limit}
 	phase.over, phase.cancel = context.WithCancel(r.ctx)
@@ -322,16 +321,13 @@ func (r *run) measure(name string, c Config, others ...stream) *Phase {
 	r.drain(&open)
 
 	result := r.recorder.summarize(name, *phase.end.Load(), c.Series)
-	result.Usage, result.Busy = meter.stop(), readProcessors().busySince(machine)
+	result.Usage = meter.stop()
 	if r.Status != nil {
 		if s, err := r.Status(r.ctx); err == nil && s.Snapshots != nil {
 			result.Status = &Status{s.Healthy, *s.Snapshots, s.TrimBacklog, s.StoredBytes, s.DiskBytes}
 		}
 	}
 	r.result.Phases = append(r.result.Phases, result)
-	if r.Progress != nil {
-		r.Progress(result)
-	}
 	r.checkPostponed()
 	return result
 }

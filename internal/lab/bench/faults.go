@@ -65,83 +65,60 @@ func theLeader(r *run) (string, error) {
 // node's return, and the repair.
 func fault(choose func(*run) (string, error), how harm) func(*run, Config) error {
 	return func(r *run, c Config) error {
-		return r.inTurns(c, func(c Config) error {
-			if err := r.beforeAndDuring(c, choose, how); err != nil {
-				return err
+		r.baseline("before", c)
+		node, err := choose(r)
+		if err != nil {
+			return err
+		}
+		pid, err := pidOf(r.Dir, node)
+		if err != nil {
+			return err
+		}
+		r.result.Harmed = node
+		r.measure("during", c, harming(pid, how, c.Duration))
+		r.measure("after", c, once(func(*worker) (err error) {
+			end := time.Now().Add(c.Duration)
+			if r.Revive != nil {
+				err = r.Revive(context.WithoutCancel(r.ctx))
 			}
-			r.measure("after", c, once(func(*worker) (err error) {
-				end := time.Now().Add(c.Duration)
-				if r.Revive != nil {
-					err = r.Revive(context.WithoutCancel(r.ctx))
-				}
-				sleep(r.ctx, time.Until(end))
-				return err
-			}))
-			return nil
-		})
-	}
-}
-
-// beforeAndDuring begins a round of a fault, once the previous round's harm is mended.
-func (r *run) beforeAndDuring(c Config, choose func(*run) (string, error), how harm) error {
-	if r.round > 0 {
-		if err := r.awaitHealth(); err != nil {
+			sleep(r.ctx, time.Until(end))
 			return err
-		}
-		r.warmUp(c)
+		}))
+		return nil
 	}
-	r.baseline("before", c)
-	node, err := choose(r)
-	if err != nil {
-		return err
-	}
-	pid, err := pidOf(r.Dir, node)
-	if err != nil {
-		return err
-	}
-	r.result.Harmed = node
-	r.measure("during", c, harming(pid, how, c.Duration))
-	return nil
-}
-
-// awaitHealth waits until the servers say that all is well, if they can say.
-func (r *run) awaitHealth() error {
-	for end := time.Now().Add(stuckAfter); r.Status != nil && sleep(r.ctx, time.Second); {
-		status, err := r.Status(r.ctx)
-		if err != nil || status.Healthy {
-			return err
-		}
-		if time.Now().After(end) {
-			return fmt.Errorf("the cluster is not healthy after %v", stuckAfter)
-		}
-	}
-	return nil
 }
 
 // storeWiped's last phase lasts until the store has all its copies again.
 func storeWiped(r *run, c Config) error {
+	const node = "store.0"
 	if r.Revive == nil {
 		return errNoCluster
 	}
-	if _, _, err := r.newBulkTree("ballast", c.Count, c.Size); err != nil {
+	pid, err := pidOf(r.Dir, node)
+	if err == nil {
+		_, _, err = r.newBulkTree("ballast", c.Count, c.Size)
+	}
+	if err != nil {
 		return err
 	}
-	r.settle(c)
-	return r.inTurns(c, func(c Config) error {
-		if err := r.beforeAndDuring(c, aStore, kill); err != nil {
-			return err
-		}
-		if err := os.RemoveAll(filepath.Join(r.Dir, "data", r.result.Harmed)); err != nil {
-			return err
-		}
-		r.measure("repair", c, once(func(*worker) error {
-			if err := r.Revive(context.WithoutCancel(r.ctx)); err != nil {
+	r.baseline("before", c)
+	r.result.Harmed = node
+	r.measure("during", c, harming(pid, kill, c.Duration))
+	if err := os.RemoveAll(filepath.Join(r.Dir, "data", node)); err != nil {
+		return err
+	}
+	r.measure("repair", c, once(func(*worker) error {
+		err := r.Revive(context.WithoutCancel(r.ctx))
+		for end := time.Now().Add(stuckAfter); err == nil && sleep(r.ctx, time.Second); {
+			if status, err := r.Status(r.ctx); err != nil || status.Healthy {
 				return err
+			} else if time.Now().After(end) {
+				return fmt.Errorf("the cluster is not healthy after %v", stuckAfter)
 			}
-			return r.awaitHealth()
-		}))
-		return nil
-	})
+		}
+		return err
+	}))
+	return nil
 }
 
 // pausedWriter sets the last client apart. It has unconfirmed writes in every

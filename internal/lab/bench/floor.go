@@ -171,7 +171,7 @@ func (g *rig) nullSave(dir string, data []byte, c Config) func() error {
 		header = data[:blockSize]
 	}
 	return func() error {
-		return plainProgram(c.Chunk).writeFile(Mount(dir), fmt.Sprint(rand.Uint64()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, data, header, c.Fsync)
+		return writeFile(Mount(dir), fmt.Sprint(rand.Uint64()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, data, header, c)
 	}
 }
 

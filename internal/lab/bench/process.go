@@ -127,25 +127,3 @@ func (m *meter) stop() map[string]Usage {
 	}
 	return roles
 }
-
-// processors counts the ticks of all this machine's processors since it started.
-type processors struct{ all, idle int64 }
-
-func readProcessors() (p processors) {
-	const idle, waitingForDisk, columns = 3, 4, 8
-	text, _ := os.ReadFile("/proc/stat")
-	for column := range columns {
-		ticks := numberAfter(text, "cpu ", column)
-		p.all += ticks
-		if column == idle || column == waitingForDisk {
-			p.idle += ticks
-		}
-	}
-	return p
-}
-
-// busySince returns the percentage of the ticks in between that were not idle.
-func (p processors) busySince(earlier processors) float64 {
-	all := p.all - earlier.all
-	return 100 * float64(all-(p.idle-earlier.idle)) / float64(max(all, 1))
-}

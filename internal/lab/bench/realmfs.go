@@ -33,9 +33,9 @@ func (t *Target) Watch(cluster *local.Cluster) {
 	}
 }
 
-// Reach lets scenarios ask a realmfs cluster on other machines how it is, and
-// set themselves up through clients of the library.
-func (t *Target) Reach(metas []string, credential string) {
+// Connect gives the target clients of the library, each with a session and
+// connections of its own. They run in this process, and share its garbage collector.
+func (t *Target) Connect(ctx context.Context, metas []string, credential string, count int) (disconnect func() error, err error) {
 	t.Status = func(ctx context.Context) (*admin.Report, error) {
 		network, err := transport.Open(credential)
 		if err != nil {
@@ -44,16 +44,7 @@ func (t *Target) Reach(metas []string, credential string) {
 		defer network.Close()
 		return admin.Status(ctx, network, admin.Target{Metas: metas})
 	}
-	t.Extra = func(ctx context.Context, count int) ([]FS, func() error, error) {
-		return connect(ctx, metas, credential, count)
-	}
-}
-
-// Connect gives the target clients of the library, each with a session and
-// connections of its own. They run in this process, and share its garbage collector.
-func (t *Target) Connect(ctx context.Context, metas []string, credential string, count int) (disconnect func() error, err error) {
-	t.Reach(metas, credential)
-	t.Clients, disconnect, err = t.Extra(ctx, count)
+	t.Clients, disconnect, err = connect(ctx, metas, credential, count)
 	return disconnect, err
 }
 
@@ -70,9 +61,7 @@ func connect(ctx context.Context, metas []string, credential string, count int) 
 	}
 	for k := range count {
 		connecting, cancel := context.WithTimeout(ctx, patience)
-		c, err := client.Connect(connecting, client.Config{
-			Metas: metas, Credential: credential, Name: fmt.Sprint("bench.", k), InlineBytes: client.MaxInlineBytes, // As a mount has it.
-		})
+		c, err := client.Connect(connecting, client.Config{Metas: metas, Credential: credential, Name: fmt.Sprint("bench.", k)})
 		cancel()
 		if err != nil {
 			return nil, nil, errors.Join(err, disconnect())

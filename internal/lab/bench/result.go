@@ -25,7 +25,6 @@ type Result struct {
 	Headline string   `json:"headline"`         // The operation that the scenario is about.
 	Harmed   string   `json:"harmed,omitempty"` // The node that was made to fail.
 	Phases   []*Phase `json:"phases"`
-	Control  float64  `json:"control,omitempty"` // The Ratio of the control phase, if there is one.
 	Checked  int64    `json:"checked"`
 	Wrong    int      `json:"wrong"`
 	Failed   int      `json:"failed"`
@@ -38,11 +37,8 @@ type Phase struct {
 	Name        string             `json:"name"`
 	Seconds     float64            `json:"seconds"`
 	Ops         map[string]Stats   `json:"ops"`
-	Ratio       float64            `json:"ratio,omitempty"`        // The headline operation's p99, over that in the first phase.
-	TurnP99s    []float64          `json:"turn_p99s_ms,omitempty"` // That p99 in each round.
-	Busy        float64            `json:"busy_percent"`           // Of this machine's processors.
-	Usage       map[string]Usage   `json:"usage,omitempty"`        // By role.
-	Status      *Status            `json:"status,omitempty"`       // At its end.
+	Usage       map[string]Usage   `json:"usage,omitempty"`  // By role.
+	Status      *Status            `json:"status,omitempty"` // At its end.
 	Figures     map[string]float64 `json:"figures,omitempty"`
 	Series      []Point            `json:"series,omitempty"`
 	SnapshotsAt []float64          `json:"snapshots_at,omitempty"` // Seconds into the phase.
@@ -77,12 +73,6 @@ type Point struct {
 	Stats
 }
 
-// String sums up a phase's saves in one line.
-func (p *Phase) String() string {
-	s := p.Ops[opSave]
-	return fmt.Sprintf("%s: %.0f s, %.0f%% busy, %d saves, p50 %.1f ms, p99 %.1f ms, longest %.0f ms", p.Name, p.Seconds, p.Busy, s.Count, s.P50, s.P99, s.Max)
-}
-
 // Servers sums the usage of all that is not a mount.
 func (p *Phase) Servers() (sum Usage) {
 	for role, usage := range p.Usage {
@@ -110,11 +100,6 @@ func (r *Result) WriteTable(out io.Writer) error {
 	for _, problem := range r.Problems {
 		fmt.Fprintln(&text, "problem:", problem)
 	}
-	if r.Steady() {
-		fmt.Fprintf(&text, "the control is at x%.2f, so the run was steady\n", r.Control)
-	} else if r.Control > 0 {
-		fmt.Fprintf(&text, "the control is at x%.2f, so the ratios are not to be trusted: try more --rounds, or a quieter machine\n", r.Control)
-	}
 	if r.Clients == 1 {
 		text.WriteString("with one client, answers are checked by the client that saved them\n")
 	}
@@ -133,7 +118,7 @@ func (r *Result) WriteTable(out io.Writer) error {
 }
 
 func (p *Phase) writeTable(text *strings.Builder, first *Phase) {
-	fmt.Fprintf(text, "\n%s, %.1f s, machine %.0f%% busy\n", p.Name, p.Seconds, p.Busy)
+	fmt.Fprintf(text, "\n%s, %.1f s\n", p.Name, p.Seconds)
 	if len(p.Ops) > 0 {
 		fmt.Fprintf(text, "  %-16s %8s %9s %8s %9s %9s %9s %9s\n", "", "count", "a second", "MiB/s", "p50 ms", "p99 ms", "p99.9 ms", "max ms")
 	}

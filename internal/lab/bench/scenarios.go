@@ -32,8 +32,7 @@ func scenarios() []scenario {
 	const save, snap = opSave, opSnapshot
 	return []scenario{
 		{"main", "the render farm: saves, asset reads, publishes, snapshots and reviews", save, 0, nil, steady},
-		{"mixed", "the same with frames of 100 KiB to 100 MiB, written as real programs do", save, 0, mixedFrames, steady},
-		{"small-files", "new files of about 64 KiB, saturated; server CPU per file", save, 0, smallFiles(32), steady},
+		{"small-files", "new 64 KiB files, saturated; server CPU per file", save, 0, smallFiles(32), steady},
 		{"one-directory", "the same, all in one directory", save, 0, smallFiles(1), steady},
 		{"directories", "new empty files, then new directories, saturated: the timeline's ceiling", opMkdir, 0, namesOnly, directories},
 		{"large-frames", "new frames of 8 to 64 MiB, saturated; server CPU per GiB", save, 0, largeFrames, steady},
@@ -43,7 +42,7 @@ func scenarios() []scenario {
 		{"cold-read", "another client reads --count frames from a snapshot, in order", opSnapshotRead, oneSaver, quiet(500), coldRead},
 		{"launch", "a render task on each client but the first, twice, each round after a rest of --duration", opTask, 0, launchDefaults, launch},
 		{"churn", "saves with no snapshots, then with 30 made and deleted a second", save, 0, func(c *Config) { c.Snapshots = 30 }, churn},
-		{"clone-storm", "overwrites of small files, in turn with the first overwrites of --count after a snapshot", save, 0, stormDefaults, cloneStorm},
+		{"clone-storm", "overwrites of small files, then a snapshot and the first overwrites of --count", save, 0, stormDefaults, cloneStorm},
 		{"many-snapshots", "1, a tenth of --count and --count live snapshots; a tenth on one directory", save, 0, counted(20000), manySnapshots},
 		{"big-tree", "snapshot requests on ten files, then on --count", snap, 0, bigTreeDefaults, bigTree},
 		{"paused-writer", "snapshots before and while a mount with unconfirmed writes is paused", snap, oneSaver, pausedDefaults, pausedWriter},
@@ -106,15 +105,10 @@ func newFilesOnly(c *Config) {
 	c.Mix, c.Frames, c.Held, c.Assets, c.Warmup = Mix{wayNew: 1}, 0, 0, 0, 0
 }
 
-func mixedFrames(c *Config) {
-	c.Writes, c.Size, c.MaxSize, c.Rate = Mixed, 100<<10, 100*mib, 25
-}
-
 func smallFiles(shots int) func(*Config) {
 	return func(c *Config) {
 		newFilesOnly(c)
 		c.Saturate, c.Size, c.Shots, c.Duration, c.Limit = true, 64<<10, shots, 10*time.Second, 4*gib
-		c.Writes = Mixed
 	}
 }
 
@@ -126,13 +120,11 @@ func namesOnly(c *Config) {
 func largeFrames(c *Config) {
 	newFilesOnly(c)
 	c.Saturate, c.Size, c.MaxSize, c.Chunk, c.Workers, c.Limit = true, 8*mib, 64*mib, mib, 16, 4*gib
-	c.Writes = Mixed
 }
 
 func stormDefaults(c *Config) {
 	newFilesOnly(c)
-	c.Size, c.Count, c.Rate = storedSize, 2_000_000, 2000
-	c.Rounds, c.Duration, c.Warmup = 20, 10*time.Second, 3*time.Second
+	c.Size, c.Count, c.Rate = countedSize, 2_000_000, 2000
 }
 
 func quiet(count int) func(*Config) {
@@ -182,7 +174,6 @@ func churn(r *run, c Config) error {
 	return r.inTurns(c, func(c Config) error {
 		none := c
 		none.Snapshots = 0
-		r.warmUp(none)
 		r.baseline("no snapshots", none)
 		r.measure("churn", c)
 		return errors.Join(r.deleteAll(&r.retained, opUntimed), r.awaitTrim(r.result.Phases[0]))
@@ -246,35 +237,32 @@ func coldRead(r *run, c Config) error {
 // manySnapshots keeps a stock of snapshots on the shots that are being saved into.
 func manySnapshots(r *run, c Config) error {
 	c.Retain = 0
-	stock := func(count int, shots []*shot) error {
-		err := r.each(count-len(r.stock.snapshots), func(w *worker, i int) error {
+	stock := func(name string, count int, shots []*shot) error {
+		more := count - len(r.stock.snapshots)
+		err := r.each(more, func(w *worker, i int) error {
 			_, err := w.takeSnapshot(shots[i%len(shots)], &r.stock, opUntimed)
 			return err
 		})
-		r.warmUp(c)
-		return err
-	}
-	measure := func(name string, c Config, count int, shots []*shot) error {
-		err := stock(count, shots)
 		if err == nil {
 			r.measure(fmt.Sprint(count, name), c).Figures = map[string]float64{LiveSnapshots: float64(count)}
 		}
 		return err
 	}
-	empty := func() error { return errors.Join(r.deleteAll(&r.stock, opUntimed), r.awaitTrim(r.result.Phases[0])) }
-	if err := r.deleteAll(&r.retained, opUntimed); err != nil {
+	tenth := max(c.Count/10, 1)
+	if err := errors.Join(r.deleteAll(&r.retained, opUntimed), stock(" snapshot", 1, r.shots), stock(" on one directory", tenth, r.shots[:1])); err != nil {
 		return err
 	}
-	tenth := max(c.Count/10, 1)
-	return r.inTurns(c, func(c Config) error {
-		if err := stock(1, r.shots); err != nil {
-			return err
-		}
-		r.baseline("1 snapshot", c)
-		r.result.Phases[0].Figures = map[string]float64{LiveSnapshots: 1}
-		return errors.Join(measure(" on one directory", c, tenth, r.shots[:1]), empty(),
-			measure(" spread out", c, tenth, r.shots), measure(" spread out", c, max(c.Count, 1), r.shots), empty())
-	})
+	if err := errors.Join(r.deleteAll(&r.stock, opUntimed), r.awaitTrim(r.lastPhase())); err != nil {
+		return err
+	}
+	err := errors.Join(stock(" spread out", tenth, r.shots), stock(" spread out", max(c.Count, 1), r.shots))
+	if err = errors.Join(err, r.deleteAll(&r.stock, opUntimed), r.awaitTrim(r.lastPhase())); err != nil {
+		return err
+	}
+	if _, err = r.worker(0).takeSnapshot(r.shots[0], &r.stock, opUntimed); err == nil {
+		r.measure(Control, c)
+	}
+	return err
 }
 
 // LiveSnapshots is the figure that a plot of cost against snapshots looks for.
@@ -310,17 +298,16 @@ func bigTree(r *run, c Config) error {
 	})
 }
 
-// trim deletes a share of the snapshots in each round, oldest first. That phase lasts
-// until the servers say that all of it is trimmed, if they can say.
+// trim's second phase lasts until the servers say that all is trimmed, if they can say.
 func trim(r *run, c Config) error {
-	tree, files, err := r.newBulkTree("trimmed", c.Count, storedSize)
+	tree, files, err := r.newBulkTree("trimmed", c.Count, countedSize)
 	if err != nil {
 		return err
 	}
 	err = r.inBulk(func(all bulk) (err error) {
 		for round := 0; round < c.Count && err == nil; round++ {
 			if _, err = r.worker(0).takeSnapshot(tree, &r.stock, opUntimed); err == nil {
-				err = r.saveAll(all, files, wayOverwrite, storedSize)
+				err = r.saveAll(all, files, wayOverwrite, countedSize)
 			}
 		}
 		return err
@@ -328,28 +315,20 @@ func trim(r *run, c Config) error {
 	if err != nil {
 		return err
 	}
-	r.settle(c)
-	all := slices.Clone(r.stock.snapshots)
+	r.baseline("before", c)
 	var took time.Duration
-	err = r.inTurns(c, func(c Config) error {
-		r.warmUp(c)
-		r.baseline("before", c)
-		r.measure("trimming", c, once(func(*worker) error {
-			start, oldest := time.Now(), &shelf{snapshots: r.stock.takeOver(len(r.stock.snapshots) - len(share(r, all)))}
-			err := errors.Join(r.deleteAll(oldest, opSnapshotDelete+"/stock"), r.awaitTrim(r.lastPhase()))
-			took += time.Since(start)
-			if r.Status == nil {
-				sleep(r.ctx, c.Duration-time.Since(start))
-			}
-			return err
-		}))
-		return nil
-	})
-	if r.Status != nil && took > 0 {
-		clones := c.Count * (len(all) - len(r.stock.snapshots))
-		r.lastPhase().Figures = map[string]float64{"clones_trimmed_per_second": float64(clones) / took.Seconds()}
+	phase := r.measure("trimming", c, once(func(*worker) error {
+		start := time.Now()
+		err := errors.Join(r.deleteAll(&r.stock, opSnapshotDelete+"/stock"), r.awaitTrim(r.lastPhase()))
+		if took = time.Since(start); r.Status == nil {
+			sleep(r.ctx, c.Duration-took)
+		}
+		return err
+	}))
+	if r.Status != nil {
+		phase.Figures = map[string]float64{"clones_trimmed_per_second": float64(c.Count*c.Count) / took.Seconds()}
 	}
-	return err
+	return nil
 }
 
 // awaitTrim waits until the backlog is under twice what it was at the end of a
@@ -371,6 +350,8 @@ func (r *run) awaitTrim(like *Phase) error {
 	}
 	return nil
 }
+
+func (r *run) lastPhase() *Phase { return r.result.Phases[len(r.result.Phases)-1] }
 
 // treeRemoval removes the tree as rm -rf does, from a client that also saves.
 func treeRemoval(r *run, c Config) error {

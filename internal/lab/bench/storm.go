@@ -1,117 +1,65 @@
 package bench
 
-import (
-	"errors"
-	"sync/atomic"
-)
+import "errors"
 
-// A storm is the first overwrite of every file in a tree after its snapshot. It takes
-// turns with the same load on a plain tree, which has the same directories and no snapshot.
-type storm struct {
-	*run
-	library []FS // The clients that make the share Config.Library of the overwrites.
+// plainOverwrites is enough for a p99, and spares the clone storm half its time.
+const plainOverwrites = 100_000
 
-	plain       []*file
-	plainIssued atomic.Int64 // Plain overwrites go round their files in order.
-}
-
-// plainShare is how many times fewer files the plain tree has. They are too many
-// for a client to keep in its caches, and add little to the set-up.
-const plainShare = 10
-
+// cloneStorm's control comes last: it overwrites files whose clones have been made.
 func cloneStorm(r *run, c Config) error {
-	if c.Library > 0 && r.Extra == nil {
-		return errNoCluster
-	}
-	tree, files, err := r.newBulkTree("storm", max(c.Count, c.Rounds), c.Size)
+	tree, files, err := r.newBulkTree("storm", max(c.Count, 1), c.Size)
 	if err != nil {
 		return err
 	}
-	plain, err := r.newShot("plain", len(tree.folders))
+	some := files[:min(len(files), plainOverwrites)]
+	if err := r.overwrite("no snapshot", some, c); err != nil {
+		return err
+	}
+	s, err := r.worker(0).takeSnapshot(tree, &r.stock, opUntimed)
+	if err == nil {
+		err = r.overwrite("first writes after a snapshot", files, c)
+	}
+	if err == nil {
+		err = r.checkAll(some, nil)
+	}
+	if err == nil {
+		err = r.overwrite(Control, some, c)
+	}
 	if err != nil {
 		return err
 	}
-	s := &storm{run: r, plain: addFiles(plain.folders, max(len(files)/plainShare, 2*c.Workers))}
-	if err := r.inBulk(func(all bulk) error { return r.saveAll(all, s.plain, wayNew, c.Size) }); err != nil {
-		return err
-	}
-	before, err := r.worker(0).takeSnapshot(tree, &r.stock, opUntimed)
-	if err != nil {
-		return err
-	}
-	r.settle(c)
-	if err := s.play(c, files); err != nil {
-		return err
-	}
-	return errors.Join(r.checkAll(files, before), r.checkAll(files, nil), r.checkAll(s.plain, nil))
+	return errors.Join(r.checkAll(files, s), r.checkAll(files, nil))
 }
 
-func (s *storm) play(c Config, files []*file) (err error) {
+// overwrite measures a phase that saves over each file once.
+func (r *run) overwrite(name string, files []*file, c Config) (err error) {
+	aside := int(float64(len(files)) * c.Library)
+	streams := []stream{{
+		rate: c.saveRate() * (1 - c.Library), workers: c.Workers, saves: true, count: len(files) - aside,
+		do: func(w *worker, i int) error { return w.save(c, files[aside+i], wayOverwrite, opSave) },
+	}}
 	disconnect := func() error { return nil }
-	if c.Library > 0 {
-		if s.library, disconnect, err = s.Extra(s.ctx, bulkClients); err != nil {
+	if aside > 0 {
+		if r.Extra == nil {
+			return errNoCluster
+		}
+		var clients []FS
+		if clients, disconnect, err = r.Extra(r.ctx, bulkClients); err != nil {
 			return err
 		}
+		streams = append(streams, stream{
+			rate: c.saveRate() * c.Library, workers: c.Workers, count: aside,
+			do: func(w *worker, i int) error {
+				w.extra = clients[files[i].folder.number%len(clients)]
+				return w.save(c, files[i], wayOverwrite, opLibrary)
+			},
+		})
 	}
-	err = s.inTurns(c, func(c Config) error {
-		if warm := c; c.Warmup > 0 {
-			warm.Duration = c.Warmup
-			s.overwritePlain(warming, warm)
-			s.dropLastPhase()
-		}
-		for _, name := range s.withControl("no snapshot") {
-			s.overwritePlain(name, c)
-		}
-		s.overwriteOnce("first writes after a snapshot", c, share(s.run, files))
-		return nil
-	})
-	for i, phase := range s.result.Phases {
-		if first := s.result.Phases[0]; i > 0 && first.Servers().DiskBytes > 0 {
-			phase.Figures = map[string]float64{"disk_bytes_ratio": phase.bytesPerSave() / first.bytesPerSave()}
-		}
+	phase := r.measure(name, c.idle(), streams...)
+	if first := r.result.Phases[0]; phase != first && first.Servers().DiskBytes > 0 {
+		phase.Figures = map[string]float64{"disk_bytes_ratio": phase.bytesPerSave() / first.bytesPerSave()}
 	}
-	return errors.Join(err, disconnect())
-}
-
-// overwritePlain measures a phase that saves over the plain files for c.Duration.
-func (s *storm) overwritePlain(name string, c Config) {
-	next := func(int) *file { return s.plain[s.plainIssued.Add(1)%int64(len(s.plain))] }
-	s.measure(name, c.idle(), s.throughMounts(c, next), s.throughLibrary(c, next))
-}
-
-// overwriteOnce measures a phase that saves over each file once.
-func (s *storm) overwriteOnce(name string, c Config, files []*file) {
-	aside := int(float64(len(files)) * c.Library)
-	mounts := s.throughMounts(c, func(i int) *file { return files[aside+i] })
-	library := s.throughLibrary(c, func(i int) *file { return files[i] })
-	mounts.count, library.count = len(files)-aside, aside
-	if aside == 0 {
-		library.rate = 0
-	}
-	s.measure(name, c.idle(), mounts, library)
-}
-
-func (s *storm) throughMounts(c Config, pick func(i int) *file) stream {
-	return stream{rate: c.saveRate() * (1 - c.Library), workers: c.Workers, saves: true, do: func(w *worker, i int) error {
-		return w.overwrite(c, pick(i), opSave)
-	}}
-}
-
-func (s *storm) throughLibrary(c Config, pick func(i int) *file) stream {
-	if c.Library == 0 {
-		return stream{}
-	}
-	return stream{rate: c.saveRate() * c.Library, workers: c.Workers, do: func(w *worker, i int) error {
-		f := pick(i)
-		w.extra = s.library[f.folder.number%len(s.library)]
-		return w.overwrite(c, f, opLibrary)
-	}}
-}
-
-func (w *worker) overwrite(c Config, f *file, name string) error {
-	f.changing.Lock()
-	defer f.changing.Unlock()
-	return w.save(c, f, wayOverwrite, name)
+	return disconnect()
 }
 
 func (p *Phase) bytesPerSave() float64 {

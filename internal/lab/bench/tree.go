@@ -154,7 +154,7 @@ func (r *run) newTree(name string, count int, size int64) (*shot, []*file, error
 		return nil, nil, err
 	}
 	c := r.config
-	c.Size, c.MaxSize, c.Writes = size, 0, Plain
+	c.Size, c.MaxSize = size, 0
 	files, err := r.fill(s.folders, count, c)
 	return s, files, err
 }

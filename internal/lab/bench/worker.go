@@ -79,32 +79,51 @@ func (w *worker) change(f *file, next version, name string, size int, do func() 
 // save writes all of f anew.
 func (w *worker) save(c Config, f *file, how way, name string) error {
 	next := version{size: c.drawSize(w.random), key: rand.Uint64()}
-	p, target := c.drawProgram(how, w.random), f.path()
-	written, flag := target, p.creating()
-	switch {
-	case how == wayRename, how == wayNew && p.temporary:
-		written += tempSuffix
-	case how == wayRewrite:
-		flag = p.access | os.O_TRUNC
-	case how == wayOverwrite:
-		flag, next.size = p.access, f.latest().size
+	target, flag := f.path(), os.O_WRONLY
+	written := target
+	switch how {
+	case wayNew:
+		flag |= os.O_CREATE | os.O_EXCL
+	case wayRename:
+		written, flag = target+tempSuffix, flag|os.O_CREATE|os.O_TRUNC
+	case wayRewrite:
+		flag |= os.O_TRUNC
+	default:
+		next.size = f.latest().size
 	}
 	data := w.space(next.size + blockSize)
 	data, header := data[:next.size], data[next.size:]
 	generate(data, next.key, 0)
-	// Only a file that takes several writes has a header to go back to.
-	if p.patches && how != wayOverwrite && len(data) >= blockSize && (len(data) > p.most || p.preamble != nil) {
+	if len(data) > int(c.Chunk) && how != wayOverwrite {
 		copy(header, data)
 		clear(data[:blockSize])
 	} else {
 		header = nil
 	}
 	return w.change(f, next, name, next.size, func() error {
-		if err := p.writeFile(w.own(), written, flag, data, header, c.Fsync); err != nil || written == target {
+		if err := writeFile(w.own(), written, flag, data, header, c); err != nil || written == target {
 			return err
 		}
 		return w.own().Rename(written, target)
 	})
+}
+
+// writeFile streams data, and then writes the header, if any, over its start.
+func writeFile(client FS, name string, flag int, data, header []byte, c Config) error {
+	out, err := client.Open(name, flag)
+	if err != nil {
+		return err
+	}
+	for offset := 0; offset < len(data) && err == nil; offset += int(c.Chunk) {
+		_, err = out.WriteAt(data[offset:min(offset+int(c.Chunk), len(data))], int64(offset))
+	}
+	if err == nil && header != nil {
+		_, err = out.WriteAt(header, 0)
+	}
+	if err == nil && c.Fsync {
+		err = out.Sync()
+	}
+	return errors.Join(err, out.Close())
 }
 
 // patch changes one block of a held file. Only fsync can confirm that.

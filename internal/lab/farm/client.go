@@ -35,10 +35,7 @@ const (
 // The operations that are timed.
 const (
 	opSave      = "save"
-	opLarge     = "large-save"
 	opRead      = "read"
-	opReview    = "review" // Of a scheduled snapshot.
-	opRollback  = "rollback"
 	opSnapshot  = "snapshot"
 	opBurst     = "burst"
 	opLaunch    = "launch"
@@ -80,7 +77,6 @@ type player struct {
 	*Plan
 	ctx                 context.Context
 	index               int
-	mount               string // Empty for a client of the library.
 	tree, assets, whole *witness
 	tasks               sync.WaitGroup
 	lanes               []*writer // Each is used by one goroutine at a time.
@@ -110,7 +106,7 @@ func Play(ctx context.Context, config ClientConfig) (err error) {
 		defer func() { err = errors.Join(err, c.Close(ctx)) }()
 		use = newLibraryFiles(ctx, c)
 	}
-	p := &player{Plan: plan, ctx: ctx, index: config.Index, mount: config.Mount, seeds: plan.random(uint64(config.Index))}
+	p := &player{Plan: plan, ctx: ctx, index: config.Index, seeds: plan.random(uint64(config.Index))}
 	tree := treeName(p.treeOf(p.index))
 	for dir, w := range map[string]**witness{tree: &p.tree, assetsDir: &p.assets, wholeDir: &p.whole} {
 		recorder, failure := createRecord(config.Dir, dir, name)
@@ -150,11 +146,6 @@ func (p *player) play() error {
 	p.tasks.Go(func() { p.saveAll(saves) })
 	p.tasks.Go(func() { p.readAll(reads) })
 	p.tasks.Go(func() { p.pulseAll(pulses) })
-	large, reviews, rollbacks := p.ownRandom(largeStream), p.ownRandom(reviewStream), p.ownRandom(rollbackStream)
-	p.tasks.Go(func() { p.saveLargeAll(large) })
-	p.tasks.Go(func() { p.reviewScheduled(reviews) })
-	p.tasks.Go(func() { p.rollBackAll(rollbacks) })
-	p.tasks.Go(p.runSchedule)
 	p.tasks.Go(p.runTasks)
 	p.republishAll()
 	p.superviseAll()
@@ -167,9 +158,6 @@ func (p *player) newRandom() *rand.Rand {
 	defer p.mu.Unlock()
 	return rand.New(rand.NewPCG(p.seeds.Uint64(), 0))
 }
-
-// ownRandom takes nothing from seeds, so that the other loads are the same with this one and without it.
-func (p *player) ownRandom(stream uint64) *rand.Rand { return p.random(stream + uint64(p.index)) }
 
 func (p *player) newWriter() *writer { return newWriter(p.tree, p.newRandom().Uint64(), p.Size) }
 
@@ -201,7 +189,7 @@ func (p *player) prepare() error {
 		if err := p.makeAssets(); err != nil {
 			return err
 		}
-		if err := errors.Join(p.publishJob(), p.whole.Mkdir(p.whole.at(history.StagesDir))); err != nil {
+		if err := p.publishJob(); err != nil {
 			return err
 		}
 	}

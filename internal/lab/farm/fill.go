@@ -15,26 +15,28 @@ import (
 	"github.com/realmfs/realmfs/client"
 )
 
-// FillConfig describes files that are made only to be counted. studio.go gives their paths.
+const (
+	filesPerDir = 1000
+	// fillWidth is how many files a client has under way. They share its commits.
+	fillWidth = 125
+)
+
+// FillConfig describes files that are made only to be counted.
 type FillConfig struct {
 	Metas      []string
 	Credential string
 	Root       string
-	First      int // The number of the first file.
 	Files      int
 	Size       int64
-	Every      int // One directory in so many has files of that size. The others' are empty.
-	Clients    int // Each fills one shot at a time.
+	Clients    int // Each fills a directory of its own below the root.
 }
 
-// Fill makes files with the names and in the numbers of a studio's frames.
+// Fill makes files with the names and in the numbers of a shot's frames.
 func Fill(ctx context.Context, config FillConfig) error {
-	if config.First < 0 || config.Files < 0 || config.Clients < 1 || config.Every < 1 || config.Size < 0 || config.Size > 1<<30 {
-		return errors.New("a fill needs a client, numbers that are not negative, and files of at most 1 GiB")
+	if config.Files < 0 || config.Clients < 1 || config.Size < 0 || config.Size > 1<<30 {
+		return errors.New("a fill needs a client, and files of at most 1 GiB")
 	}
-	end := config.First + config.Files
-	var shots atomic.Int64
-	shots.Store(int64(config.First / filesPerShot))
+	var next atomic.Int64
 	clients, ctx := errgroup.WithContext(ctx)
 	for k := range config.Clients {
 		clients.Go(func() error {
@@ -43,13 +45,12 @@ func Fill(ctx context.Context, config FillConfig) error {
 				return err
 			}
 			for err == nil {
-				first := int(shots.Add(1)-1) * filesPerShot
-				if first >= end {
+				first := int(next.Add(filesPerDir)) - filesPerDir
+				if first >= config.Files {
 					break
 				}
-				for from := first; from < first+filesPerShot && err == nil; from += filesPerDir {
-					err = config.fillDir(ctx, c, max(from, config.First), min(from+filesPerDir, end))
-				}
+				dir := path.Join(config.Root, fmt.Sprint("sq", k), fmt.Sprint("shot", first/filesPerDir))
+				err = fillDir(ctx, c, dir, min(filesPerDir, config.Files-first), config.Size)
 			}
 			return errors.Join(err, c.Close(ctx))
 		})
@@ -57,14 +58,7 @@ func Fill(ctx context.Context, config FillConfig) error {
 	return clients.Wait()
 }
 
-// fillDir makes the files with numbers in [from, to), which share a directory. They are
-// all under way at once, and so share the client's commits.
-func (config FillConfig) fillDir(ctx context.Context, c *client.Client, from, to int) error {
-	if from >= to {
-		return nil
-	}
-	frames := framesOf(from)
-	name := path.Join(config.Root, frames.dir)
+func fillDir(ctx context.Context, c *client.Client, name string, count int, size int64) error {
 	if err := c.FS().MkdirAll(ctx, name, 0o755); err != nil {
 		return err
 	}
@@ -72,15 +66,16 @@ func (config FillConfig) fillDir(ctx context.Context, c *client.Client, from, to
 	if err != nil {
 		return err
 	}
-	size := config.Size
-	if from/filesPerDir%config.Every != 0 {
-		size = 0
+	lanes, ctx := errgroup.WithContext(ctx)
+	for lane := range fillWidth {
+		lanes.Go(func() (err error) {
+			for frame := lane; frame < count && err == nil; frame += fillWidth {
+				err = fillFile(ctx, c, client.Place{Dir: dir, Name: fmt.Sprintf("beauty_v003.%04d.exr", 1001+frame)}, size)
+			}
+			return err
+		})
 	}
-	files, ctx := errgroup.WithContext(ctx)
-	for file := from; file < to; file++ {
-		files.Go(func() error { return fillFile(ctx, c, client.Place{Dir: dir, Name: frames.name(file)}, size) })
-	}
-	return files.Wait()
+	return lanes.Wait()
 }
 
 func fillFile(ctx context.Context, c *client.Client, at client.Place, size int64) error {

@@ -65,7 +65,7 @@ func (p *player) checkFrames() {
 // noteFailure is for the calls that the judge does not see. It counts during a pause too.
 func (p *player) noteFailure(err error, due time.Time) {
 	if err != nil {
-		slog.Error("a call failed, or had a wrong answer", "client", p.index, "error", err)
+		slog.Error("a task failed, or had a wrong answer", "client", p.index, "error", err)
 		p.count(opFailed, due)
 	}
 }

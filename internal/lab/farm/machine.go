@@ -41,10 +41,8 @@ type Machine struct {
 	// Credential is the file for all its processes, or empty without TLS. For clients it may be a
 	// directory, whose files they take in turn, so that each has a budget of its own at the servers.
 	Credential string
-	Insecure   bool // Lets stores do without.
-	// NodeFlags go to each store or mount.
-	NodeFlags []string
-	Binary    string // The realmfs program.
+	Insecure   bool   // Lets stores do without.
+	Binary     string // The realmfs program.
 }
 
 // start runs a process until ctx ends. All write to one log.
@@ -76,11 +74,8 @@ func (m Machine) Stores(ctx context.Context, host string, port, count int) error
 	for k := range count {
 		stores.Go(func() error {
 			number := strconv.Itoa(port + k)
-			args := []string{
-				"store", "--data", filepath.Join(m.Dir, fmt.Sprint("store.", k)),
-				"--listen", ":" + number, "--advertise", net.JoinHostPort(host, number), "--insecure=" + strconv.FormatBool(m.Insecure),
-			}
-			cmd, err := m.start(running, log, append(args, m.NodeFlags...)...)
+			cmd, err := m.start(running, log, "store", "--data", filepath.Join(m.Dir, fmt.Sprint("store.", k)),
+				"--listen", ":"+number, "--advertise", net.JoinHostPort(host, number), "--insecure="+strconv.FormatBool(m.Insecure))
 			if err == nil {
 				err = cmd.Wait()
 			}
@@ -171,7 +166,7 @@ func (m Machine) runClient(ctx context.Context, plan *Plan, index int, log *os.F
 		if err := os.MkdirAll(dir, 0o755); err != nil {
 			return err
 		}
-		mount, err := m.start(ctx, log, append([]string{"mount", dir, "--log-level", "warn"}, m.NodeFlags...)...)
+		mount, err := m.start(ctx, log, "mount", dir, "--log-level", "warn")
 		if err != nil {
 			return err
 		}

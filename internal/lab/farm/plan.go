@@ -10,7 +10,6 @@
 //	ROOT/seqK/...   the directories of history.Dirs, shared by ten clients
 //	ROOT/assets     written by the first client, and read by all
 //	ROOT/job        a bench.Job, whose tasks check their own answers
-//	ROOT/stages     the shots that are rolled back, each by the client that made it
 //
 // A snapshot of ROOT counts as one of every tree.
 package farm
@@ -35,7 +34,6 @@ import (
 
 const (
 	clientsPerTree = 10
-	treePrefix     = "seq"
 	hotAssets      = 64
 	// A snapshot that is not kept is read after reviewAfter, and deleted after deleteAfter.
 	reviewAfter = time.Second
@@ -58,7 +56,6 @@ type Plan struct {
 	Lanes      int   // How many saves one client may have under way.
 	Mix        []string
 	Job        bench.Job
-	Schedule   Schedule
 	Phases     []Phase
 }
 
@@ -68,7 +65,6 @@ type Phase struct {
 	For  time.Duration
 
 	Saves, Reads, Snapshots float64
-	Large, Rollbacks        float64
 	Saturate                bool // Every lane saves as fast as it can.
 
 	Burst  int  // So many snapshots are requested as it begins, and kept.
@@ -89,10 +85,8 @@ type Phase struct {
 const PhaseHelp = `A phase is NAME,for=DURATION and any of these. Rates are a second, over all clients.
 
   saves=RATE      save frames; saves=max keeps every lane of every client busy
-  large=RATE      save frames of 10 to 30 MiB, and delete each after ten seconds
   reads=RATE      open and read an asset
   snapshots=RATE  snapshot a shot, read that on another client, and delete it
-  rollbacks=RATE  make a shot, snapshot it, spoil it and roll it back
   burst=N         request N snapshots at one instant, and keep them
   launch=N        all clients read the same N new assets at one instant
   task=true       all clients run a render task at one instant (see --libraries and after)
@@ -105,7 +99,7 @@ const PhaseHelp = `A phase is NAME,for=DURATION and any of these. Rates are a se
 func ParsePhase(text string) (p Phase, err error) {
 	parts := strings.Split(text, ",")
 	p.Name = parts[0]
-	rates := map[string]*float64{"saves": &p.Saves, "reads": &p.Reads, "snapshots": &p.Snapshots, "large": &p.Large, "rollbacks": &p.Rollbacks}
+	rates := map[string]*float64{"saves": &p.Saves, "reads": &p.Reads, "snapshots": &p.Snapshots}
 	counts := map[string]*int{"burst": &p.Burst, "launch": &p.Launch, "pause": &p.Pause}
 	switches := map[string]*bool{"whole": &p.Whole, "task": &p.Task, "republish": &p.Republish}
 	times := map[string]*time.Duration{"for": &p.For, "pulse": &p.Pulse}
@@ -142,8 +136,8 @@ func (p *Plan) Validate() error {
 		}
 	}
 	for _, phase := range p.Phases {
-		switch sum := phase.Saves + phase.Reads + phase.Snapshots + phase.Large + phase.Rollbacks; {
-		case phase.For <= 0 || min(phase.Saves, phase.Reads, phase.Snapshots, phase.Large, phase.Rollbacks) < 0 || math.IsNaN(sum) || sum > 1e7 ||
+		switch sum := phase.Saves + phase.Reads + phase.Snapshots; {
+		case phase.For <= 0 || min(phase.Saves, phase.Reads, phase.Snapshots) < 0 || math.IsNaN(sum) || sum > 1e7 ||
 			min(phase.Burst, phase.Launch, phase.Pause) < 0:
 			return fmt.Errorf("the phase %s needs a length, and rates and counts that make sense", phase.Name)
 		case phase.Pulse == 0 && (phase.Whole || phase.Republish || phase.Pause > 0), phase.Pulse != 0 && (phase.Pulse < 2*time.Second || phase.Pulse >= phase.For):
@@ -155,9 +149,9 @@ func (p *Plan) Validate() error {
 		}
 	}
 	if p.hasTasks() {
-		return errors.Join(p.Job.Validate(), p.validateSupervision())
+		return p.Job.Validate()
 	}
-	return p.validateSupervision()
+	return nil
 }
 
 // ReadPlan reads the plan that Load left in a directory.
@@ -225,7 +219,7 @@ func (p *Plan) isMount(client int) bool {
 	return p.MountEvery > 0 && client%p.MountEvery == rand.New(rand.NewPCG(0, uint64(client/p.MountEvery))).IntN(p.MountEvery)
 }
 
-func treeName(tree int) string     { return fmt.Sprint(treePrefix, tree) }
+func treeName(tree int) string     { return fmt.Sprint("seq", tree) }
 func clientName(client int) string { return fmt.Sprint("client.", client) }
 
 // pause returns when a client is stopped in a phase. It is the last ones that are.
@@ -252,13 +246,6 @@ const (
 	assetStream
 )
 
-// A client adds its number to these.
-const (
-	largeStream = (iota + 1) << 32
-	reviewStream
-	rollbackStream
-)
-
 func (p *Plan) random(stream uint64) *rand.Rand { return rand.New(rand.NewPCG(p.Seed, stream)) }
 
 // arrivals yields the times of a stream that comes at random during a phase.
@@ -280,18 +267,12 @@ type booking struct {
 	kept          bool
 }
 
-// steady returns how many clients are never paused. They are the first ones.
-func (p *Plan) steady() int {
-	count := p.Clients
-	for _, phase := range p.Phases {
-		count = min(count, p.Clients-phase.Pause)
-	}
-	return count
-}
-
 // bookings returns those in which a client has a part. None falls to a client that is ever paused.
 func (p *Plan) bookings(client int) (own []booking) {
-	steady := p.steady()
+	steady := p.Clients
+	for _, phase := range p.Phases {
+		steady = min(steady, p.Clients-phase.Pause)
+	}
 	random, count, dirs := p.random(snapshotStream), 0, history.Dirs()[1:]
 	book := func(at time.Time, maker int, kept bool) {
 		count++

@@ -158,10 +158,6 @@ func (w *writer) rename(from, to string) {
 	w.call(&history.Event{Kind: history.Rename, Path: from, To: to}, func() error { return w.Rename(w.at(from), w.at(to)) })
 }
 
-func (w *writer) unlink(name string) {
-	w.call(&history.Event{Kind: history.Unlink, Path: name}, func() error { return w.Unlink(w.at(name)) })
-}
-
 func (w *writer) own(base string) string { return path.Join(w.dir, w.id.String()+"."+base) }
 
 func (w *writer) someFrame() string { return w.frames[w.random.IntN(len(w.frames))] }
@@ -183,7 +179,7 @@ func (w *writer) tidy() {
 	if len(w.frames) > keptFrames {
 		name := w.frames[0]
 		w.frames = slices.Delete(w.frames, 0, 1)
-		w.unlink(name)
+		w.call(&history.Event{Kind: history.Unlink, Path: name}, func() error { return w.Unlink(w.at(name)) })
 	}
 }
 

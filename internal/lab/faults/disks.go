@@ -42,7 +42,6 @@ func dropOthersMounts() error {
 type disks struct {
 	cluster *local.Cluster
 	dir     string
-	indexes bool // See Config.IndexDisks.
 }
 
 func (d *disks) image(node local.Node) string { return filepath.Join(d.dir, node.String()+".img") }
@@ -92,15 +91,10 @@ func (d *disks) withRoot(node local.Node, do func(fd int) error) error {
 
 // cutPower drops what a node that has just been killed had not synced.
 func (d *disks) cutPower(node local.Node) error {
-	for _, disk := range d.of(node) {
-		if err := d.fail(disk); err != nil {
-			return err
-		}
-		if err := d.remount(disk); err != nil {
-			return err
-		}
+	if err := d.fail(node); err != nil {
+		return err
 	}
-	return nil
+	return d.remount(node)
 }
 
 // fail makes a disk answer EIO until it is mounted again.

@@ -30,7 +30,6 @@ type rig struct {
 	disks    *disks
 	early    atomic.Bool // A mount that starts now does not wait for the servers.
 	auditing atomic.Bool // The load has stopped.
-	backups  []backup    // Read only once backUpInTurn has returned.
 
 	mu     sync.Mutex
 	faults int
@@ -72,7 +71,7 @@ func newRig(config Config) (*rig, error) {
 			return nil, err
 		}
 	}
-	r.network, r.disks = newNetwork(r.Cluster), &disks{cluster: r.Cluster, dir: filepath.Join(r.Dir, "disk"), indexes: config.IndexDisks}
+	r.network, r.disks = newNetwork(r.Cluster), &disks{cluster: r.Cluster, dir: filepath.Join(r.Dir, "disk")}
 	if err := errors.Join(os.Mkdir(r.disks.dir, 0o755), os.Mkdir(filepath.Dir(r.record("")), 0o755)); err != nil {
 		return nil, err
 	}
@@ -90,9 +89,6 @@ func (r *rig) prepare(node local.Node, cmd *exec.Cmd) {
 	defer r.mu.Unlock()
 	if r.joined[node] {
 		cmd.Args = append(cmd.Args, "--join")
-	}
-	if node.Kind == local.Store && r.config.IndexDisks {
-		cmd.Args = append(cmd.Args, "--index", r.DataDir(indexOf(node)))
 	}
 	if node.Kind == local.Mount {
 		cmd.Args = append(cmd.Args, "--cache", "16MiB") // So that reading again reaches the stores.
@@ -115,15 +111,8 @@ func (r *rig) setStarved(node local.Node, starved bool) {
 	r.starved[node] = starved
 }
 
-func (r *rig) allDisks() (all []local.Node) {
-	for _, node := range r.Nodes(local.Meta, local.Store) {
-		all = append(all, r.disks.of(node)...)
-	}
-	return all
-}
-
 func (r *rig) start(ctx context.Context) error {
-	r.each(r.allDisks(), r.disks.create)
+	r.each(r.Nodes(local.Meta, local.Store), r.disks.create)
 	if err := errors.Join(r.failure(), r.network.apply()); err != nil {
 		return err
 	}
@@ -142,9 +131,9 @@ func (r *rig) stop() error {
 		if log, _ := os.ReadFile(r.LogPath(node)); bytes.Contains(log, []byte("WARNING: DATA RACE")) {
 			r.alarm(crash, "%s shows a data race", r.LogPath(node))
 		}
-	}
-	for _, disk := range r.allDisks() {
-		err = errors.Join(err, r.disks.unmount(disk))
+		if node.Kind != local.Mount {
+			err = errors.Join(err, r.disks.unmount(node))
+		}
 	}
 	return errors.Join(err, r.recorder.Close())
 }

@@ -184,7 +184,7 @@ func (p *play) hitServers(length time.Duration) {
 	for _, kind := range []local.Kind{local.Meta, local.Store} {
 		p.barrage(length, time.Second, p.Nodes(kind), serverFaults())
 		if p.random.IntN(3) > 0 {
-			p.once(time.Duration(p.random.Int64N(int64(length))), p.Nodes(kind), p.lossesOf(kind))
+			p.once(time.Duration(p.random.Int64N(int64(length))), p.Nodes(kind), losses())
 		}
 	}
 	p.barrage(length, 3*time.Second, p.Nodes(local.Store), serverFaults())

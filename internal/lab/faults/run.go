@@ -49,11 +49,6 @@ type Config struct {
 	Harsh  bool
 	Metas  int  // 0 means the default.
 	Crowds bool // See load.Config.
-	Tools  bool // See load.Config.
-	// Restore makes backups under the faults. In the end it destroys the metas' disks, and restores some.
-	Restore bool
-	// IndexDisks gives each store a second disk for its index, which fails apart from the first.
-	IndexDisks bool
 	// DiskCache gives some mounts a cache on a local disk, and damages it all the time.
 	DiskCache bool
 	Progress  io.Writer
@@ -109,8 +104,7 @@ func Campaign(ctx context.Context, config Config, clusters int) (*history.Report
 		running.Go(func() {
 			cmd := self(ctx, "cluster", "--dir", dir, "--seed", seed, "--duration", config.Duration.String(), "--rounds", strings.Join(config.Rounds, ","),
 				"--tls="+strconv.FormatBool(config.TLS), "--operator="+strconv.FormatBool(config.Operator), "--crowds="+strconv.FormatBool(config.Crowds),
-				"--harsh="+strconv.FormatBool(config.Harsh), "--disk-cache="+strconv.FormatBool(config.DiskCache), "--metas", strconv.Itoa(config.Metas),
-				"--tools="+strconv.FormatBool(config.Tools), "--restore="+strconv.FormatBool(config.Restore), "--index-disks="+strconv.FormatBool(config.IndexDisks))
+				"--harsh="+strconv.FormatBool(config.Harsh), "--disk-cache="+strconv.FormatBool(config.DiskCache), "--metas", strconv.Itoa(config.Metas))
 			cmd.SysProcAttr.Cloneflags, cmd.SysProcAttr.Pdeathsig, cmd.Stderr = syscall.CLONE_NEWNET, syscall.SIGTERM, config.Progress
 			cmd.SysProcAttr.Unshareflags = syscall.CLONE_NEWNS
 			output, err := cmd.Output()
@@ -177,7 +171,7 @@ func (r *rig) torture(ctx context.Context) error {
 	defer stopLoad()
 	load := r.onMounts(loading, "load", "--record", r.record("load"), "--seed", strconv.FormatUint(r.config.Seed, 10), "--duration", "0",
 		"--quotas="+strconv.FormatBool(r.config.Operator), "--crowds="+strconv.FormatBool(r.config.Crowds),
-		"--locks="+strconv.FormatBool(r.config.Harsh), "--tools="+strconv.FormatBool(r.config.Tools))
+		"--locks="+strconv.FormatBool(r.config.Harsh))
 	if err := load.Start(); err != nil {
 		return err
 	}
@@ -187,9 +181,6 @@ func (r *rig) torture(ctx context.Context) error {
 	}
 	if r.config.DiskCache {
 		operator.Go(func() { r.spoilCache(loading) })
-	}
-	if r.config.Restore {
-		operator.Go(func() { r.backUpInTurn(loading) })
 	}
 	sleep(ctx, 2*time.Second)
 	healthy := r.playRounds(ctx)
@@ -239,28 +230,23 @@ func (r *rig) finish(ctx context.Context) {
 	r.auditing.Store(true)
 	r.each(r.Nodes(local.Mount), r.Stop)
 	r.each(r.Nodes(local.Mount), func(node local.Node) error { r.revive(ctx, node); return nil })
-	if !r.onAllMounts(ctx, "audit", "--record", r.record("audit")) || !r.heal(ctx) || !r.await(ctx, "P4", 0, r.fsck) ||
-		!r.await(ctx, history.Auditing, 0, r.recordDeeds) || !r.onAllMounts(ctx, "clear") {
-		return
+	audit := func(args ...string) bool {
+		limited, cancel := context.WithTimeout(ctx, healLimit)
+		defer cancel()
+		err := r.onMounts(limited, args...).Run()
+		if err != nil && ctx.Err() == nil {
+			r.alarm(recovery, "the final %s failed: %v", args[0], err)
+		}
+		return err == nil
 	}
-	if r.config.Restore && !r.restoreBackups(ctx) {
+	if !audit("audit", "--record", r.record("audit")) || !r.heal(ctx) || !r.await(ctx, "P4", 0, r.fsck) ||
+		!r.await(ctx, history.Auditing, 0, r.recordDeeds) || !audit("clear") {
 		return
 	}
 	if r.await(ctx, space, freeLimit, r.empty) {
 		r.await(ctx, space, 0, r.fsck)
 	}
 	r.noticeCrashes(ctx)
-}
-
-// onAllMounts runs one of the final steps, and raises an alarm if it fails or takes too long.
-func (r *rig) onAllMounts(ctx context.Context, args ...string) bool {
-	limited, cancel := context.WithTimeout(ctx, healLimit)
-	defer cancel()
-	err := r.onMounts(limited, args...).Run()
-	if err != nil && ctx.Err() == nil {
-		r.alarm(recovery, "the final %s failed: %v", args[0], err)
-	}
-	return err == nil
 }
 
 func sleep(ctx context.Context, d time.Duration) {

@@ -13,9 +13,6 @@ const (
 	LibraryArea = ".library" // See library.go.
 	MappingArea = ".mapping" // See judge_mappings.go.
 	FrameArea   = ".frame"   // See judge_late_writers.go.
-	ACLArea     = ".acl"     // See judge_acls.go.
-	BurstArea   = ".burst"   // See judge_bursts.go.
-	CopyArea    = ".copy"    // See judge_copies.go.
 	ProbeArea   = ".probe"   // Only its calls' errors and delays are judged.
 )
 
@@ -52,12 +49,6 @@ func (j *judge) judgeAreas() error {
 			j.judgeMappings(events)
 		case FrameArea:
 			j.judgeLateWriter(events)
-		case ACLArea:
-			j.judgeACLs(events)
-		case BurstArea:
-			j.judgeBursts(events)
-		case CopyArea:
-			j.judgeCopies(events)
 		default:
 			for _, e := range events {
 				j.judgeOutcome(e)

@@ -82,18 +82,14 @@ func Judge(events []*Event, options Options) (*Report, error) {
 	j := &judge{
 		Options: options, found: map[string]int{}, byName: map[string]*writer{}, snapshots: map[string]*snapshot{},
 		report: Report{Checked: map[string]int{}, Faults: map[string]int{}, Excused: map[string]int{}},
+		events: slices.SortedStableFunc(slices.Values(events), func(a, b *Event) int { return cmp.Compare(a.Start, b.Start) }),
 	}
-	var restores [][]*Event
-	j.events, restores = splitAtRestores(slices.SortedStableFunc(slices.Values(events), func(a, b *Event) int { return cmp.Compare(a.Start, b.Start) }))
 	if err := j.index(); err != nil {
 		return nil, fmt.Errorf("the record cannot be judged: %w", err)
 	}
 	j.faults = newFaults(j.events, j.Skew)
 	for _, e := range j.events {
 		j.judgeEvent(e)
-	}
-	for _, events := range restores {
-		j.judgeRestore(events[0], events[1:])
 	}
 	for _, w := range j.writers {
 		j.judgeOrder(w)
@@ -133,7 +129,7 @@ func (j *judge) index() error {
 		switch e.Kind {
 		case Snapshot:
 			j.snapshots[e.Name] = &snapshot{request: e, doomed: never, gone: never, final: never}
-		case Delete, Review, List, Peek, Readdir, Audit, Retire, Fault, Death, Alarm, Deeds, Revoke, Knock, Tally, Grow, Shrink, Increment, Attributes, Backup:
+		case Delete, Review, List, Peek, Readdir, Audit, Retire, Fault, Death, Alarm, Deeds, Revoke, Knock, Tally, Grow, Shrink, Increment:
 		default:
 			calls[e.Who] = append(calls[e.Who], e)
 			j.report.Checked[checkedCalls]++
@@ -183,7 +179,7 @@ func (j *judge) judgeEvent(e *Event) {
 	case e.Kind == Fault:
 		j.report.Faults[e.Name]++
 		return
-	case e.Kind == Death || e.Kind == Revoke || e.Kind == Knock || e.Kind == Backup:
+	case e.Kind == Death || e.Kind == Revoke || e.Kind == Knock:
 		return
 	case e.Kind == Deeds:
 		j.judgeDeeds(e)
@@ -195,8 +191,6 @@ func (j *judge) judgeEvent(e *Event) {
 		return
 	case e.Kind == Peek && (e.Err == "" || e.Err == "ENOENT"):
 		j.judgePeek(e)
-	case e.Kind == Attributes && (e.Err == "" || e.Err == "ENOENT"):
-		j.judgeAttributes(e)
 	case e.Kind == Grow && (e.Err == "" || e.Err == "EDQUOT"):
 		j.judgeGrowth(e)
 	case e.Err != "":

@@ -68,7 +68,7 @@ type deed struct{ action, scope, snapshot string }
 
 func actionOf(e *Event) string {
 	return map[Kind]string{
-		Snapshot: "create", Copy: "create", Delete: "delete", Hold: "hold", Release: "release",
+		Snapshot: "create", Delete: "delete", Hold: "hold", Release: "release",
 		Rollback: "rollback", Clone: "clone", Schedule: "add-schedule",
 	}[e.Kind]
 }

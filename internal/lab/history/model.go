@@ -15,8 +15,6 @@ const (
 	DirMode  = 0o700
 )
 
-const regularFile = syscall.S_IFREG
-
 // timed is the values that something has had, each from a step on.
 type timed[V any] struct {
 	from   []int
@@ -74,7 +72,7 @@ func (n *node) change(step int, edit func(*state)) {
 }
 
 func (n *node) setRuns(step int, r runs) {
-	n.change(step, func(s *state) { s.runs, s.Data, s.Marks.Modified = r, r.String(), 0 })
+	n.change(step, func(s *state) { s.runs, s.Data = r, r.String() })
 }
 
 func (n *node) addLinks(step, count int) {
@@ -180,7 +178,6 @@ func (m *model) apply(step int, e *Event) error {
 		file.setRuns(step, file.states.at(step).runs.written(e.N, e.Offset, e.Offset+e.Length))
 	case e.Kind == Truncate && file != nil:
 		file.setRuns(step, file.states.at(step).runs.resized(e.Length))
-	case m.applyToDescriptor(step, e):
 	default:
 		if place := m.place(e.Path, step); place == nil || !m.applyAt(place, step, e) {
 			return fmt.Errorf("%v makes no sense after that writer's earlier calls", e)
@@ -192,7 +189,7 @@ func (m *model) apply(step int, e *Event) error {
 func (m *model) applyAt(place *timed[*node], step int, e *Event) bool {
 	n := place.at(step)
 	if n == nil && (e.Kind == Open || e.Kind == Rewrite || e.Kind == Mkdir) {
-		made := Entry{Mode: regularFile | FileMode, Links: 1}
+		made := Entry{Mode: syscall.S_IFREG | FileMode, Links: 1}
 		if e.Kind == Mkdir {
 			made = Entry{Mode: syscall.S_IFDIR | DirMode}
 		}

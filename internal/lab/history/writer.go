@@ -39,7 +39,6 @@ func newWriter(calls []*Event) (*writer, error) {
 		steps: []*Event{{Mount: first.Mount, Epoch: first.Epoch}},
 	}
 	lastChange := map[int]int{} // By handle.
-	lastWrite := map[*node]int{}
 	for i, call := range calls {
 		if call.N != i+1 || call.Offset < 0 || call.Length < 0 {
 			return nil, fmt.Errorf("call %d of writer %s is missing or damaged", i+1, w.name)
@@ -60,24 +59,18 @@ func newWriter(calls []*Event) (*writer, error) {
 			w.failed = min(w.failed, call.Start)
 			continue
 		}
-		file := w.model.handles[call.Handle]
 		switch call.Kind {
 		case Open, Rewrite:
 			if !existed {
 				w.confirm(w.last(), call.End)
 			} else if call.Kind == Rewrite {
-				lastChange[call.Handle], lastWrite[file] = w.last(), w.last()
+				lastChange[call.Handle] = w.last()
 			}
-		case Write, Append, Truncate, Punch:
-			lastChange[call.Handle], lastWrite[file] = w.last(), w.last()
-		case Fchown, Futimens:
+		case Write, Append, Truncate:
 			lastChange[call.Handle] = w.last()
-			if !w.joinsWrite(call, lastWrite[file]) {
-				w.confirm(w.last(), call.End)
-			}
 		case Fsync, Close:
 			w.confirm(lastChange[call.Handle], call.End)
-		case Chmod, Rename, Exchange, Link, Unlink, Mkdir, Rmdir, Fchmod, LinkOpen:
+		case Chmod, Rename, Exchange, Link, Unlink, Mkdir, Rmdir:
 			w.confirm(w.last(), call.End)
 		default:
 		}
@@ -115,11 +108,7 @@ func (w *writer) orphan(e *Event) (since Time, ok bool) {
 		return 0, false
 	}
 	states := &w.model.handles[e.Handle].states
-	last := w.last()
-	if e.Kind == LinkOpen { // The model has given the file the name that this call failed to give.
-		last = slices.Index(w.steps, e) - 1
-	}
-	for step := last; step > 0 && states.at(step).Links == 0 && states.at(step).Mode != 0; step-- {
+	for step := w.last(); step > 0 && states.at(step).Links == 0; step-- {
 		since, ok = w.steps[step].Start, true
 	}
 	return since, ok
@@ -198,7 +187,7 @@ func differences(got, want map[string]Entry) []string {
 		if !ok {
 			return "nothing"
 		}
-		return fmt.Sprintf("mode %o, %d links, stamp %x, %v, [%s]", e.Mode, e.Links, e.Stamp, e.Marks, e.Data)
+		return fmt.Sprintf("mode %o, %d links, stamp %x, [%s]", e.Mode, e.Links, e.Stamp, e.Data)
 	}
 	for _, name := range slices.Concat(slices.Collect(maps.Keys(got)), slices.Collect(maps.Keys(want))) {
 		if is, should := describe(got, name), describe(want, name); is != should {

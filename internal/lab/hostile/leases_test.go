@@ -112,7 +112,7 @@ func TestAHolderThatNeverAcknowledgesDelaysAWriterOnce(t *testing.T) {
 	})
 }
 
-func TestAHolderThatAcknowledgesLateDelaysAWriterOnce(t *testing.T) {
+func TestAHolderThatAcknowledgesLateIsBanned(t *testing.T) {
 	for _, dawdle := range []time.Duration{200 * time.Millisecond, 400 * time.Millisecond, 600 * time.Millisecond} {
 		t.Run(dawdle.String(), func(t *testing.T) {
 			inStudio(t, func(s *studio) {
@@ -123,7 +123,7 @@ func TestAHolderThatAcknowledgesLateDelaysAWriterOnce(t *testing.T) {
 					took += s.saveInEach(dirs, fmt.Sprint(i))
 					time.Sleep(1500 * time.Millisecond)
 				}
-				s.between("saving 15 frames", took, dawdle/2, wire.LeaseTerm+15*wire.LeaseTerm/wire.ShortTermDivisor+slack)
+				s.between("saving 15 frames", took, dawdle/2, 3*wire.LeaseTerm)
 			})
 		})
 	}

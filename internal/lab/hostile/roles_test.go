@@ -46,20 +46,19 @@ func (a *attacker) admitted(node string, relayed bool) (methods []uint16) {
 
 // Opening a method to a role takes a change here, too.
 func TestEachRoleMayCallTheseMethodsOnly(t *testing.T) {
-	const metaStatus, forceRecovery, scrub, readCut = 10, 11, 15, 19
+	const metaStatus, forceRecovery, scrub = 10, 11, 15
 	reading := []uint16{
 		wire.Hello.ID, wire.Leader.ID, wire.Roster.ID, metaStatus, wire.TimelineStatus.ID, wire.ShardStatus.ID, wire.StoreStatus.ID,
 		wire.OpenSession.ID, wire.EndSession.ID, wire.Heartbeat.ID, wire.Attend.ID, wire.Commit.ID,
 		wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Renew.ID, wire.ConfirmSnapshot.ID, wire.Read.ID, wire.Quotas.ID,
 		wire.Snapshots.ID, wire.Schedules.ID, wire.Exclusive.ID, wire.Spread.ID, wire.ChangedInodes.ID, wire.ChangedEntries.ID,
 	}
-	render := append(slices.Clone(reading), wire.Acquire.ID, wire.Write.ID, wire.Ping.ID, wire.Preload.ID, wire.Finished.ID, wire.CreateSnapshot.ID)
+	render := append(slices.Clone(reading), wire.Acquire.ID, wire.Write.ID, wire.Ping.ID, wire.Finished.ID, wire.CreateSnapshot.ID)
 	supervisor := append(slices.Clone(render),
-		wire.DeleteSnapshot.ID, wire.Keep.ID, wire.Restore.ID, wire.Sessions.ID, wire.Catalog.ID, wire.SaveTimes.ID, wire.Top.ID, wire.Deeds.ID)
+		wire.DeleteSnapshot.ID, wire.Keep.ID, wire.Restore.ID, wire.Sessions.ID, wire.Catalog.ID, wire.SaveTimes.ID, wire.Deeds.ID)
 	administrator := append(slices.Clone(supervisor),
 		wire.Judge.ID, wire.Named.ID, wire.Audit.ID, wire.Inventory.ID, scrub, forceRecovery, wire.Reset.ID, wire.Arrange.ID, wire.ArrangeStores.ID, wire.SetQuota.ID,
-		wire.AcceptRecovery.ID, wire.AbortRestore.ID, wire.Crossings.ID, wire.Locate.ID, wire.GiveUp.ID,
-		wire.ChangeBackups.ID, wire.StoreNote.ID, readCut, wire.SetOutAfter.ID)
+		wire.AcceptRecovery.ID, wire.AbortRestore.ID, wire.Crossings.ID, wire.Locate.ID, wire.GiveUp.ID)
 	inStudio(t, func(s *studio) {
 		reader := s.holder(credential.Render)
 		reader.ReadOnly = true

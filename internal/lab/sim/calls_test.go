@@ -25,9 +25,6 @@ var plans = []weighted{
 	{14, (*worker).planOpen},
 	{24, (*worker).planWrite},
 	{4, (*worker).planTruncate},
-	{4, (*worker).planPunch},
-	{2, (*worker).planOpenUnnamed},
-	{3, (*worker).planLinkOpen},
 	{2, (*worker).planSync},
 	{7, (*worker).planClose},
 	{5, (*worker).planRead},
@@ -53,9 +50,8 @@ func (w *worker) planAny() call {
 	}
 }
 
-const maxHandles = 4
-
 func (w *worker) planOpen() call {
+	const maxHandles = 4
 	if len(w.handles) >= maxHandles {
 		return w.planClose()
 	}

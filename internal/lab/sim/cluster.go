@@ -35,7 +35,6 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/meta"
-	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/store"
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -128,7 +127,6 @@ func (c *Cluster) runMeta(ctx context.Context, name string, network wire.Network
 			Network: network, FS: disk, Dir: "/data", Listen: name, Advertise: name, Log: c.logger(name),
 			Metas: founders, Join: !slices.Contains(founders, name), Shards: cmp.Or(c.options.Shards, 3), Seats: c.options.Seats,
 			ReplaceAfter: c.options.ReplaceAfter, KeepLogBytes: c.options.KeepLogBytes, HandOverLimit: c.options.HandOverLimit,
-			OutAfter: placement.TrialOutAfter,
 		})
 		// One that is removed comes back as a spare.
 		if !errors.Is(err, meta.ErrRemoved) {

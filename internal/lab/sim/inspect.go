@@ -216,9 +216,7 @@ func (c *Cluster) count(ctx context.Context, found *census, snapshot, ino uint64
 			}
 			end = stat.Inode.Size
 			for _, object := range stat.Objects {
-				if !wire.IsInline(object) {
-					found.versions.add(object.Version)
-				}
+				found.versions.add(object.Version)
 				found.held += min(snapshot, 1)
 				seen += uint64(object.Length)
 			}

@@ -450,7 +450,7 @@ func TestDiffFindsWhatOtherRealmsHaveInherited(t *testing.T) {
 		s.write("y/d/travels", "two", "z/link", "two")
 		s.must(s.a.Rename(s.ctx, "y/d", "x/d", 0))
 		changes, err := s.boss.Diff(s.ctx, s.dir("x"), first.Sequence, 0, client.DiffOptions{})
-		if got := fmt.Sprint(changes); err != nil || got != "[{changed d/travels  false <nil>} {changed linked  false <nil>}]" {
+		if got := fmt.Sprint(changes); err != nil || got != "[{changed d/travels  false} {changed linked  false}]" {
 			t.Fatalf("the diff is %s, %v", got, err)
 		}
 	})
@@ -465,7 +465,7 @@ func TestDiffOfAReplacedDirectory(t *testing.T) {
 		s.write("x/d/f", "two")
 		for _, name := range []string{"", "d"} {
 			changes, err := s.boss.Diff(s.ctx, client.Place{Dir: s.dir("x").Dir, Name: name}, first.Sequence, 0, client.DiffOptions{})
-			if got := fmt.Sprint(changes); err != nil || got != "[{added d/a  false <nil>} {changed d/f  false <nil>}]" {
+			if got := fmt.Sprint(changes); err != nil || got != "[{added d/a  false} {changed d/f  false}]" {
 				t.Fatalf("the diff of %q is %s, %v", name, got, err)
 			}
 		}

@@ -20,12 +20,8 @@ func TestModel(t *testing.T) { runModel(t, 2, (*worker).planAny) }
 func TestRestores(t *testing.T) { runModel(t, 1, (*worker).planForRestores) }
 
 func runModel(t *testing.T, seeds uint64, plan func(*worker) call) {
-	forSeeds(t, seeds, modelTrial(plan))
-}
-
-func modelTrial(plan func(*worker) call) func(*trial) error {
 	const rounds, callsPerRound = 3, 100
-	return func(t *trial) error {
+	forSeeds(t, seeds, func(t *trial) error {
 		ctx, cancel := context.WithTimeout(t.t.Context(), 10*time.Minute)
 		defer cancel()
 		random := t.stream()
@@ -48,7 +44,7 @@ func modelTrial(plan func(*worker) call) func(*trial) error {
 			return err
 		}
 		return w.dismantle(ctx)
-	}
+	})
 }
 
 func (w *worker) wander(ctx context.Context, calls int, plan func(*worker) call) error {

@@ -42,8 +42,6 @@ type trial struct {
 	start time.Time
 	// largeOneIn is how rarely a write is large or far out. Those cost the most.
 	largeOneIn int
-	// configure, if set, changes each client's configuration in place of Options.Configure.
-	configure func(*client.Config)
 	// filled is set once disks have been full, so that ENOSPC is a fair answer.
 	filled atomic.Bool
 	// dataGate, while set, holds up the commits that name staged versions.
@@ -84,9 +82,6 @@ func forSeeds(t *testing.T, few uint64, test func(*trial) error) {
 // boot starts the trial's cluster.
 func (t *trial) boot(options Options) {
 	options.Seed = t.seed
-	if t.configure != nil {
-		options.Configure = t.configure
-	}
 	if t.seed%2 == 1 { // These clients must prove what they may do.
 		options.Clients = credential.Holder{Role: credential.Administrator}
 	}

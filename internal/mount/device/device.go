@@ -70,11 +70,6 @@ type Device struct {
 	turn    chan *buffer // Whoever has this buffer is the one reader.
 	ended   chan error
 	aside   atomic.Pointer[buffer] // It lies here while nobody reads.
-	// unrelieved names the latest brief request, until somebody calls Relieve.
-	unrelieved atomic.Uint64
-	underWay   atomic.Int32 // Requests that have been read and not yet answered.
-
-	reader reader
 }
 
 // Mount mounts a file system, whose requests wait until Serve is called. Of the
@@ -104,9 +99,6 @@ func Mount(dir string, fs fuse.RawFileSystem, options fuse.MountOptions, log *sl
 // Serve answers requests until the kernel ends the connection, calls abandon, and waits
 // for those under way. The kernel bounds them: one for each thread, and MaxBackground more.
 func (d *Device) Serve(abandon func()) error {
-	load := openLoadFile()
-	defer load.close()
-	d.reader.start(d.conn, load.hasSpareProcessor)
 	d.passTurn(take(MaxRequest))
 	err := <-d.ended
 	abandon()
@@ -133,30 +125,24 @@ func (d *Device) passTurn(inbox *buffer) {
 // stays the reader during a brief request, unless it is relieved. For any other request it
 // first lets another worker read on.
 func (d *Device) work(inbox *buffer) {
-	for poll := false; inbox != nil; {
-		size, err := d.readRequest(inbox.bytes, poll)
+	for inbox != nil {
+		size, err := d.readRequest(inbox.bytes)
 		if err != nil {
 			d.ended <- err
 			return
 		}
 		request, next := inbox.split(size)
-		header := *as[fuse.InHeader](request.bytes)
 		brief := isBrief(request.bytes[:size])
-		d.underWay.Add(1)
 		if brief {
-			d.unrelieved.Store(header.Unique)
 			d.aside.Store(next)
 		} else {
 			d.passTurn(next)
 		}
 		d.answer(request.bytes[:size])
 		request.free()
-		alone := d.underWay.Add(-1) == 0
 		if inbox = nil; brief {
 			inbox = d.aside.Swap(nil)
 		}
-		// Polling must not keep a processor from a request that waits, or from the staging of a write.
-		poll = inbox != nil && alone && header.Opcode != opWrite
 		if inbox == nil {
 			inbox = d.awaitTurn()
 		}
@@ -164,9 +150,10 @@ func (d *Device) work(inbox *buffer) {
 }
 
 // isBrief reports whether a request can often be answered from memory, with little work.
+// A release is not brief, because the kernel may drop all of a file's pages inside the answer.
 func isBrief(request []byte) bool {
 	switch as[fuse.InHeader](request).Opcode {
-	case opLookup, opGetAttr, opReadLink, opGetXattr, opOpen, opFlush, opRelease, opOpenDir, opReadDir, opReadDirPlus, opReleaseDir:
+	case opLookup, opGetAttr, opReadLink, opGetXattr, opOpen, opFlush, opOpenDir, opReadDir, opReadDirPlus:
 		return true
 	case opRead:
 		return payloadSize(request) <= briefRead
@@ -177,10 +164,8 @@ func isBrief(request []byte) bool {
 }
 
 // Relieve lets other requests be read while the present one is under way. The file system must
-// call it before a request waits for anything but a mutex whose holders never wait. It must also
-// call it in the release of a file that may have many pages, which the kernel can drop inside the answer.
+// call it before a request waits for anything but a mutex whose holders never wait.
 func (d *Device) Relieve() {
-	d.unrelieved.Store(0)
 	if inbox := d.aside.Swap(nil); inbox != nil {
 		d.passTurn(inbox)
 	}
@@ -196,14 +181,29 @@ func (d *Device) awaitTurn() *buffer {
 }
 
 // readRequest deals with FORGETs itself. They have no answer and no bound, so they could pile up.
-func (d *Device) readRequest(p []byte, poll bool) (size int, err error) {
+func (d *Device) readRequest(p []byte) (size int, err error) {
 	for {
-		size, err = d.reader.read(p, poll)
+		size, err = d.read(p)
 		if op := as[fuse.InHeader](p).Opcode; err != nil || op != opForget && op != opBatchForget {
 			return size, err
 		}
 		d.protocol.HandleRequest([][]byte{p[:size]}, nil)
 	}
+}
+
+func (d *Device) read(p []byte) (size int, err error) {
+	var errno syscall.Errno
+	err = d.conn.Read(func(fd uintptr) bool {
+		// ENOENT is a request that was interrupted while it was being read.
+		for errno = unix.EINTR; errno == unix.EINTR || errno == unix.ENOENT; {
+			size, errno = briefCall(unix.SYS_READ, fd, p)
+		}
+		return errno != unix.EAGAIN
+	})
+	if err == nil && errno != 0 {
+		err = errno
+	}
+	return size, err
 }
 
 func (d *Device) answer(request []byte) {
@@ -218,8 +218,7 @@ func (d *Device) answer(request []byte) {
 		d.negotiate(request, answer.bytes)
 	}
 	// At the answer to a release, the kernel may drop the inode, and wait for its pages.
-	mayBlock := header.Opcode == opRelease && d.unrelieved.Load() != header.Unique
-	errno := d.write(answer.bytes[:size], mayBlock)
+	errno := d.write(answer.bytes[:size], header.Opcode == opRelease || header.Opcode == opReleaseDir)
 	if errno != 0 && errno != unix.ENOENT && errno != unix.ENODEV { // The request or the mount has gone.
 		d.log.Warn("the kernel refused an answer", "operation", header.Opcode, "error", errno)
 	}
@@ -252,9 +251,8 @@ func (d *Device) write(p []byte, mayBlock bool) (errno syscall.Errno) {
 	return errno
 }
 
-// briefCall reads or writes a buffer without telling Go's scheduler. A call that takes an offset gets 0.
 func briefCall(trap, fd uintptr, p []byte) (int, syscall.Errno) {
-	n, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), 0, 0, 0)
+	n, _, errno := unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)))
 	return int(n), errno
 }
 

@@ -21,24 +21,6 @@ func (d *Device) ForgetPages(node uint64, offset, length int64) {
 	d.notify(fuse.NOTIFY_INVAL_INODE, bytesOf(&fuse.NotifyInvalInodeOut{Ino: node, Off: offset, Length: length}))
 }
 
-// MaxStore is the size of the largest file that StorePages takes.
-const MaxStore = briefRead
-
-// StorePages puts a whole file into a node's pages, unless fill reports that it lacks the bytes. The
-// reader is not relieved, so the caller must know that no request can have one of those pages locked.
-func (d *Device) StorePages(node uint64, size int, fill func(data []byte) bool) {
-	store := fuse.NotifyStoreOut{Nodeid: node, Size: uint32(size)}
-	start := outHeaderSize + len(bytesOf(&store))
-	message := take(size)
-	defer message.free()
-	if !fill(message.bytes[start : start+size]) {
-		return
-	}
-	*as[fuse.OutHeader](message.bytes) = fuse.OutHeader{Length: uint32(start + size), Status: -fuse.NOTIFY_STORE_CACHE}
-	*as[fuse.NotifyStoreOut](message.bytes[outHeaderSize:]) = store
-	_ = d.write(message.bytes[:start+size], false) // After a failure the kernel asks for the pages.
-}
-
 // EntryNotify takes a name away. It waits for the directory's lock.
 func (d *Device) EntryNotify(parent uint64, name string) fuse.Status {
 	entry := fuse.NotifyInvalEntryOut{Parent: parent, NameLen: uint32(len(name))}

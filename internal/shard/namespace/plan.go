@@ -11,7 +11,6 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/realmfs/realmfs/internal/acl"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -144,7 +143,10 @@ func (p *Plan) make(op *pb.Make, view View) error {
 	if op.Uid == realm.NoOwner || op.Gid == realm.NoOwner {
 		return wire.Refused(syscall.EINVAL)
 	}
-	parent, err := parentFor(op, view)
+	if err := vacant(op.Place, view); err != nil {
+		return err
+	}
+	parent, err := view.Inode(realm.Ino(op.Place.Dir))
 	if err != nil {
 		return err
 	}
@@ -155,9 +157,6 @@ func (p *Plan) make(op *pb.Make, view View) error {
 	}
 	if parent.Mode&syscall.S_ISGID != 0 {
 		p.Made.Gid = parent.Gid
-	}
-	if kind != syscall.S_IFLNK {
-		inheritACLs(p.Made, parent, op.Umask)
 	}
 	switch kind {
 	case syscall.S_IFREG, syscall.S_IFIFO, syscall.S_IFSOCK:
@@ -177,46 +176,8 @@ func (p *Plan) make(op *pb.Make, view View) error {
 	default:
 		return wire.Refused(syscall.EINVAL)
 	}
-	if op.Unnamed {
-		p.Made.Links, p.Made.Parents, p.Made.Name = 0, nil, nil
-	} else {
-		p.setEntry(op.Place, nil, &pb.Entry{Type: kind})
-	}
+	p.setEntry(op.Place, nil, &pb.Entry{Type: kind})
 	return nil
-}
-
-// parentFor returns the directory in which something is to be made, if it can be.
-func parentFor(op *pb.Make, view View) (*pb.Inode, error) {
-	dir := realm.Ino(op.Place.GetDir())
-	var err error
-	switch {
-	case !op.Unnamed:
-		err = vacant(op.Place, view)
-	case !dir.IsDir():
-		err = wire.Refused(syscall.ENOTDIR)
-	case op.Mode&syscall.S_IFMT != syscall.S_IFREG:
-		err = wire.Refused(syscall.EINVAL)
-	}
-	if err != nil {
-		return nil, err
-	}
-	parent, err := view.Inode(dir)
-	if err == nil && op.Unnamed && parent.Links == 0 {
-		return nil, wire.Refused(syscall.ENOENT)
-	}
-	return parent, err
-}
-
-// inheritACLs applies a directory's default ACL to a new inode, or else the umask.
-func inheritACLs(made, parent *pb.Inode, umask uint32) {
-	inherited := wire.StoredACL(parent, acl.DefaultName)
-	made.Mode = inherited.NewMode(made.Mode, umask)
-	if access := inherited.Stored(); access != "" {
-		made.Xattrs = append(made.Xattrs, &pb.Xattr{Name: []byte(acl.AccessName), Value: []byte(access)})
-	}
-	if inherited != "" && made.Mode&syscall.S_IFMT == syscall.S_IFDIR {
-		made.Xattrs = append(made.Xattrs, &pb.Xattr{Name: []byte(acl.DefaultName), Value: []byte(inherited)})
-	}
 }
 
 func (p *Plan) link(op *pb.Link, view View) error {

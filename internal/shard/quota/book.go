@@ -14,6 +14,8 @@ import (
 // but a method that takes the meter needs the machine to stand still.
 type Book struct {
 	mu      sync.Mutex
+	base    map[uint64]Usage // The last count, less the meter's changes by then. Nil before the first.
+	epoch   uint64           // The meter's, at that count.
 	others  map[realm.Shard]report
 	own     report
 	changed chan struct{} // Closed when own is replaced.
@@ -31,11 +33,31 @@ func NewBook(term uint64) *Book {
 	return &Book{others: map[realm.Shard]report{}, own: report{term: term}, changed: make(chan struct{})}
 }
 
+// Outdated reports whether the shard's inodes have to be counted.
+func (b *Book) Outdated(m *Meter) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.epoch != m.epoch
+}
+
+// Counted takes over the count of the state at a reading.
+func (b *Book) Counted(at Reading, count map[uint64]Usage) {
+	for dir, change := range at.changes {
+		count[dir] = count[dir].Minus(change)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.base, b.epoch = count, at.epoch
+}
+
 // Describe returns a quota with its usage. What is not known yet counts as nothing.
 func (b *Book) Describe(m *Meter, dir uint64) *pb.Quota {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	used := m.used[dir]
+	var used Usage
+	if b.base != nil {
+		used = b.base[dir].Plus(m.changes[dir])
+	}
 	for _, other := range b.others {
 		used = used.Plus(other.used[dir])
 	}
@@ -66,21 +88,22 @@ func (b *Book) Urgent(m *Meter) bool {
 		quota := b.Describe(m, dir)
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		untold := m.used[dir].Minus(b.own.used[dir])
-		return !Fits(quota, Usage{urgentShare * untold.Bytes, urgentShare * untold.Files})
+		untold := b.base[dir].Plus(m.changes[dir]).Minus(b.own.used[dir])
+		return b.base != nil && !Fits(quota, Usage{urgentShare * untold.Bytes, urgentShare * untold.Files})
 	})
 }
 
-// Publish brings this shard's report up to date.
+// Publish brings this shard's report up to date. There is none before the first
+// count, so the others go on with that of the last leader.
 func (b *Book) Publish(m *Meter) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	next := report{b.own.term, b.own.version + 1, m.epoch, map[uint64]Usage{}}
-	if m.Outdated() {
-		next.epoch = m.counted
+	if b.base == nil {
+		return
 	}
+	next := report{b.own.term, b.own.version + 1, b.epoch, map[uint64]Usage{}}
 	for dir := range m.Limits {
-		if used := m.used[dir]; used != (Usage{}) {
+		if used := b.base[dir].Plus(m.changes[dir]); used != (Usage{}) {
 			next.used[dir] = used
 		}
 	}

@@ -2,12 +2,11 @@
 //
 // An inode counts once for each quota above any of its names: as a file, and with
 // its size if it is a regular one. Each shard counts its own inodes, wherever their
-// names are. Every replica's Meter keeps the shard's sums, and the leader's Book adds
-// what the other shards say. When a quota is made, or a directory moves in or out of one,
-// the leader goes through all the inodes, and corrects the sums with a command.
+// names are. Its leader goes through them all when it starts, when a quota is made,
+// and when a directory moves in or out of one. In between, every replica's Meter adds
+// up the changes, and the leader's Book has the sum, with what the other shards say.
 //
-// The shard stores the limits and the sums, so a new leader knows them at once. An audit
-// checks the sums.
+// Only the limits are stored. No count survives a crash, so none can stay wrong.
 package quota
 
 import (
@@ -63,49 +62,41 @@ func (l Limits) Over(tree Tree, dirs ...uint64) (over []uint64) {
 	return over
 }
 
-// Meter is part of a shard's machine, and is guarded as that is. It is ready after Load.
+// Count adds up inodes.
+func (l Limits) Count(tree Tree, inodes iter.Seq[*pb.Inode]) map[uint64]Usage {
+	totals := map[uint64]Usage{}
+	var parents, over []uint64
+	for inode := range inodes {
+		if !slices.Equal(inode.Parents, parents) { // Files that were made together mostly are together.
+			parents, over = inode.Parents, l.Over(tree, inode.Parents...)
+		}
+		for _, dir := range over {
+			totals[dir] = totals[dir].Plus(Of(inode))
+		}
+	}
+	return totals
+}
+
+// Meter is part of a shard's machine, and is guarded as that is. The zero value is ready.
 type Meter struct {
 	Limits  Limits
-	used    map[uint64]Usage
-	unsaved []uint64 // The quotas whose usage has changed since Save.
-	latest  []uint64 // The quotas that counted the last inode to change.
-	epoch   uint64   // Rises whenever the changes to inodes no longer explain the usage.
-	counted uint64   // The epoch of the last count. The usage is exact if the two are equal.
+	changes map[uint64]Usage // Since the machine was loaded.
+	latest  []uint64         // The quotas that counted the last inode to change.
+	epoch   uint64
 	any     atomic.Bool
-}
-
-// Load takes over what was stored.
-func (m *Meter) Load(limits Limits, used map[uint64]Usage, epoch, counted uint64) {
-	m.Limits, m.used, m.unsaved, m.epoch, m.counted = limits, used, nil, epoch, counted
-	m.any.Store(len(limits) > 0)
-}
-
-// Save passes on each usage that has changed since the last call.
-func (m *Meter) Save(store func(dir uint64, used Usage)) {
-	slices.Sort(m.unsaved)
-	for _, dir := range slices.Compact(m.unsaved) {
-		store(dir, m.used[dir])
-	}
-	m.unsaved = m.unsaved[:0]
 }
 
 // Any reports whether there is a quota. It needs no lock.
 func (m *Meter) Any() bool { return m.any.Load() }
 
-// Epoch rises whenever the inodes have to be counted again.
+// Epoch rises whenever a count and the changes since no longer give the usage.
 func (m *Meter) Epoch() uint64 { return m.epoch }
 
-// Counted returns the epoch of the last count.
-func (m *Meter) Counted() uint64 { return m.counted }
-
-// Outdated reports whether the shard's inodes have to be counted.
-func (m *Meter) Outdated() bool { return m.Any() && m.counted != m.epoch }
-
-// Doubt asks for a count.
-func (m *Meter) Doubt() { m.epoch++ }
-
-func (m *Meter) add(dir uint64, change Usage) {
-	m.used[dir], m.unsaved = m.used[dir].Plus(change), append(m.unsaved, dir)
+// Reset forgets all.
+func (m *Meter) Reset() {
+	m.Limits, m.changes = Limits{}, map[uint64]Usage{}
+	m.epoch++
+	m.any.Store(false)
 }
 
 // Set adds or replaces a quota.
@@ -120,8 +111,7 @@ func (m *Meter) Set(quota *pb.Quota) {
 // Remove ends a quota.
 func (m *Meter) Remove(dir uint64) {
 	delete(m.Limits, dir)
-	delete(m.used, dir)
-	m.unsaved = append(m.unsaved, dir)
+	delete(m.changes, dir)
 	m.any.Store(len(m.Limits) > 0)
 }
 
@@ -131,14 +121,14 @@ func (m *Meter) Changed(tree Tree, was, now *pb.Inode) {
 		return
 	}
 	for _, dir := range m.Limits.Over(tree, was.GetParents()...) {
-		m.add(dir, Usage{}.Minus(Of(was)))
+		m.changes[dir] = m.changes[dir].Minus(Of(was))
 	}
 	over := m.Limits.Over(tree, now.Parents...)
 	if len(over) > 0 {
 		m.latest = over
 	}
 	for _, dir := range over {
-		m.add(dir, Of(now))
+		m.changes[dir] = m.changes[dir].Plus(Of(now))
 	}
 }
 
@@ -151,46 +141,10 @@ func (m *Meter) Moving(tree Tree, dir, parent uint64) {
 
 // Reading is a meter at one instant.
 type Reading struct {
-	limits         Limits
-	used           map[uint64]Usage
-	epoch, counted uint64
+	Limits  Limits
+	changes map[uint64]Usage
+	epoch   uint64
 }
 
 // Read returns what a count of the present state will need.
-func (m *Meter) Read() Reading {
-	return Reading{maps.Clone(m.Limits), maps.Clone(m.used), m.epoch, m.counted}
-}
-
-// Count adds up the inodes of that instant, and returns by how much the meter was off.
-func (r Reading) Count(tree Tree, inodes iter.Seq[*pb.Inode]) *pb.QuotaCount {
-	totals := map[uint64]Usage{}
-	var parents, over []uint64
-	for inode := range inodes {
-		if !slices.Equal(inode.Parents, parents) { // Files that were made together mostly are together.
-			parents, over = inode.Parents, r.limits.Over(tree, inode.Parents...)
-		}
-		for _, dir := range over {
-			totals[dir] = totals[dir].Plus(Of(inode))
-		}
-	}
-	count := &pb.QuotaCount{Epoch: r.epoch, Counted: r.counted}
-	for _, dir := range slices.Sorted(maps.Keys(r.limits)) {
-		if off := totals[dir].Minus(r.used[dir]); off != (Usage{}) {
-			count.Corrections = append(count.Corrections, &pb.QuotaCount_Correction{Dir: dir, Bytes: off.Bytes, Files: off.Files})
-		}
-	}
-	return count
-}
-
-// Correct applies a count, unless another has been applied since its reading.
-func (m *Meter) Correct(count *pb.QuotaCount) {
-	if count.Counted != m.counted {
-		return
-	}
-	m.counted = count.Epoch
-	for _, off := range count.Corrections {
-		if m.Limits[off.Dir] != nil {
-			m.add(off.Dir, Usage{off.Bytes, off.Files})
-		}
-	}
-}
+func (m *Meter) Read() Reading { return Reading{maps.Clone(m.Limits), maps.Clone(m.changes), m.epoch} }

@@ -12,7 +12,6 @@ package readlease
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +32,11 @@ const (
 	maxRefusals = 4
 	// A lease that gains so many holders within a second is a sign that a job is being launched.
 	crowdSize = 32
+	// A session may take promptTime to acknowledge a recall. If what it takes beyond that adds
+	// up to more than a term within slowWindow, it gets no term for banTime.
+	promptTime = wire.LeaseTerm / 5
+	slowWindow = time.Minute
+	banTime    = 30 * time.Second
 	// reportTime is how long a paused session has to report the files that it opened under a lease.
 	reportTime = wire.FenceAfter + wire.LongPoll + time.Second
 
@@ -58,9 +62,6 @@ type Table struct {
 	// newcomers counts each contents lease's new holders since countedFrom, which is about a second ago at most.
 	newcomers   map[wire.ReadLease]int
 	countedFrom time.Time
-
-	position realm.Position       // The shard's, at the latest grant.
-	suspects map[uint64]suspicion // By the serial number of a credential.
 }
 
 // holder is what the table knows of a session. A session that gets a new one must empty its cache.
@@ -75,8 +76,10 @@ type holder struct {
 	reported uint64 // It has listed its open files since hearing of the recalls up to this.
 	tick     uint64 // Of the latest request that started a term.
 
-	credential uint64    // The serial number, known from the first grant on. It is 0 without TLS.
-	lateUntil  time.Time // It has been late, and gets short terms until then.
+	// It has held up changes for slowFor in the window that began at slowSince. That is counted up to slowUntil.
+	slowFor              time.Duration
+	slowSince, slowUntil time.Time
+	bannedUntil          time.Time
 }
 
 type recall struct {
@@ -86,7 +89,6 @@ type recall struct {
 	// deadline is the end of the holder's term when the recall was queued. Later terms
 	// begin with an answer that carries the recall.
 	deadline time.Time
-	queued   time.Time
 	heard    chan struct{} // Closed once the holder has stopped using the lease. Nil if the deadline had passed.
 	settled  bool
 	index    uint64 // The Raft index that had been applied.
@@ -101,8 +103,6 @@ type activity struct {
 	changer                 realm.Session
 	quietAt, quietToChanger time.Time
 
-	reserved time.Time // A change has been postponed, and is expected back by then.
-
 	burst    int                   // Changes since the last quiet time.
 	refusals map[realm.Session]int // Since the latest change.
 }
@@ -112,7 +112,6 @@ func New(term uint64) *Table {
 	t := &Table{
 		term: term, holders: map[realm.Session]*holder{},
 		granted: map[wire.ReadLease]map[realm.Session]*holder{}, changing: map[wire.ReadLease]*activity{},
-		suspects: map[uint64]suspicion{},
 	}
 	if term > 1 {
 		t.openAt = time.Now().Add(wire.LeaseTerm)
@@ -127,15 +126,13 @@ type Answer struct {
 	tick    uint64
 	latest  uint64 // The holder's, before anything was read.
 	noTerm  bool
-	short   bool
-	reader  Reader
 	crowded bool
 	granted []wire.ReadLease
 	decided map[wire.ReadLease]bool // Whether each lease that has been asked for was granted.
 }
 
 // Begin starts a session's new term. No later leader may have made its table before
-// the request came, and the caller must not have read any record yet.
+// the request came, and the caller must not have read any record yet. Begin returns nil if the session is banned.
 func (t *Table) Begin(session realm.Session, claim *pb.LeaseClaim, index uint64) *Answer {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -146,16 +143,18 @@ func (t *Table) Begin(session realm.Session, claim *pb.LeaseClaim, index uint64)
 		t.holders[session] = h
 	}
 	t.acknowledgeLocked(h, claim)
+	if now.Before(h.bannedUntil) {
+		return nil
+	}
 	// A holder that kept renewing without acknowledging could hold up one change after another.
 	if slices.ContainsFunc(h.recalls, (*recall).isAwaited) {
 		return &Answer{table: t, holder: h, noTerm: true}
 	}
-	short := t.startTermLocked(h, now)
-	h.tick = max(h.tick, claim.Tick)
+	h.termEnd, h.tick = now.Add(wire.LeaseTerm), max(h.tick, claim.Tick)
 	if len(h.leases) >= maxPerHolder {
 		t.shedLocked(h, index, now)
 	}
-	return &Answer{table: t, holder: h, short: short, tick: claim.Tick, latest: h.latest, decided: map[wire.ReadLease]bool{}}
+	return &Answer{table: t, holder: h, tick: claim.Tick, latest: h.latest, decided: map[wire.ReadLease]bool{}}
 }
 
 // shedLocked recalls a quarter of a holder's leases, to make room for those that it uses now.
@@ -189,13 +188,10 @@ func (a *Answer) add(lease wire.ReadLease) bool {
 	t, h := a.table, a.holder
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.holders[h.session] != h || !t.admitsLocked(h, a.reader) {
+	if t.holders[h.session] != h {
 		return false
 	}
 	recent := t.changing[lease]
-	if recent.isReserved() {
-		return false
-	}
 	if !recent.isQuietFor(h.session) && !recent.relents(h.session) {
 		return false
 	}
@@ -266,7 +262,7 @@ func (a *Answer) Finish() *pb.Leases {
 	a.table.mu.Lock()
 	defer a.table.mu.Unlock()
 	news := a.table.newsLocked(a.holder)
-	news.NoTerm, news.ShortTerm = a.noTerm, a.short
+	news.NoTerm = a.noTerm
 	// The holder takes the recalls first, so none of them may be newer than a grant.
 	if a.holder.latest == a.latest {
 		news.Granted = wire.EncodeLeases(a.granted)
@@ -359,22 +355,16 @@ type Changer struct {
 	// change has been answered. So nobody waits to hear that from it.
 	Surrendered []uint64
 	Tick        uint64
-	// The session does not use these either until then, and works its change into what they cover. It keeps them.
-	Kept []uint64
-	// MayPostpone says that the session would rather offer the change again than have it wait for a late holder.
-	MayPostpone bool
 }
 
 // ChangerOf returns the Changer that a request's header describes.
 func ChangerOf(session uint64, header *pb.Header) Changer {
-	return Changer{Session: realm.Session(session), Surrendered: header.Surrendered, Tick: header.Leases.GetTick(), Kept: header.Kept}
+	return Changer{realm.Session(session), header.Surrendered, header.Leases.GetTick()}
 }
 
 func (c Changer) surrenders(lease wire.ReadLease) bool {
 	return slices.Contains(c.Surrendered, uint64(lease))
 }
-
-func (c Changer) keeps(lease wire.ReadLease) bool { return slices.Contains(c.Kept, uint64(lease)) }
 
 // Recall begins a change to what some leases cover.
 func (t *Table) Recall(who Changer, leases []wire.ReadLease, index uint64) *Change {
@@ -383,10 +373,6 @@ func (t *Table) Recall(who Changer, leases []wire.ReadLease, index uint64) *Chan
 	change, now := &Change{table: t, session: who.Session, leases: leases}, time.Now()
 	for _, lease := range leases {
 		for _, h := range t.granted[lease] {
-			if h.session == who.Session && who.keeps(lease) && len(h.recalls) < maxPerHolder {
-				t.askForReportLocked(h, index, now)
-				continue
-			}
 			grantedAt := h.leases[lease]
 			r := t.recallLocked(h, lease, index, now)
 			// A late repeat of the request must not pass off a newer grant as surrendered.
@@ -398,7 +384,7 @@ func (t *Table) Recall(who Changer, leases []wire.ReadLease, index uint64) *Chan
 		a.changes++
 		a.pending = slices.DeleteFunc(a.pending, func(r *recall) bool { return r.isOver(now) })
 		for _, r := range a.pending {
-			if r.holder.session != who.Session || !who.surrenders(lease) && !who.keeps(lease) {
+			if r.holder.session != who.Session || !who.surrenders(lease) {
 				change.waits, change.Wake = append(change.waits, r), append(change.Wake, r.holder.session)
 			}
 		}
@@ -416,7 +402,7 @@ func (t *Table) activityLocked(lease wire.ReadLease) *activity {
 func (t *Table) recallLocked(h *holder, lease wire.ReadLease, index uint64, now time.Time) *recall {
 	t.revokeLocked(h, lease)
 	h.latest++
-	r := &recall{holder: h, lease: lease, number: h.latest, deadline: h.termEnd, queued: now, index: index}
+	r := &recall{holder: h, lease: lease, number: h.latest, deadline: h.termEnd, index: index}
 	h.recalls = append(h.recalls, r)
 	if now.Before(r.deadline) {
 		r.heard = make(chan struct{})
@@ -427,17 +413,6 @@ func (t *Table) recallLocked(h *holder, lease wire.ReadLease, index uint64, now 
 		t.unreported = append(t.unreported, r)
 	}
 	return r
-}
-
-// askForReportLocked follows a holder's own change under a lease that it keeps. The change may remove
-// a file that the holder has opened without telling. So it gets a recall of no lease, for which no change
-// waits, but which keeps orphans until the holder has reported its open files.
-func (t *Table) askForReportLocked(h *holder, index uint64, now time.Time) {
-	if now.Before(h.termEnd.Add(reportTime)) {
-		h.latest++
-		r := &recall{holder: h, number: h.latest, deadline: h.termEnd, index: index}
-		h.recalls, t.unreported = append(h.recalls, r), append(t.unreported, r)
-	}
 }
 
 func (t *Table) revokeLocked(h *holder, lease wire.ReadLease) {
@@ -477,12 +452,12 @@ func (c *Change) Wait(ctx context.Context) error {
 			return err
 		}
 	}
-	var slowest *recall
+	var slowest *holder
 	for _, r := range c.waits {
 		if r.isOver(time.Now()) {
 			continue
 		}
-		slowest = r
+		slowest = r.holder
 		timer := time.NewTimer(time.Until(r.deadline))
 		select {
 		case <-r.heard:
@@ -496,12 +471,30 @@ func (c *Change) Wait(ctx context.Context) error {
 	}
 	// Only one is blamed, because an overloaded leader finds all of its holders slow.
 	if slowest != nil {
-		c.table.blame(slowest)
+		c.table.blame(slowest, began.Add(promptTime))
 	}
 	return nil
 }
 
-// End must follow Recall, unless Postpone does, once the command has been applied or can no longer be.
+// blame notes that a holder has held up a change since the given time. One pause gets it no ban.
+func (t *Table) blame(h *holder, since time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := time.Now()
+	if !now.After(since) {
+		return
+	}
+	if now.Sub(h.slowSince) > slowWindow {
+		h.slowSince, h.slowFor = now, 0
+	}
+	h.slowFor += min(now.Sub(since), now.Sub(h.slowUntil)) // Several changes may have waited together.
+	h.slowUntil = now
+	if h.slowFor > wire.LeaseTerm {
+		h.bannedUntil = now.Add(banTime)
+	}
+}
+
+// End must follow Recall, once the command has been applied or can no longer be.
 func (c *Change) End() {
 	c.table.mu.Lock()
 	defer c.table.mu.Unlock()
@@ -515,7 +508,6 @@ func (c *Change) End() {
 		if now.After(a.quietAt) {
 			a.burst = 0
 		}
-		a.reserved = time.Time{}
 		a.quietAt, a.burst, a.refusals = now.Add(quietTime), a.burst+1, nil
 	}
 }
@@ -546,11 +538,10 @@ func (t *Table) Sweep(ended func(realm.Session) bool) {
 	now := time.Now()
 	for lease, a := range t.changing {
 		a.pending = slices.DeleteFunc(a.pending, func(r *recall) bool { return r.isOver(now) })
-		if a.changes == 0 && len(a.pending) == 0 && now.After(a.quietAt) && !a.isReserved() {
+		if a.changes == 0 && len(a.pending) == 0 && now.After(a.quietAt) {
 			delete(t.changing, lease)
 		}
 	}
-	maps.DeleteFunc(t.suspects, func(_ uint64, s suspicion) bool { return now.After(s.until) })
 	for session, h := range t.holders {
 		// A session that has ended may not know it, and so may still use its term.
 		gone := ended(session) && now.After(h.termEnd)

@@ -220,7 +220,7 @@ func TestAHolderThatAcknowledgesNothingTakesBoundedMemory(t *testing.T) {
 	})
 }
 
-func TestAHolderThatWasPausedGetsLeasesAgain(t *testing.T) {
+func TestOnePauseGetsAHolderNoBan(t *testing.T) {
 	onBench(t, func(b *bench) {
 		b.read(shot, assets)
 		first, second := b.recall(shot), b.recall(assets)
@@ -253,16 +253,5 @@ func TestALeaseThatGainsManyHoldersAtOnceTellsOfACrowd(t *testing.T) {
 				b.Errorf("holder %d of a burst is told %t", session, got)
 			}
 		}
-	})
-}
-
-func TestOnlyTheChangerKeepsALease(t *testing.T) {
-	onBench(t, func(b *bench) {
-		keep := func(session realm.Session) *Change {
-			return b.table.Recall(Changer{Session: session, Kept: []uint64{uint64(shot)}}, []wire.ReadLease{shot}, 0)
-		}
-		b.read(shot)
-		want(b, "the wait of the holder's own change", b.wait(keep(reader)), 0)
-		want(b, "the wait of another session's change", b.wait(keep(writer)), wire.LeaseTerm)
 	})
 }

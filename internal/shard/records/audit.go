@@ -3,9 +3,10 @@ package records
 import (
 	"bytes"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -15,43 +16,24 @@ import (
 // maxProblems keeps the report of a badly damaged shard readable.
 const maxProblems = 100
 
-// Step is called before each record that an audit reads. Entries and inodes are costly, since
-// each leads to further reads. Once it has returned false it must go on doing so, and the
-// audit's reply means nothing.
-type Step func(costly bool) bool
-
 type audit struct {
 	Reader
 	*pb.AuditReply
 	restoring Restoring
-	step      Step
 }
 
-// Audit checks the package's invariants. The reader must come from Load, and its state may
-// be a frozen one that the shard has since moved on from. The memory that it takes does not
-// grow with the number of records.
-func (r Reader) Audit(restoring Restoring, step Step) *pb.AuditReply {
-	a := audit{r, &pb.AuditReply{}, restoring, step}
+// Audit checks the package's invariants against the keys alone, so the state may
+// be a frozen one that the shard has since moved on from.
+func Audit(state pebble.Reader, prefix kv.Key, shard realm.Shard, restoring Restoring) *pb.AuditReply {
+	a := audit{Load(state, prefix, shard).Read(state), &pb.AuditReply{}, restoring}
 	a.checkFiling()
 	a.GivenUp = a.checkVersions()
-	a.checkRetained()
 	a.checkEntries()
 	a.checkTree()
 	a.checkInodes()
 	a.checkSnapshots()
 	a.checkAdded()
 	return a.AuditReply
-}
-
-// under is kv.Under, with a step before each key.
-func (a audit) under(prefix kv.Key) iter.Seq2[kv.Key, []byte] {
-	return func(yield func(kv.Key, []byte) bool) {
-		for key, v := range kv.Under(a.state, prefix) {
-			if !a.step(false) || !yield(key, v) {
-				return
-			}
-		}
-	}
 }
 
 func (a audit) problem(format string, args ...any) {
@@ -65,13 +47,13 @@ func (a audit) problem(format string, args ...any) {
 func (a audit) checkFiling() {
 	var old uint64
 	for _, k := range []kind{inodeKind, entryKind, objectKind, linkKind} {
-		for range a.under(a.oldKeys(k, nil)) {
+		for range kv.Under(a.state, a.oldKeys(k, nil)) {
 			old++
 		}
 	}
 	a.AuditReply.Records += old
 	counted := map[realm.Position]uint64{}
-	for key := range a.under(a.prefix.Byte(filedKeys)) {
+	for key := range kv.Under(a.state, a.prefix.Byte(filedKeys)) {
 		under := realm.Position(key.UintAt(len(a.prefix) + 1))
 		counted[under]++
 		oldKey := a.prefix.Bytes(key[len(a.prefix)+9:])
@@ -92,4 +74,28 @@ func (a audit) checkFiling() {
 	if filed, _ := a.Old(); filed != old || !maps.Equal(counted, a.filed) {
 		a.problem("there are %d old records, but the snapshots count %d, or not those filed under them", old, filed)
 	}
+}
+
+// checkVersions returns how many versions have been given up.
+func (a audit) checkVersions() (lost uint64) {
+	names := map[string]uint64{}
+	for _, keys := range []kv.Key{a.liveKey(objectKind, nil), a.oldKeys(objectKind, nil)} {
+		for _, v := range kv.Under(a.state, keys) {
+			names[string(a.versionKey(decode[pb.Object](v).Version))]++
+		}
+	}
+	for key, count := range kv.Under(a.state, a.prefix.Byte(versionKeys)) {
+		a.AuditReply.Records++
+		if kv.Key(count).UintAt(0)&givenUp != 0 {
+			lost++
+		}
+		if counted := kv.Key(count).UintAt(0) &^ givenUp; counted != names[string(key)] {
+			a.problem("version %x is counted %d times, but named %d times", key, counted, names[string(key)])
+		}
+		delete(names, string(key))
+	}
+	for key := range names {
+		a.problem("version %x is named, but not counted", key)
+	}
+	return lost
 }

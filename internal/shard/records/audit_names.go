@@ -62,15 +62,12 @@ func (r Reader) storedEntries(from kv.Key) iter.Seq2[kv.Key, value] {
 	}
 }
 
-// crossingsScan is how many entries are searched for one page of crossings, which takes a millisecond or two.
-const crossingsScan = 4096
-
 // Crossings returns a page of the sightings of entries whose inodes live on other
 // shards, and where to resume, or nil.
 func (r Reader) Crossings(resume kv.Key, restoring Restoring) (crossings []*Sighting, _ kv.Key) {
 	seen := 0
 	for key, v := range r.storedEntries(resume) {
-		if seen++; seen > crossingsScan || len(crossings) >= pageEntries {
+		if seen++; seen > pageEntries {
 			return crossings, bytes.Clone(key[len(r.prefix):])
 		}
 		if ino := realm.Ino(decode[pb.Entry](v).Ino); ino.Shard() == r.shard || ino == 0 {
@@ -91,9 +88,6 @@ func (a audit) settled(inos ...realm.Ino) bool {
 
 func (a audit) checkEntries() {
 	for key, v := range a.storedEntries(nil) {
-		if !a.step(true) {
-			return
-		}
 		if kind(key[len(a.prefix)]) == entryKind {
 			a.AuditReply.Records++
 		}
@@ -130,10 +124,7 @@ func (a audit) entryFault(dir realm.Ino, entry *pb.Entry, at realm.Position) str
 // checkTree looks for the entry and the inode of each directory in the tree.
 func (a audit) checkTree() {
 	rooted := subtree{a.Reader, realm.Live, map[realm.Ino]bool{realm.Root: true}}
-	for key, v := range a.under(a.liveKey(linkKind, nil)) {
-		if len(rooted.known) > minCachedDirs { // It only saves climbing.
-			rooted.known = map[realm.Ino]bool{realm.Root: true}
-		}
+	for key, v := range kv.Under(a.state, a.liveKey(linkKind, nil)) {
 		dir, link := realm.Ino(key.LastUint()), decode[pb.TreeLink](v)
 		var fault string
 		switch parent := realm.Ino(link.Parent); {
@@ -154,9 +145,6 @@ func (a audit) checkTree() {
 // checkInodes looks for the way to each inode that has a link.
 func (a audit) checkInodes() {
 	for inode := range a.Inodes() {
-		if !a.step(true) {
-			return
-		}
 		if len(inode.Parents) == 0 {
 			continue
 		}

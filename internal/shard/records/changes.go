@@ -64,7 +64,7 @@ func (r Reader) hasLinked(holder realm.Position) bool {
 
 // checkAdded looks for leaks. A key that is missing shows only in a diff.
 func (a audit) checkAdded() {
-	for key := range a.under(a.prefix.Byte(addedKeys)) {
+	for key := range kv.Under(a.state, a.prefix.Byte(addedKeys)) {
 		if id, born := a.splitAdded(key); a.at(entryKind, id, born+1) == nil {
 			a.problem("entry %x is in the index by age, but has no such version", key)
 		}

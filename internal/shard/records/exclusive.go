@@ -6,7 +6,6 @@ import (
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -89,11 +88,7 @@ func (t *tally) add(ino realm.Ino, v value, died realm.Position) {
 		return
 	}
 	object := decode[pb.Object](v)
-	records := uint64(1) // Each record of an inline object has its own copy of the bytes.
-	if !wire.IsInline(object) {
-		records = kv.GetUint(t.state, t.versionKey(object.Version)) &^ givenUp
-	}
-	if records > 1 {
+	if records := kv.GetUint(t.state, t.versionKey(object.Version)) &^ givenUp; records > 1 {
 		t.Shares = append(t.Shares, &pb.ExclusiveReply_Share{Snapshot: uint64(holder), Version: object.Version, Length: object.Length, Records: records})
 	} else if holder != 0 {
 		t.Bytes[index] += uint64(object.Length)

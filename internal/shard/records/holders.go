@@ -10,34 +10,17 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// minCachedDirs is the least room that the cache of the tree has.
-const minCachedDirs = 1 << 16
+// maxLinks bounds the cache of the tree, which is simply emptied when full.
+const maxLinks = 1 << 17
 
 // fewLinks is how many links of a file are worth a search of the tree each.
 const fewLinks = 16
-
-// What the steps of a search cost, in about tenths of a microsecond.
-const (
-	stepWork = 1  // Going up from a directory that is still in its place.
-	seekWork = 32 // Looking for an old version on the disk.
-	// bytesPerWork is how much of a record is decoded in that time.
-	bytesPerWork = 64
-)
-
-func (r Reader) count(work int) {
-	if r.work != nil {
-		*r.work += work
-	}
-}
 
 // link is a directory's present place in the tree. TreeLink is nil if it has none.
 type link struct {
 	*pb.TreeLink
 	born realm.Position
 }
-
-// CacheDirs makes room for more directories in the cache of the tree. It comes right after Load.
-func (r *Records) CacheDirs(dirs int) { r.cachedDirs = max(dirs, minCachedDirs) }
 
 func (r Reader) link(dir realm.Ino) link {
 	r.linksMu.Lock()
@@ -51,20 +34,11 @@ func (r Reader) link(dir realm.Ino) link {
 	}
 	r.linksMu.Lock()
 	defer r.linksMu.Unlock()
-	if len(r.links) >= r.cachedDirs {
-		evictOne(r.links)
+	if len(r.links) >= maxLinks {
+		clear(r.links)
 	}
 	r.links[dir] = l
 	return l
-}
-
-// evictOne removes an entry at random. Unlike an order of use, that adds no work to a hit,
-// and a busy entry that is unlucky comes back at the cost of one read.
-func evictOne[V any](cache map[realm.Ino]V) {
-	for dir := range cache {
-		delete(cache, dir)
-		return
-	}
 }
 
 // Parents implements realm.Tree.
@@ -73,14 +47,12 @@ func (r Reader) Parents(dir realm.Ino, span realm.Span) iter.Seq2[realm.Ino, rea
 		if dir == realm.Root {
 			return
 		}
-		r.count(stepWork)
 		if l := r.link(dir); l.TreeLink != nil {
 			part := span.Within(realm.Span{Born: l.born, Died: realm.Forever})
 			if !part.Empty() && !yield(realm.Ino(l.Parent), part) || !l.Moved || l.born <= span.Born {
 				return
 			}
 		}
-		r.count(seekWork)
 		for v, part := range r.older(linkKind, idOf(dir), span) {
 			if !yield(realm.Ino(decode[pb.TreeLink](v).Parent), part) {
 				return
@@ -196,11 +168,9 @@ func (r Reader) objectHolder(ino realm.Ino, span realm.Span) realm.Position {
 		return 0
 	}
 	for v, part := range r.older(inodeKind, idOf(ino), span) {
-		r.count(stepWork)
 		if !r.table.Any(part) {
 			continue
 		}
-		r.count(len(v) / bytesPerWork)
 		if holder := r.inodeHolder(decode[pb.Inode](v), part); holder != 0 {
 			return holder
 		}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -30,12 +29,11 @@ func (r Reader) VersionState(version *pb.Version) (named, lost bool) {
 // SetGivenUp marks a version or unmarks it, and reports whether that changed anything.
 func (w *Writer) SetGivenUp(version *pb.Version, lost bool) bool {
 	key := w.versionKey(version)
-	record := w.readVersion(key)
-	if record.count == 0 || (record.count&givenUp != 0) == lost {
+	count := kv.GetUint(w.state, key)
+	if count == 0 || (count&givenUp != 0) == lost {
 		return false
 	}
-	record.count ^= givenUp
-	w.putVersion(key, record)
+	kv.PutUint(w.batch, key, count^givenUp)
 	return true
 }
 
@@ -59,9 +57,6 @@ func Locate(state pebble.Reader, prefix kv.Key, shard realm.Shard, request *pb.L
 				continue
 			}
 			object := decode[pb.Object](v)
-			if wire.IsInline(object) {
-				continue
-			}
 			lost, found := sought[string(r.versionKey(object.Version))]
 			if !found {
 				continue

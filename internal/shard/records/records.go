@@ -19,9 +19,7 @@
 //	n snapshot               pb.Snapshot, while it is live
 //	d snapshot               deleted: the last key that trimming has dealt with
 //	v group session number digest
-//	                         how many records name the data version, and since when (see versionRecord)
-//	B backup                 pb.Retention
-//	b backup version-key     the length of a data version that is retained for the backup
+//	                         how many records name the data version; the top bit is set if it has been given up
 //	a dir born name          empty: a version of the entry, written in a directory that a snapshot held
 //	L snapshot               empty: an inode with several links has been filed under it
 //	R snapshot               its reach: the newest other snapshot that has held an inode filed under it
@@ -56,8 +54,6 @@ const (
 	snapshotKeys = 'n'
 	deletedKeys  = 'd'
 	versionKeys  = 'v'
-	backupKeys   = 'B'
-	retainedKeys = 'b'
 	addedKeys    = 'a'
 	linkedKeys   = 'L'
 	reachKeys    = 'R'
@@ -76,20 +72,17 @@ type Records struct {
 	filed     map[realm.Position]uint64 // Deleted snapshots included.
 	deleted   []realm.Position          // Those that wait for trimming, ascending.
 
-	backups []*backup // Ascending. Released ones stay until they are trimmed.
-
 	recent recent
 	kept   int // Old versions made since Load.
 
-	linksMu    sync.Mutex // Readers share the cache.
-	links      map[realm.Ino]link
-	cachedDirs int // The most that links may hold.
+	linksMu sync.Mutex // Readers share the cache.
+	links   map[realm.Ino]link
 }
 
 // Load reads what a shard keeps in memory of its records.
 func Load(state pebble.Reader, prefix kv.Key, shard realm.Shard) *Records {
 	r := &Records{
-		prefix: prefix, shard: shard, cachedDirs: minCachedDirs,
+		prefix: prefix, shard: shard,
 		snapshots: map[realm.Position]*pb.Snapshot{}, filed: map[realm.Position]uint64{}, links: map[realm.Ino]link{},
 		named: map[snapshotName]realm.Position{},
 	}
@@ -102,7 +95,6 @@ func Load(state pebble.Reader, prefix kv.Key, shard realm.Shard) *Records {
 	for key := range kv.Under(state, prefix.Byte(deletedKeys)) {
 		r.deleted = append(r.deleted, realm.Position(key.LastUint()))
 	}
-	r.loadBackups(state)
 	return r
 }
 
@@ -175,9 +167,6 @@ type Reader struct {
 	*Records
 	state   pebble.Reader
 	writing bool
-	// work, if set, adds up what searches of the tree cost. It depends on the records
-	// alone and not on any cache, so all replicas count the same.
-	work *int
 }
 
 // Read returns a reader of a state that agrees with r.
@@ -338,14 +327,14 @@ func (r Reader) Entries(dir realm.Ino, after []byte, at realm.Position) iter.Seq
 	}
 }
 
-// Hidden reports whether a truncation or a punch has removed an object from this state of its file,
+// Hidden reports whether a truncation has removed an object from this state of its file,
 // though the record is still there.
 func Hidden(file *pb.Inode, object *pb.Object) bool { return cutHiding(file, object) != nil }
 
 // cutHiding returns the oldest cut that hides an object, or nil.
 func cutHiding(file *pb.Inode, object *pb.Object) *pb.Inode_Cut {
 	for _, cut := range file.Cuts {
-		if object.Index >= cut.Index && object.Index < cut.End && object.Generation < cut.Generation {
+		if object.Index >= cut.Index && object.Generation < cut.Generation {
 			return cut
 		}
 	}
@@ -371,7 +360,7 @@ func (r *Records) versionKey(version *pb.Version) kv.Key {
 		Uint(version.GetDigestHigh()).Uint(version.GetDigestLow())
 }
 
-// Names reports whether some record names a data version, or it is retained for a backup.
+// Names reports whether some record names a data version.
 func (r Reader) Names(version *pb.Version) bool {
 	return kv.GetUint(r.state, r.versionKey(version)) > 0
 }
@@ -387,7 +376,10 @@ func (r Reader) Named(group uint32, after *pb.Version) iter.Seq[*pb.Version] {
 			if kv.Key(count).UintAt(0)&givenUp != 0 {
 				continue
 			}
-			if !yield(r.versionAt(key)) {
+			name := key[len(key)-32:]
+			if !yield(&pb.Version{
+				Group: group, Shard: uint32(r.shard), Session: name.UintAt(0), Number: name.UintAt(8), DigestHigh: name.UintAt(16), DigestLow: name.UintAt(24),
+			}) {
 				return
 			}
 		}

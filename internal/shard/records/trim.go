@@ -7,12 +7,8 @@ import (
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
-	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
-
-// recordWork is as much searching as trimming an ordinary record may take. See stepWork.
-const recordWork = 1024
 
 // CreateSnapshot is all that a new snapshot costs a shard.
 func (w *Writer) CreateSnapshot(snapshot *pb.Snapshot) {
@@ -44,8 +40,8 @@ func (w *Writer) DeleteSnapshot(sequence realm.Position) {
 	}
 }
 
-// NeedsTrim reports whether anything is filed under a deleted snapshot or a released backup.
-func (r *Records) NeedsTrim() bool { return len(r.deleted) > 0 || r.releasedBackup() != nil }
+// NeedsTrim reports whether anything is filed under a deleted snapshot.
+func (r *Records) NeedsTrim() bool { return len(r.deleted) > 0 }
 
 // Kept returns a count that rises by one for each new old version.
 func (r *Records) Kept() int { return r.kept }
@@ -54,16 +50,13 @@ func (r *Records) Kept() int { return r.kept }
 // snapshots: each is filed under another snapshot that holds it, or dropped.
 // Half goes to the newest of those snapshots and half to the oldest, so that one
 // great deletion does not hold back the space that retention frees meanwhile.
-// A record that is large, or takes a long search, counts as several.
-// A backup that has been released gets as large a budget of its own.
 func (w *Writer) Trim(budget int) {
-	w.trimBackup(budget)
 	w.trimEnd(budget/2, true)
 	w.trimEnd(budget-budget/2, false)
 }
 
 func (w *Writer) trimEnd(budget int, newest bool) {
-	for budget > 0 && len(w.deleted) > 0 {
+	for budget > 0 && w.NeedsTrim() {
 		i := 0
 		if newest {
 			i = len(w.deleted) - 1
@@ -75,12 +68,10 @@ func (w *Writer) trimEnd(budget int, newest bool) {
 		kv.Read(w.state, progress, func(stored []byte) { last = filed.Bytes(stored) })
 		for key := range kv.Range(w.state, last, filed.End()) {
 			last = bytes.Clone(key)
-			w.work = new(int)
 			w.refile(w.prefix.Bytes(last[len(filed):]), sequence)
 			kv.Delete(w.batch, last)
 			w.filed[sequence]--
-			budget = max(budget-1-*w.work/recordWork, 0)
-			if budget == 0 {
+			if budget--; budget == 0 {
 				break
 			}
 		}
@@ -105,7 +96,6 @@ func (w *Writer) refile(oldKey kv.Key, deleted realm.Position) {
 	if !kv.Read(w.state, oldKey, func(stored []byte) { v = bytes.Clone(stored) }) {
 		panic(fmt.Sprintf("record %x, filed under snapshot %d, is missing", oldKey, deleted))
 	}
-	w.count(len(v) / bytesPerWork)
 	k, id, died := w.splitOld(oldKey)
 	if newest := w.holder(k, id, v, realm.Span{Born: v.born(), Died: died}); newest != 0 {
 		holder := newest
@@ -121,9 +111,9 @@ func (w *Writer) refile(oldKey kv.Key, deleted realm.Position) {
 	kv.Delete(w.batch, oldKey)
 	switch k {
 	case objectKind:
-		object := decode[pb.Object](v)
-		if !wire.IsInline(object) && !w.unname(object) {
-			w.Released = append(w.Released, object.Version)
+		version := decode[pb.Object](v).Version
+		if !w.unname(version) {
+			w.Released = append(w.Released, version)
 		}
 	case entryKind:
 		kv.Delete(w.batch, w.addedKey(id, v.born()))

@@ -167,7 +167,7 @@ func (w *Writer) hasOldLinks(id kv.Key) bool {
 // if its length is 0. The version that was there is released if no record names it.
 func (w *Writer) SetObject(file *pb.Inode, object *pb.Object) {
 	replaced, named := w.Replace(file, object)
-	if replaced.GetVersion() != nil && !named {
+	if replaced != nil && !named {
 		w.Released = append(w.Released, replaced.Version)
 	}
 }
@@ -185,9 +185,9 @@ func (w *Writer) Replace(file *pb.Inode, object *pb.Object) (replaced *pb.Object
 	} else {
 		w.put(objectKind, id, &pb.Object{
 			Index: object.Index, Version: object.Version, Length: object.Length, Sequence: object.Sequence, Generation: file.Generation,
-			Data: object.Data[:min(len(object.Data), int(object.Length))],
 		})
-		w.name(object)
+		key := w.versionKey(object.Version)
+		kv.PutUint(w.batch, key, kv.GetUint(w.state, key)+1)
 		file.Allocated += uint64(object.Length)
 	}
 	if v == nil {
@@ -208,5 +208,20 @@ func (w *Writer) Replace(file *pb.Inode, object *pb.Object) (replaced *pb.Object
 		holder = w.objectHolder(realm.Ino(file.Ino), life)
 	}
 	w.keepUntil(objectKind, id, v, holder, life.Died)
-	return replaced, holder != 0 || w.unname(replaced)
+	return replaced, holder != 0 || w.unname(replaced.Version)
+}
+
+// unname takes one name from a version, and reports whether it has any left.
+func (w *Writer) unname(version *pb.Version) (named bool) {
+	key := w.versionKey(version)
+	count := kv.GetUint(w.state, key)
+	switch count &^ givenUp {
+	case 0:
+		panic("a record names a version that is not counted: " + version.String())
+	case 1:
+		kv.Delete(w.batch, key)
+	default:
+		kv.PutUint(w.batch, key, count-1)
+	}
+	return count&^givenUp > 1
 }

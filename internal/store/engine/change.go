@@ -129,39 +129,41 @@ func (c *change) release(l *layout) {
 // put enters a record's version, in place of any earlier copy. It reports false,
 // and changes nothing, if bytes that the version shares are gone by now.
 func (c *change) put(r *record, at place, header int) bool {
-	own := r.blobID(at)
-	r.layout.own(own)
-	return c.enter(r.id, r.layout, map[blobID]*blob{own: r.blob(at, header)})
-}
-
-// enter is put for a version that may use some fresh blobs. It takes those that it uses out of the map.
-func (c *change) enter(id ID, l *layout, fresh map[blobID]*blob) bool {
-	used := uses(l.extents)
-	for _, x := range l.extents {
-		b := fresh[x.blob]
-		if b == nil {
+	own := blobID(at)
+	if r.moved != 0 {
+		own = r.moved
+	}
+	for i := range r.layout.extents {
+		if x := &r.layout.extents[i]; x.blob == ownBlob {
+			x.blob = own
+		}
+	}
+	used := uses(r.layout.extents)
+	fresh := &blob{contents: r.contents, at: at, header: uint32(header), origin: r.id}
+	for _, x := range r.layout.extents {
+		b := fresh
+		if x.blob != own {
 			b = c.blob(x.blob)
 		}
 		if b == nil || b.length != x.of || !b.present.covers(used[x.blob]) {
 			return false
 		}
 	}
-	for name, set := range used {
-		if b := fresh[name]; b != nil {
-			delete(fresh, name)
-			c.blobs[name] = b
-			if b.at != place(name) {
-				c.set(movedKey(b.at.segment(), name), nil)
-			}
+	if used[own] != 0 {
+		c.blobs[own] = fresh
+		if r.moved != 0 {
+			c.set(movedKey(at.segment(), own), nil)
 		}
-		c.use(c.blobs[name], set, +1)
 	}
-	if old := c.version(id); old != nil {
+	for id, set := range used {
+		c.use(c.blobs[id], set, +1)
+	}
+	if old := c.version(r.id); old != nil {
 		c.release(old)
 	} else {
 		c.e.head.versions++
 	}
-	c.set(versionKey(id), l.appendTo(nil))
+	c.set(versionKey(r.id), r.layout.appendTo(nil))
 	return true
 }
 

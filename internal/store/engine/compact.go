@@ -35,20 +35,12 @@ const (
 	// which soon die, they would be copied again and again, and each costs CPU.
 	manyBlobs = 1024
 	// aheadBytes is read for a small blob, whose neighbours are likely to follow.
-	aheadBytes = 256 << 10
+	aheadBytes = 64 << 10
 	// sparesFor is how much writing, at the present rate, the spares should last for.
 	sparesFor = 2 * time.Second
 	// While clients write, space goes back so much at a time, with a rest that is so
 	// many times as long as that took.
 	whittleBytes, whittleRest, maxWhittleRest = 2 << 20, 8, 10 * time.Millisecond
-
-	// While an eighth of a strained disk is free, compaction rests for strainedRest after each
-	// read. While half is free, it also waits until only strainedWorth of a segment is live.
-	strainedRest  = 200 * time.Millisecond
-	strainedWorth = 0.25
-	// A checkpoint takes a dozen operations, so dead segments wait this long for one if
-	// the index is on a strained disk.
-	strainedCheckpointEvery = 10 * time.Second
 )
 
 // keeper is the state of Run.
@@ -112,7 +104,6 @@ func (e *Engine) tend(ctx context.Context) (compacted bool, err error) {
 	if !e.wroteWithin(keepRecentFor) {
 		e.log.rest()
 	}
-	e.tendCache()
 	e.measureSpace()
 	full := e.Full()
 	plan := e.survey(full)
@@ -124,9 +115,6 @@ func (e *Engine) tend(ctx context.Context) (compacted bool, err error) {
 	}
 	k := &e.keeper
 	due := time.Since(k.checkpointed) >= checkpointEvery || e.written.Load()-k.written >= checkpointBytes
-	if !full && !due && e.config.IndexDir == "" && e.Strained() && time.Since(k.checkpointed) < strainedCheckpointEvery {
-		plan.dead = nil
-	}
 	if plan.changes != k.changes && (due || len(plan.dead) > 0) {
 		written := e.written.Load()
 		if err := e.checkpoint(ctx); err != nil {
@@ -159,13 +147,6 @@ func (s *segment) reclaimable() int64 {
 	return garbage
 }
 
-// strainedWithRoom reports whether the disk is strained, and more than one part in so many is free.
-// With less room, compaction must keep up, or garbage would make the store full.
-func (e *Engine) strainedWithRoom(oneIn int64) bool {
-	stats := e.space.stats()
-	return e.Strained() && stats.FreeBytes > stats.CapacityBytes/oneIn
-}
-
 // chores is what the segments need, as of one state of the index.
 type chores struct {
 	seal                     bool
@@ -182,8 +163,6 @@ func (e *Engine) survey(full bool) chores {
 		worth = worthWhenFull
 	} else if !e.wroteWithin(settleFor) {
 		worth = 0.75
-	} else if e.strainedWithRoom(2) {
-		worth = strainedWorth
 	}
 	e.mu.RLock()
 	defer e.mu.RUnlock()
@@ -271,24 +250,16 @@ func (e *Engine) sparesWanted() int {
 		return 0
 	}
 	size := e.space.segmentSize()
-	wanted := 1 + int64(k.rate*sparesFor.Seconds())/size
-	if e.Strained() {
-		wanted = maxSpares // A sync takes two operations in a spare, and three or more in a new file.
-	}
 	// Spares must never be what makes the disk look full.
-	return int(min(wanted, maxSpares, e.space.stats().FreeBytes/size/4))
+	return int(min(1+int64(k.rate*sparesFor.Seconds())/size, maxSpares, e.space.stats().FreeBytes/size/4))
 }
 
 // compact copies a segment's live blocks to the end of the log, or aside, which leaves
 // it dead. Their checksums are copied too, so damage is not made to look sound.
 func (e *Engine) compact(ctx context.Context, victim segmentID, hurry bool) error {
 	ids, err := e.blobsOf(victim)
-	e.mu.RLock()
-	from, put := &source{Engine: e, id: victim, end: e.segments[victim].end}, e.appendLazily
-	e.mu.RUnlock()
-	if hurry {
-		put = e.append
-	} else if len(ids) >= manyBlobs {
+	from, put := &source{Engine: e, id: victim}, e.append
+	if len(ids) >= manyBlobs && !hurry {
 		aside := &appender{aside: true}
 		defer aside.recent.release()
 		defer e.seal(aside)
@@ -299,19 +270,14 @@ func (e *Engine) compact(ctx context.Context, victim segmentID, hurry bool) erro
 		var moves []*appending
 		for size := 0; len(ids) > 0 && !enoughMoves(len(moves), size) && err == nil; ids = ids[1:] {
 			var move *appending
-			reads := from.reads
 			if move, err = e.planMove(ids[0], from); move != nil {
 				moves, size = append(moves, move), size+move.size()
-			}
-			if err == nil && from.reads > reads && !hurry && e.strainedWithRoom(8) {
-				err = wire.Sleep(ctx, strainedRest)
-				start = start.Add(strainedRest) // Resting is no work, and earns no further rest.
 			}
 		}
 		if len(moves) > 0 {
 			err = errors.Join(err, put(moves...))
 		}
-		if err == nil && !hurry && e.InUse() {
+		if err == nil && !hurry && e.Busy() {
 			err = wire.Sleep(ctx, 2*time.Since(start))
 		}
 		err = errors.Join(err, ctx.Err())
@@ -356,8 +322,6 @@ func sizeOf(batch []*appending) (size int) {
 type source struct {
 	*Engine
 	id    segmentID
-	end   int64
-	reads int // From the disk, so far.
 	pass  Pass
 	start int64 // Of ahead.
 	ahead []byte
@@ -365,12 +329,10 @@ type source struct {
 
 func (s *source) read(offset int64, length int) (_ []byte, err error) {
 	if offset < s.start || offset+int64(length) > s.start+int64(len(s.ahead)) {
-		s.start, s.ahead = offset, nil
-		s.reads++
-		if ahead := int(min(aheadBytes, s.end-offset)); length < ahead {
-			s.ahead, err = s.readAt(s.id, offset, ahead, &s.pass)
+		if s.start, s.ahead = offset, nil; length < aheadBytes {
+			s.ahead, err = s.readAt(s.id, offset, aheadBytes, &s.pass)
 		}
-		if s.ahead == nil || err != nil { // What lies ahead may be unreadable.
+		if s.ahead == nil || err != nil { // What lies ahead may be the file's end, or unreadable.
 			return s.readAt(s.id, offset, length, &Pass{})
 		}
 	}

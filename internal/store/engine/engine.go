@@ -11,7 +11,6 @@
 //   - A segment is removed only once an index that does not need it is durable.
 //   - No byte is returned unless its checksum held.
 //   - After a failed sync nothing is written again.
-//   - An index is used only with the segments that it describes (see pairing.go).
 //
 // Every version whose Write has returned survives a crash: the segments are the
 // index's write-ahead log, and their tail is replayed. Drops and marks are not
@@ -47,26 +46,15 @@ const (
 	indexDir    = "index"
 	ballastFile = "ballast"
 	slackFile   = "slack"
-	runFile     = "run"
-	// An index is renamed to this when it has been copied to another disk.
-	movedIndexDir = indexDir + ".moved"
 )
 
 // Files lists what an engine keeps in its directory.
-func Files() []string {
-	return []string{indexDir, movedIndexDir, segmentsDir, ballastFile, slackFile, runFile, runFile + ".new"}
-}
+func Files() []string { return []string{indexDir, segmentsDir, ballastFile, slackFile} }
 
 // Config says where an engine lives. The caller locks the directory.
 type Config struct {
 	FS  vfs.FS
 	Dir string
-	// IndexDir, unless it is empty, is a directory on another disk for the index. Engines may share one.
-	IndexDir string
-	// IndexCache is the memory for the index, in bytes; 0 means MinIndexCache.
-	IndexCache int64
-	// Shrunk, unless it is nil, is called when an idle engine has freed most of that memory.
-	Shrunk func()
 	// Salt goes into each record's checksum, so that file data that looks like a
 	// record is never taken for one. It is random, and fixed for the directory.
 	Salt     uint64
@@ -78,8 +66,6 @@ type Config struct {
 type Engine struct {
 	config  Config
 	db      *pebble.DB
-	cache   indexCache
-	demand  demand
 	log     appender
 	space   space
 	keeper  keeper
@@ -91,6 +77,7 @@ type Engine struct {
 	written      atomic.Int64
 	appends      atomic.Uint64
 	reading      pendingReads
+	lastWrite    atomic.Int64 // Unix nanoseconds; repair and compaction don't count.
 
 	// mu makes the index and the fields below change together.
 	mu         sync.RWMutex
@@ -134,9 +121,6 @@ func Open(ctx context.Context, config Config) (*Engine, error) {
 	if err := config.FS.MkdirAll(config.FS.PathJoin(config.Dir, segmentsDir), 0o700); err != nil {
 		return nil, err
 	}
-	if err := config.moveIndex(); err != nil {
-		return nil, fmt.Errorf("moving the index to %s: %w", config.IndexDir, err)
-	}
 	e, err := open(ctx, config)
 	if errors.Is(err, ErrIndexDamaged) {
 		config.Log.Warn("rebuilding the index from the segments", "cause", err)
@@ -158,7 +142,6 @@ func open(ctx context.Context, config Config) (*Engine, error) {
 		return nil, errors.Join(err, e.Close())
 	}
 	e.measureSpace()
-	e.demand.opened.set()
 	return e, nil
 }
 
@@ -177,9 +160,8 @@ func (e *Engine) Close() error {
 	if e.db != nil {
 		err = e.db.Close()
 	}
-	e.cache.close()
 	if e.indexDamaged.Load() {
-		return e.config.FS.RemoveAll(e.config.indexPath())
+		return e.config.FS.RemoveAll(e.path(indexDir))
 	}
 	return err
 }
@@ -219,6 +201,13 @@ func (e *Engine) Stats() Stats {
 // Appends counts each batch twice, as it starts for the disk and as it ends. So the
 // count is odd while one is under way.
 func (e *Engine) Appends() uint64 { return e.appends.Load() }
+
+// Busy reports whether clients are writing, so that other work should yield.
+func (e *Engine) Busy() bool { return e.wroteWithin(250 * time.Millisecond) }
+
+func (e *Engine) wroteWithin(d time.Duration) bool {
+	return time.Since(time.Unix(0, e.lastWrite.Load())).Abs() < d
+}
 
 func (e *Engine) path(name string) string { return e.config.FS.PathJoin(e.config.Dir, name) }
 

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -36,11 +35,8 @@ import (
 //	'h'                       | place from which to replay | versions |
 //	'm' segment (4) blob (8)  empty: compaction moved this blob into this segment
 //	'g' group (4)             what the group's live blobs take of the disk
-//	'r'                       | this run | the run before | (see pairing.go)
 //	's' segment (4)           | live data bytes | live header bytes | end of the last blob |
 //	'v' id (40)               layout
-//
-// The file "run" has the number of the latest run, in decimal.
 const Format = 2
 
 const (
@@ -62,23 +58,6 @@ type record struct {
 	contents
 	id     ID
 	layout *layout
-}
-
-// blobID returns the name of the blob that a record at a place holds.
-func (r *record) blobID(at place) blobID { return cmp.Or(r.moved, blobID(at)) }
-
-// blob returns that blob, without users.
-func (r *record) blob(at place, header int) *blob {
-	return &blob{contents: r.contents, at: at, header: uint32(header), origin: r.id}
-}
-
-// own gives a name to the blob of the layout's own record.
-func (l *layout) own(id blobID) {
-	for i := range l.extents {
-		if x := &l.extents[i]; x.blob == ownBlob {
-			x.blob = id
-		}
-	}
 }
 
 // encode returns the header, with room for the checksum that sign fills in.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -13,60 +12,15 @@ import (
 	"github.com/realmfs/realmfs/internal/durable"
 )
 
-const (
-	// MinIndexCache is what the index gets at least while the store is in use. It includes the memtables.
-	MinIndexCache = 24 << 20
-	// A store that nobody has used for keepCacheFor keeps only idleIndexCache, or its scrub
-	// would fill the cache. Two memtables may take 8 MiB of that. The kernel still caches the index's files, if it has room.
-	idleIndexCache = 12 << 20
-	keepCacheFor   = 30 * time.Second
-)
-
-// indexCache is pebble's cache, which shrinks while the store is idle.
-type indexCache struct {
-	*pebble.Cache
-	regrow func() // Nil unless it has shrunk.
-}
-
-func (e *Engine) tendCache() {
-	c := &e.cache
-	if e.usedWithin(keepCacheFor) || e.demand.opened.within(keepCacheFor) {
-		c.grow()
-	} else if c.regrow == nil {
-		c.regrow = c.Reserve(int(c.MaxSize() - idleIndexCache))
-		if e.config.Shrunk != nil {
-			e.config.Shrunk()
-		}
-	}
-}
-
-func (c *indexCache) grow() {
-	if c.regrow != nil {
-		c.regrow()
-		c.regrow = nil
-	}
-}
-
-func (c *indexCache) close() {
-	c.grow()
-	c.Unref()
-}
-
-// indexBaseBytes bounds the level into which Pebble merges its flushes. A busy store makes a small
-// checkpoint every second or two, with keys from all over the index, so each merge rewrites that whole level.
-const indexBaseBytes = 2 << 20
-
 func (e *Engine) openIndex() error {
-	e.cache.Cache = pebble.NewCache(max(e.config.IndexCache, MinIndexCache))
 	options := &pebble.Options{
 		FS:                          patientFS{e.config.FS, e},
 		FormatMajorVersion:          pebble.FormatNewest,
 		DisableWAL:                  true,
-		Cache:                       e.cache.Cache,
+		CacheSize:                   24 << 20,
 		MemTableSize:                4 << 20,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
-		LBaseMaxBytes:               indexBaseBytes,
 		MaxManifestFileSize:         256 << 10,
 		Logger:                      durable.Logger{Log: e.config.Log.With("part", "index")},
 		EventListener: &pebble.EventListener{
@@ -76,7 +30,7 @@ func (e *Engine) openIndex() error {
 	}
 	// Every write first asks whether its version is here already.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	db, err := pebble.Open(e.config.indexPath(), options)
+	db, err := pebble.Open(e.path(indexDir), options)
 	if err == nil {
 		e.db = db
 		return nil

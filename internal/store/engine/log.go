@@ -23,8 +23,6 @@ const (
 	// largeBatch shows that writes are queueing up. Sparing copies then counts for more
 	// than the speed of one write, and few of those bytes would be read in time.
 	largeBatch = 2<<20 + 64<<10
-	// maxLinger is how long a record of compaction or repair may wait for a client's.
-	maxLinger = 100 * time.Millisecond
 )
 
 // errBaseGone means that a record shares bytes that were freed while it waited.
@@ -36,8 +34,6 @@ var errBaseGone = errors.New("the base changed during the write")
 type appender struct {
 	mu    sync.Mutex
 	queue []*appending
-	// lingering records enter the queue with the next that does not linger, or when the first has waited enough.
-	lingering []*appending
 
 	// aside says that this is not the log, but compaction's own segment, which is no
 	// larger than its records. A crash may undo its moves, as it may any.
@@ -82,33 +78,7 @@ func (a *appending) after(offset int) int {
 }
 
 // append returns once the records are durable and in the index.
-func (e *Engine) append(records ...*appending) error { return e.appendWithin(0, records) }
-
-// appendLazily is append for compaction and repair. On a strained disk their records wait
-// a little for a client's write, so as to share its sync.
-func (e *Engine) appendLazily(records ...*appending) error {
-	if e.Strained() {
-		return e.appendWithin(maxLinger, records)
-	}
-	return e.append(records...)
-}
-
-// enqueue adds records to the queue, and behind them those that linger. The caller holds mu.
-func (l *appender) enqueue(records []*appending) {
-	idle := len(l.queue) == 0
-	l.queue, l.lingering = append(append(l.queue, records...), l.lingering...), nil
-	if idle && len(l.queue) > 0 {
-		l.queue[0].turn <- true
-	}
-}
-
-func (l *appender) stopLingering() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.enqueue(nil)
-}
-
-func (e *Engine) appendWithin(linger time.Duration, records []*appending) error {
+func (e *Engine) append(records ...*appending) error {
 	l := &e.log
 	for _, a := range records {
 		a.turn = make(chan bool, 1)
@@ -118,12 +88,10 @@ func (e *Engine) appendWithin(linger time.Duration, records []*appending) error 
 		l.mu.Unlock()
 		return ErrBusy
 	}
-	if linger > 0 {
-		l.lingering = append(l.lingering, records...)
-		defer time.AfterFunc(linger, l.stopLingering).Stop()
-	} else {
-		l.enqueue(records)
+	if len(l.queue) == 0 {
+		records[0].turn <- true
 	}
+	l.queue = append(l.queue, records...)
 	l.mu.Unlock()
 	var err error
 	for _, a := range records {
@@ -177,12 +145,7 @@ func (e *Engine) commit(l *appender, batch []*appending, size int) error {
 	if err := e.makeRoom(l, int64(size)); err != nil {
 		return e.writeFailed(err)
 	}
-	began := time.Now()
-	unwritten, unsynced := l.write(batch, size, e.config.Salt)
-	if !l.aside {
-		e.demand.noteSync(time.Since(began))
-	}
-	if unsynced != nil {
+	if unwritten, unsynced := l.write(batch, size, e.config.Salt); unsynced != nil {
 		// The kernel may have let go of the bytes, and would say nothing a second time.
 		e.fail(fmt.Errorf("syncing %s: %w", e.segmentPath(l.id), unsynced))
 		return e.err()
@@ -282,11 +245,7 @@ func (e *Engine) makeRoom(l *appender, size int64) error {
 	if target > most {
 		return syscall.ENOSPC
 	}
-	err := l.file.Preallocate(l.size, target-l.size)
-	for errors.Is(err, syscall.EINTR) { // On some file systems, any signal interrupts it.
-		err = l.file.Preallocate(l.size, target-l.size)
-	}
-	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+	if err := l.file.Preallocate(l.size, target-l.size); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}
 	e.space.took(target - l.size)

@@ -86,7 +86,6 @@ func (v *view) close() {
 // Read returns a range of a version, short only where the version ends. With
 // ErrDamaged, the version no longer counts as sound.
 func (e *Engine) Read(id ID, r Range) (*Piece, error) {
-	e.demand.lastRead.set()
 	v, err := e.view(id, r)
 	if err != nil {
 		return nil, err

@@ -25,9 +25,6 @@ func (e *Engine) recover() (err error) {
 	if err := e.findSegments(); err != nil {
 		return err
 	}
-	if err := e.beginRun(); err != nil {
-		return err
-	}
 	if err := e.loadGroupSizes(); err != nil {
 		return err
 	}
@@ -35,7 +32,7 @@ func (e *Engine) recover() (err error) {
 	if err := errors.Join(durable.SyncDir(e.config.FS, e.path(segmentsDir)), durable.SyncDir(e.config.FS, e.config.Dir)); err != nil {
 		return err
 	}
-	from, cut, left := e.head.next, false, &leftovers{blobs: map[blobID]*blob{}}
+	from, cut := e.head.next, false
 	e.newest.Store(uint32(from.segment()))
 	for _, id := range slices.Sorted(maps.Keys(e.segments)) {
 		segment := e.segments[id]
@@ -43,13 +40,10 @@ func (e *Engine) recover() (err error) {
 		e.space.took(segment.size)
 		cut = cut || segment.needed > segment.end
 		if start := max(from, placeAt(id, 0)); start < placeAt(id, segment.end) {
-			if err := e.replay(start, segment.end, left); err != nil {
+			if err := e.replay(start, segment.end); err != nil {
 				return fmt.Errorf("replaying %s: %w", e.segmentPath(id), err)
 			}
 		}
-	}
-	if err := e.enterLeftovers(left); err != nil {
-		return err
 	}
 	if cut {
 		return e.markCutOff()
@@ -89,7 +83,7 @@ func (e *Engine) findSegments() error {
 
 // replay enters the sound records of one segment. What is not sound is a torn
 // tail, which nobody was told of, or damage, which repair makes up for.
-func (e *Engine) replay(from place, size int64, left *leftovers) error {
+func (e *Engine) replay(from place, size int64) error {
 	file, err := e.config.FS.Open(e.segmentPath(from.segment()))
 	if err != nil {
 		return err
@@ -114,9 +108,7 @@ func (e *Engine) replay(from place, size int64, left *leftovers) error {
 		}
 		offset += int64(header + r.size(r.present))
 		err = e.update(func(c *change) {
-			if sound && !c.replay(r, at, header) {
-				left.add(r, at, header)
-			}
+			c.replay(r, at, header, sound)
 			e.head.next = placeAt(from.segment(), offset)
 		})
 		if err != nil {
@@ -143,69 +135,16 @@ func (e *Engine) readRecord(file vfs.File, at place, buffer []byte) (r *record, 
 	return r, header, len(data) == r.size(r.present) && r.check(data, r.present), err
 }
 
-// replay reports false if the record may be of use later.
-func (c *change) replay(r *record, at place, header int) bool {
+func (c *change) replay(r *record, at place, header int, sound bool) {
 	switch {
+	case !sound:
 	case r.moved == 0:
-		return c.put(r, at, header)
+		c.put(r, at, header)
 	case c.blob(r.moved) != nil:
-		return true // Its old place is still sound. The copy may lack blocks that a later write shares.
+		// Its old place is still sound. The copy may lack blocks that a later write shares.
 	case r.layout != nil && c.version(r.id) == nil:
-		return c.put(r, at, header) // The first record went with its segment.
+		c.put(r, at, header) // The first record went with its segment.
 	}
-	return false
-}
-
-// maxLeftovers bounds the memory of a rebuild to some hundred MiB. Repair fetches what does not fit.
-const maxLeftovers = 1 << 19
-
-// leftovers are records that could not be entered when they were replayed. Compaction
-// moves a blob to the end of the log, so a version may come before bytes that it shares.
-type leftovers struct {
-	blobs    map[blobID]*blob // Without users.
-	versions []leftVersion
-}
-
-type leftVersion struct {
-	id     ID
-	layout *layout
-}
-
-func (l *leftovers) add(r *record, at place, header int) {
-	if len(l.blobs)+len(l.versions) >= maxLeftovers {
-		return
-	}
-	// The first copy of a blob has every block that a later one has.
-	if id := r.blobID(at); l.blobs[id] == nil {
-		l.blobs[id] = r.blob(at, header)
-	}
-	if r.layout != nil {
-		r.layout.own(r.blobID(at))
-		l.versions = append(l.versions, leftVersion{r.id, r.layout})
-	}
-}
-
-func (e *Engine) enterLeftovers(left *leftovers) error {
-	// A later copy of a blob may have been entered meanwhile, and has its users then.
-	for id := range left.blobs {
-		entered, err := get(e, e.db, blobKey(id), decodeBlob)
-		if err != nil {
-			return err
-		} else if entered != nil {
-			delete(left.blobs, id)
-		}
-	}
-	for _, v := range left.versions {
-		err := e.update(func(c *change) {
-			if c.version(v.id) == nil {
-				c.enter(v.id, v.layout, left.blobs)
-			}
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // markCutOff finds the versions that lay in segments that are short or gone.

@@ -171,10 +171,7 @@ func (e *Engine) measureDisk() {
 // measureSpace also measures the index, and sees to the ballast and the slack.
 func (e *Engine) measureSpace() {
 	e.measureDisk()
-	var index uint64
-	if e.config.IndexDir == "" {
-		index = e.db.Metrics().DiskSpaceUsage()
-	}
+	index := e.db.Metrics().DiskSpaceUsage()
 	s := &e.space
 	s.mu.Lock()
 	s.index = int64(index)
@@ -224,7 +221,7 @@ func (e *Engine) patiently(action func() error) error {
 			return err
 		}
 		if tries%300 == 10 {
-			e.config.Log.Warn("the index waits for space: free a few MiB on this disk", "dir", e.config.indexPath())
+			e.config.Log.Warn("the index waits for space: free a few MiB on this disk", "dir", e.config.Dir)
 		}
 		if !e.ranOut() && wire.Sleep(e.stopped, 200*time.Millisecond) != nil {
 			return err

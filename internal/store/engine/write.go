@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -37,7 +38,7 @@ func (w *Write) needsBase() bool {
 // ErrAbsent and ErrDamaged are about the base.
 func (e *Engine) Write(w *Write) (err error) {
 	if !w.Repair {
-		e.demand.lastWrite.set()
+		e.lastWrite.Store(time.Now().UnixNano())
 	}
 	// A repeat vouches for the bytes anew, so it has to look at them.
 	_, err = e.Verify(w.ID, &Pass{})
@@ -110,9 +111,6 @@ func (e *Engine) writeOn(base *layout, w *Write) error {
 		return ErrNoSpace
 	}
 	defer e.space.admitted(int64(a.size()))
-	if w.Repair {
-		return e.appendLazily(a)
-	}
 	return e.append(a)
 }
 

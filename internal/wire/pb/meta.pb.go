@@ -73,7 +73,7 @@ func (x SurveyRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SurveyRequest_Kind.Descriptor instead.
 func (SurveyRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28, 0}
+	return file_meta_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // Event is one entry of the timeline, which every shard applies in order.
@@ -93,7 +93,6 @@ type Event struct {
 	//	*Event_Quota
 	//	*Event_Mend
 	//	*Event_Recovered
-	//	*Event_Backups
 	//	*Event_Held
 	What          isEvent_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
@@ -241,15 +240,6 @@ func (x *Event) GetRecovered() *Empty {
 	return nil
 }
 
-func (x *Event) GetBackups() *Backups {
-	if x != nil {
-		if x, ok := x.What.(*Event_Backups); ok {
-			return x.Backups
-		}
-	}
-	return nil
-}
-
 func (x *Event) GetHeld() *Snapshot {
 	if x != nil {
 		if x, ok := x.What.(*Event_Held); ok {
@@ -303,10 +293,6 @@ type Event_Recovered struct {
 	Recovered *Empty `protobuf:"bytes,141,opt,name=recovered,proto3,oneof"` // The groups agree again, so the shards serve.
 }
 
-type Event_Backups struct {
-	Backups *Backups `protobuf:"bytes,300,opt,name=backups,proto3,oneof"` // The list has changed. If one has this position, this is its cut.
-}
-
 type Event_Held struct {
 	Held *Snapshot `protobuf:"bytes,50,opt,name=held,proto3,oneof"` // Its hold was set or released.
 }
@@ -330,8 +316,6 @@ func (*Event_Quota) isEvent_What() {}
 func (*Event_Mend) isEvent_What() {}
 
 func (*Event_Recovered) isEvent_What() {}
-
-func (*Event_Backups) isEvent_What() {}
 
 func (*Event_Held) isEvent_What() {}
 
@@ -388,7 +372,7 @@ func (x *Restoring) GetMoves() []*Decision_Move {
 	return nil
 }
 
-// Attempt names one try at one commit across shards. A session's attempts in one lane are
+// Attempt names one try at one commit across shards. A session's attempts are
 // ordered by number, home, term and try, and deciding one aborts all before it.
 // The client chooses the session and the number, and may send one number to many
 // shards. Only the other three fields make the name unique.
@@ -399,7 +383,6 @@ type Attempt struct {
 	Home          uint32                 `protobuf:"varint,120,opt,name=home,proto3" json:"home,omitempty"`   // The shard that drives it, and answers the client.
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`     // Of that shard's leader.
 	Try           uint64                 `protobuf:"varint,4,opt,name=try,proto3" json:"try,omitempty"`
-	Lane          uint32                 `protobuf:"varint,5,opt,name=lane,proto3" json:"lane,omitempty"` // See CommitRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,13 +448,6 @@ func (x *Attempt) GetTerm() uint64 {
 func (x *Attempt) GetTry() uint64 {
 	if x != nil {
 		return x.Try
-	}
-	return 0
-}
-
-func (x *Attempt) GetLane() uint32 {
-	if x != nil {
-		return x.Lane
 	}
 	return 0
 }
@@ -732,7 +708,6 @@ type PrepareRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Prepared      *Prepared              `protobuf:"bytes,2,opt,name=prepared,proto3" json:"prepared,omitempty"`
-	MayPostpone   bool                   `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"` // As in Step.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,13 +754,6 @@ func (x *PrepareRequest) GetPrepared() *Prepared {
 		return x.Prepared
 	}
 	return nil
-}
-
-func (x *PrepareRequest) GetMayPostpone() bool {
-	if x != nil {
-		return x.MayPostpone
-	}
-	return false
 }
 
 type PrepareReply struct {
@@ -1238,8 +1206,6 @@ type TimelineCommand struct {
 	//	*TimelineCommand_Secret
 	//	*TimelineCommand_Quota
 	//	*TimelineCommand_Recovery
-	//	*TimelineCommand_Backup
-	//	*TimelineCommand_OutAfter
 	//	*TimelineCommand_AbortRestore
 	//	*TimelineCommand_DiscardRestore
 	//	*TimelineCommand_Roster
@@ -1434,24 +1400,6 @@ func (x *TimelineCommand) GetRecovery() *RecoveryStep {
 	return nil
 }
 
-func (x *TimelineCommand) GetBackup() *BackupRequest {
-	if x != nil {
-		if x, ok := x.What.(*TimelineCommand_Backup); ok {
-			return x.Backup
-		}
-	}
-	return nil
-}
-
-func (x *TimelineCommand) GetOutAfter() *OutAfter {
-	if x != nil {
-		if x, ok := x.What.(*TimelineCommand_OutAfter); ok {
-			return x.OutAfter
-		}
-	}
-	return nil
-}
-
 func (x *TimelineCommand) GetAbortRestore() uint64 {
 	if x != nil {
 		if x, ok := x.What.(*TimelineCommand_AbortRestore); ok {
@@ -1543,14 +1491,6 @@ type TimelineCommand_Recovery struct {
 	Recovery *RecoveryStep `protobuf:"bytes,140,opt,name=recovery,proto3,oneof"`
 }
 
-type TimelineCommand_Backup struct {
-	Backup *BackupRequest `protobuf:"bytes,300,opt,name=backup,proto3,oneof"`
-}
-
-type TimelineCommand_OutAfter struct {
-	OutAfter *OutAfter `protobuf:"bytes,190,opt,name=out_after,json=outAfter,proto3,oneof"`
-}
-
 type TimelineCommand_AbortRestore struct {
 	AbortRestore uint64 `protobuf:"varint,120,opt,name=abort_restore,json=abortRestore,proto3,oneof"`
 }
@@ -1593,10 +1533,6 @@ func (*TimelineCommand_Quota) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Recovery) isTimelineCommand_What() {}
 
-func (*TimelineCommand_Backup) isTimelineCommand_What() {}
-
-func (*TimelineCommand_OutAfter) isTimelineCommand_What() {}
-
 func (*TimelineCommand_AbortRestore) isTimelineCommand_What() {}
 
 func (*TimelineCommand_DiscardRestore) isTimelineCommand_What() {}
@@ -1612,14 +1548,11 @@ type TimelineTotals struct {
 	Reshuffled    uint64                 `protobuf:"varint,5,opt,name=reshuffled,proto3" json:"reshuffled,omitempty"` // The last change of members or incarnations.
 	Schedules     uint64                 `protobuf:"varint,50,opt,name=schedules,proto3" json:"schedules,omitempty"`  // The last id given out.
 	Restores      uint64                 `protobuf:"varint,40,opt,name=restores,proto3" json:"restores,omitempty"`
-	Deeds         uint64                 `protobuf:"varint,75,opt,name=deeds,proto3" json:"deeds,omitempty"`                       // The last number given out.
-	Frozen        uint64                 `protobuf:"varint,41,opt,name=frozen,proto3" json:"frozen,omitempty"`                     // When the last of those began.
-	OutAfter      *OutAfter              `protobuf:"bytes,190,opt,name=out_after,json=outAfter,proto3" json:"out_after,omitempty"` // Unset until an operator sets it.
-	Maintained    int64                  `protobuf:"varint,191,opt,name=maintained,proto3" json:"maintained,omitempty"`            // When the record of a store in maintenance last changed, as it does at the end.
+	Deeds         uint64                 `protobuf:"varint,75,opt,name=deeds,proto3" json:"deeds,omitempty"`   // The last number given out.
+	Frozen        uint64                 `protobuf:"varint,41,opt,name=frozen,proto3" json:"frozen,omitempty"` // When the last of those began.
 	Quotas        uint64                 `protobuf:"varint,80,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Forced        uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"` // The crew's Era.number, as of the last recovery.
-	Backups       *Backups               `protobuf:"bytes,300,opt,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1717,20 +1650,6 @@ func (x *TimelineTotals) GetFrozen() uint64 {
 	return 0
 }
 
-func (x *TimelineTotals) GetOutAfter() *OutAfter {
-	if x != nil {
-		return x.OutAfter
-	}
-	return nil
-}
-
-func (x *TimelineTotals) GetMaintained() int64 {
-	if x != nil {
-		return x.Maintained
-	}
-	return 0
-}
-
 func (x *TimelineTotals) GetQuotas() uint64 {
 	if x != nil {
 		return x.Quotas
@@ -1752,18 +1671,11 @@ func (x *TimelineTotals) GetForced() uint64 {
 	return 0
 }
 
-func (x *TimelineTotals) GetBackups() *Backups {
-	if x != nil {
-		return x.Backups
-	}
-	return nil
-}
-
 type TimelineSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Decided       []*Attempt             `protobuf:"bytes,3,rep,name=decided,proto3" json:"decided,omitempty"` // See wire.IsDecided.
+	Decided       *Attempt               `protobuf:"bytes,3,opt,name=decided,proto3" json:"decided,omitempty"`
 	OldestTicket  uint64                 `protobuf:"varint,4,opt,name=oldest_ticket,json=oldestTicket,proto3" json:"oldest_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1813,7 +1725,7 @@ func (x *TimelineSession) GetNonce() uint64 {
 	return 0
 }
 
-func (x *TimelineSession) GetDecided() []*Attempt {
+func (x *TimelineSession) GetDecided() *Attempt {
 	if x != nil {
 		return x.Decided
 	}
@@ -1832,8 +1744,7 @@ type TimelineDir struct {
 	Parent        uint64                  `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
 	Shards        []uint32                `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"` // All that may hold something below it. Sorted.
 	Name          []byte                  `protobuf:"bytes,10,opt,name=name,proto3" json:"name,omitempty"`
-	Branches      []*TimelineDir_Branches `protobuf:"bytes,120,rep,name=branches,proto3" json:"branches,omitempty"`        // By rising height. None has the count 0.
-	Descendants   uint64                  `protobuf:"varint,121,opt,name=descendants,proto3" json:"descendants,omitempty"` // How many directories are below it, at any depth.
+	Branches      []*TimelineDir_Branches `protobuf:"bytes,120,rep,name=branches,proto3" json:"branches,omitempty"` // By rising height. None has the count 0.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1894,13 +1805,6 @@ func (x *TimelineDir) GetBranches() []*TimelineDir_Branches {
 		return x.Branches
 	}
 	return nil
-}
-
-func (x *TimelineDir) GetDescendants() uint64 {
-	if x != nil {
-		return x.Descendants
-	}
-	return 0
 }
 
 // SnapshotOutcome is the remembered answer to a ticket.
@@ -1988,10 +1892,8 @@ type ShardCommand struct {
 	//	*ShardCommand_Forced
 	//	*ShardCommand_Diverged
 	//	*ShardCommand_Discard
-	//	*ShardCommand_Void_
 	//	*ShardCommand_GiveUp
 	//	*ShardCommand_Found
-	//	*ShardCommand_Counted
 	//	*ShardCommand_SweepFile
 	//	*ShardCommand_SweepSession
 	What          isShardCommand_What `protobuf_oneof:"what"`
@@ -2144,15 +2046,6 @@ func (x *ShardCommand) GetDiscard() *DiscardRequest {
 	return nil
 }
 
-func (x *ShardCommand) GetVoid() *ShardCommand_Void {
-	if x != nil {
-		if x, ok := x.What.(*ShardCommand_Void_); ok {
-			return x.Void
-		}
-	}
-	return nil
-}
-
 func (x *ShardCommand) GetGiveUp() *LossRequest {
 	if x != nil {
 		if x, ok := x.What.(*ShardCommand_GiveUp); ok {
@@ -2166,15 +2059,6 @@ func (x *ShardCommand) GetFound() *LossRequest {
 	if x != nil {
 		if x, ok := x.What.(*ShardCommand_Found); ok {
 			return x.Found
-		}
-	}
-	return nil
-}
-
-func (x *ShardCommand) GetCounted() *QuotaCount {
-	if x != nil {
-		if x, ok := x.What.(*ShardCommand_Counted); ok {
-			return x.Counted
 		}
 	}
 	return nil
@@ -2260,20 +2144,12 @@ type ShardCommand_Discard struct {
 	Discard *DiscardRequest `protobuf:"bytes,120,opt,name=discard,proto3,oneof"`
 }
 
-type ShardCommand_Void_ struct {
-	Void *ShardCommand_Void `protobuf:"bytes,121,opt,name=void,proto3,oneof"`
-}
-
 type ShardCommand_GiveUp struct {
 	GiveUp *LossRequest `protobuf:"bytes,150,opt,name=give_up,json=giveUp,proto3,oneof"`
 }
 
 type ShardCommand_Found struct {
 	Found *LossRequest `protobuf:"bytes,151,opt,name=found,proto3,oneof"`
-}
-
-type ShardCommand_Counted struct {
-	Counted *QuotaCount `protobuf:"bytes,190,opt,name=counted,proto3,oneof"`
 }
 
 type ShardCommand_SweepFile struct {
@@ -2306,78 +2182,13 @@ func (*ShardCommand_Diverged) isShardCommand_What() {}
 
 func (*ShardCommand_Discard) isShardCommand_What() {}
 
-func (*ShardCommand_Void_) isShardCommand_What() {}
-
 func (*ShardCommand_GiveUp) isShardCommand_What() {}
 
 func (*ShardCommand_Found) isShardCommand_What() {}
 
-func (*ShardCommand_Counted) isShardCommand_What() {}
-
 func (*ShardCommand_SweepFile) isShardCommand_What() {}
 
 func (*ShardCommand_SweepSession) isShardCommand_What() {}
-
-// QuotaCount corrects a shard's stored usage of quotas by a count of its inodes.
-type QuotaCount struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Epoch         uint64                   `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`     // Of the state that was counted.
-	Counted       uint64                   `protobuf:"varint,2,opt,name=counted,proto3" json:"counted,omitempty"` // That state's quota_counted. After any other count, this one is void.
-	Corrections   []*QuotaCount_Correction `protobuf:"bytes,3,rep,name=corrections,proto3" json:"corrections,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *QuotaCount) Reset() {
-	*x = QuotaCount{}
-	mi := &file_meta_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *QuotaCount) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*QuotaCount) ProtoMessage() {}
-
-func (x *QuotaCount) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use QuotaCount.ProtoReflect.Descriptor instead.
-func (*QuotaCount) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *QuotaCount) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *QuotaCount) GetCounted() uint64 {
-	if x != nil {
-		return x.Counted
-	}
-	return 0
-}
-
-func (x *QuotaCount) GetCorrections() []*QuotaCount_Correction {
-	if x != nil {
-		return x.Corrections
-	}
-	return nil
-}
 
 type ShardTotals struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2389,11 +2200,9 @@ type ShardTotals struct {
 	LateClones     uint64                 `protobuf:"varint,6,opt,name=late_clones,json=lateClones,proto3" json:"late_clones,omitempty"`
 	NeedlessClones uint64                 `protobuf:"varint,160,opt,name=needless_clones,json=needlessClones,proto3" json:"needless_clones,omitempty"`
 	ExpiredClones  uint64                 `protobuf:"varint,161,opt,name=expired_clones,json=expiredClones,proto3" json:"expired_clones,omitempty"`
-	Index          uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`                               // In the Raft log, of the last command applied.
-	Voided         uint64                 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`                            // It rises whenever a rollback voids a lease.
-	Seeded         *Seed_Mark             `protobuf:"bytes,20,opt,name=seeded,proto3" json:"seeded,omitempty"`                             // While a new shard takes in its starting state.
-	QuotaEpoch     uint64                 `protobuf:"varint,190,opt,name=quota_epoch,json=quotaEpoch,proto3" json:"quota_epoch,omitempty"` // These two are explained at quota.Meter.
-	QuotaCounted   uint64                 `protobuf:"varint,191,opt,name=quota_counted,json=quotaCounted,proto3" json:"quota_counted,omitempty"`
+	Index          uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`                                           // In the Raft log, of the last command applied.
+	Voided         uint64                 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`                                        // When a rollback last voided a lease.
+	Seeded         *Seed_Mark             `protobuf:"bytes,20,opt,name=seeded,proto3" json:"seeded,omitempty"`                                         // While a new shard takes in its starting state.
 	Era            uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`                                             // See Recovery.
 	Forced         uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"`                                       // The crew's Era.number, when a leader last looked.
 	EventTime      int64                  `protobuf:"varint,142,opt,name=event_time,json=eventTime,proto3" json:"event_time,omitempty"`                // Of the event at `position`, or 0.
@@ -2402,14 +2211,13 @@ type ShardTotals struct {
 	Intact         *uint64                `protobuf:"varint,145,opt,name=intact,proto3,oneof" json:"intact,omitempty"`                                 // As in ShardStanding.
 	LastRestore    uint64                 `protobuf:"varint,146,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`          // The highest number that it has heard of.
 	StoppedRestore bool                   `protobuf:"varint,147,opt,name=stopped_restore,json=stoppedRestore,proto3" json:"stopped_restore,omitempty"` // The recovery may have left half of a rollback or a clone here.
-	Backup         uint64                 `protobuf:"varint,300,opt,name=backup,proto3" json:"backup,omitempty"`                                       // The backup that is being written, or 0.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2229,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2242,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardTotals) GetPosition() uint64 {
@@ -2514,20 +2322,6 @@ func (x *ShardTotals) GetSeeded() *Seed_Mark {
 	return nil
 }
 
-func (x *ShardTotals) GetQuotaEpoch() uint64 {
-	if x != nil {
-		return x.QuotaEpoch
-	}
-	return 0
-}
-
-func (x *ShardTotals) GetQuotaCounted() uint64 {
-	if x != nil {
-		return x.QuotaCounted
-	}
-	return 0
-}
-
 func (x *ShardTotals) GetEra() uint64 {
 	if x != nil {
 		return x.Era
@@ -2584,19 +2378,13 @@ func (x *ShardTotals) GetStoppedRestore() bool {
 	return false
 }
 
-func (x *ShardTotals) GetBackup() uint64 {
-	if x != nil {
-		return x.Backup
-	}
-	return 0
-}
-
 type ShardSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Local         *ShardSession_Answer   `protobuf:"bytes,1,opt,name=local,proto3" json:"local,omitempty"`       // To the last `local` commit that this shard answered,
-	Crossing      []*ShardSession_Answer `protobuf:"bytes,2,rep,name=crossing,proto3" json:"crossing,omitempty"` // and to the last other one in each lane, by lane.
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`      // Of the last commit that this shard answered,
+	Outcomes      []*Outcome             `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`   // with these outcomes,
+	Milestone     *Milestone             `protobuf:"bytes,3,opt,name=milestone,proto3" json:"milestone,omitempty"` // to be given once this is reached.
 	Settled       uint64                 `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
-	Decided       []*Attempt             `protobuf:"bytes,5,rep,name=decided,proto3" json:"decided,omitempty"` // See wire.IsDecided.
+	Decided       *Attempt               `protobuf:"bytes,5,opt,name=decided,proto3" json:"decided,omitempty"`
 	Claims        *Claims                `protobuf:"bytes,6,opt,name=claims,proto3" json:"claims,omitempty"`
 	LockedFiles   uint32                 `protobuf:"varint,120,opt,name=locked_files,json=lockedFiles,proto3" json:"locked_files,omitempty"` // How many it has locks on.
 	unknownFields protoimpl.UnknownFields
@@ -2605,7 +2393,7 @@ type ShardSession struct {
 
 func (x *ShardSession) Reset() {
 	*x = ShardSession{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2405,7 @@ func (x *ShardSession) String() string {
 func (*ShardSession) ProtoMessage() {}
 
 func (x *ShardSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,19 +2418,26 @@ func (x *ShardSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession.ProtoReflect.Descriptor instead.
 func (*ShardSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *ShardSession) GetLocal() *ShardSession_Answer {
+func (x *ShardSession) GetNumber() uint64 {
 	if x != nil {
-		return x.Local
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ShardSession) GetOutcomes() []*Outcome {
+	if x != nil {
+		return x.Outcomes
 	}
 	return nil
 }
 
-func (x *ShardSession) GetCrossing() []*ShardSession_Answer {
+func (x *ShardSession) GetMilestone() *Milestone {
 	if x != nil {
-		return x.Crossing
+		return x.Milestone
 	}
 	return nil
 }
@@ -2654,7 +2449,7 @@ func (x *ShardSession) GetSettled() uint64 {
 	return 0
 }
 
-func (x *ShardSession) GetDecided() []*Attempt {
+func (x *ShardSession) GetDecided() *Attempt {
 	if x != nil {
 		return x.Decided
 	}
@@ -2687,14 +2482,13 @@ type RecoveryStep struct {
 	//	*RecoveryStep_Finish
 	//	*RecoveryStep_Accept
 	What          isRecoveryStep_What `protobuf_oneof:"what"`
-	Restored      uint64              `protobuf:"varint,300,opt,name=restored,proto3" json:"restored,omitempty"` // With `halt`: the backup from which the crew was restored, or 0.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2500,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2513,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RecoveryStep) GetWhat() isRecoveryStep_What {
@@ -2783,13 +2577,6 @@ func (x *RecoveryStep) GetAccept() uint64 {
 	return 0
 }
 
-func (x *RecoveryStep) GetRestored() uint64 {
-	if x != nil {
-		return x.Restored
-	}
-	return 0
-}
-
 type isRecoveryStep_What interface {
 	isRecoveryStep_What()
 }
@@ -2838,14 +2625,13 @@ type EraStart struct {
 	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`                 // The whole map.
 	Quotas        []*Quota               `protobuf:"bytes,4,rep,name=quotas,proto3" json:"quotas,omitempty"`           // All of them.
 	Resumed       []uint64               `protobuf:"varint,5,rep,packed,name=resumed,proto3" json:"resumed,omitempty"` // The rollbacks and clones that go on.
-	Backups       *Backups               `protobuf:"bytes,300,opt,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2643,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2656,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EraStart) GetEra() uint64 {
@@ -2908,13 +2694,6 @@ func (x *EraStart) GetResumed() []uint64 {
 	return nil
 }
 
-func (x *EraStart) GetBackups() *Backups {
-	if x != nil {
-		return x.Backups
-	}
-	return nil
-}
-
 // Mend is one batch of the changes that make the groups agree. See package mend.
 type Mend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2929,7 +2708,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +2720,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +2733,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Mend) GetTree() []*TreeEdit {
@@ -3006,7 +2785,7 @@ type ShardMend struct {
 
 func (x *ShardMend) Reset() {
 	*x = ShardMend{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +2797,7 @@ func (x *ShardMend) String() string {
 func (*ShardMend) ProtoMessage() {}
 
 func (x *ShardMend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +2810,7 @@ func (x *ShardMend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMend.ProtoReflect.Descriptor instead.
 func (*ShardMend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardMend) GetShard() uint32 {
@@ -3078,7 +2857,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +2869,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +2882,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StandingRequest) GetHeader() *Header {
@@ -3133,7 +2912,7 @@ type ShardStanding struct {
 
 func (x *ShardStanding) Reset() {
 	*x = ShardStanding{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +2924,7 @@ func (x *ShardStanding) String() string {
 func (*ShardStanding) ProtoMessage() {}
 
 func (x *ShardStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +2937,7 @@ func (x *ShardStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStanding.ProtoReflect.Descriptor instead.
 func (*ShardStanding) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardStanding) GetPosition() uint64 {
@@ -3229,7 +3008,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3020,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3033,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SurveyRequest) GetHeader() *Header {
@@ -3291,7 +3070,7 @@ type SurveyReply struct {
 
 func (x *SurveyReply) Reset() {
 	*x = SurveyReply{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3082,7 @@ func (x *SurveyReply) String() string {
 func (*SurveyReply) ProtoMessage() {}
 
 func (x *SurveyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3095,7 @@ func (x *SurveyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyReply.ProtoReflect.Descriptor instead.
 func (*SurveyReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SurveyReply) GetEntries() []*Part_EntryEdit {
@@ -3366,7 +3145,7 @@ type TreeLink struct {
 
 func (x *TreeLink) Reset() {
 	*x = TreeLink{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3378,7 +3157,7 @@ func (x *TreeLink) String() string {
 func (*TreeLink) ProtoMessage() {}
 
 func (x *TreeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3391,7 +3170,7 @@ func (x *TreeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeLink.ProtoReflect.Descriptor instead.
 func (*TreeLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TreeLink) GetParent() uint64 {
@@ -3424,7 +3203,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3215,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3228,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -3470,7 +3249,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3261,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3274,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Remains) GetInode() *Inode {
@@ -3525,7 +3304,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3316,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3329,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Relayed) GetAddress() string {
@@ -3592,7 +3371,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3383,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3651,7 +3430,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +3442,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3704,7 +3483,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3495,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3765,7 +3544,7 @@ type Part_LinkEdit struct {
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3777,7 +3556,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3831,7 +3610,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3843,7 +3622,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,14 +3655,14 @@ func (x *Seed_Mark) GetKey() []byte {
 type Seed_Session struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Decided       []*Attempt             `protobuf:"bytes,2,rep,name=decided,proto3" json:"decided,omitempty"`
+	Decided       *Attempt               `protobuf:"bytes,2,opt,name=decided,proto3" json:"decided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3895,7 +3674,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3918,7 +3697,7 @@ func (x *Seed_Session) GetId() uint64 {
 	return 0
 }
 
-func (x *Seed_Session) GetDecided() []*Attempt {
+func (x *Seed_Session) GetDecided() *Attempt {
 	if x != nil {
 		return x.Decided
 	}
@@ -3935,7 +3714,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +3726,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3989,7 +3768,7 @@ type TimelineDir_Branches struct {
 
 func (x *TimelineDir_Branches) Reset() {
 	*x = TimelineDir_Branches{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +3780,7 @@ func (x *TimelineDir_Branches) String() string {
 func (*TimelineDir_Branches) ProtoMessage() {}
 
 func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4043,7 +3822,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +3834,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +3888,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +3900,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4160,7 +3939,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4172,7 +3951,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4204,7 +3983,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4216,7 +3995,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4239,58 +4018,6 @@ func (x *ShardCommand_Delivered) GetStretches() []*ShardCommand_Delivered_Stretc
 	return nil
 }
 
-type ShardCommand_Void struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Restore       uint64                 `protobuf:"varint,1,opt,name=restore,proto3" json:"restore,omitempty"`
-	Files         []uint64               `protobuf:"varint,2,rep,packed,name=files,proto3" json:"files,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ShardCommand_Void) Reset() {
-	*x = ShardCommand_Void{}
-	mi := &file_meta_proto_msgTypes[46]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShardCommand_Void) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShardCommand_Void) ProtoMessage() {}
-
-func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShardCommand_Void.ProtoReflect.Descriptor instead.
-func (*ShardCommand_Void) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18, 4}
-}
-
-func (x *ShardCommand_Void) GetRestore() uint64 {
-	if x != nil {
-		return x.Restore
-	}
-	return 0
-}
-
-func (x *ShardCommand_Void) GetFiles() []uint64 {
-	if x != nil {
-		return x.Files
-	}
-	return nil
-}
-
 type ShardCommand_Delivered_Stretch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -4303,7 +4030,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4315,7 +4042,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4359,126 +4086,6 @@ func (x *ShardCommand_Delivered_Stretch) GetThrough() uint64 {
 	return 0
 }
 
-type QuotaCount_Correction struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
-	Bytes         int64                  `protobuf:"zigzag64,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Files         int64                  `protobuf:"zigzag64,3,opt,name=files,proto3" json:"files,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *QuotaCount_Correction) Reset() {
-	*x = QuotaCount_Correction{}
-	mi := &file_meta_proto_msgTypes[48]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *QuotaCount_Correction) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*QuotaCount_Correction) ProtoMessage() {}
-
-func (x *QuotaCount_Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use QuotaCount_Correction.ProtoReflect.Descriptor instead.
-func (*QuotaCount_Correction) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19, 0}
-}
-
-func (x *QuotaCount_Correction) GetDir() uint64 {
-	if x != nil {
-		return x.Dir
-	}
-	return 0
-}
-
-func (x *QuotaCount_Correction) GetBytes() int64 {
-	if x != nil {
-		return x.Bytes
-	}
-	return 0
-}
-
-func (x *QuotaCount_Correction) GetFiles() int64 {
-	if x != nil {
-		return x.Files
-	}
-	return 0
-}
-
-type ShardSession_Answer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`      // Of the commit,
-	Outcomes      []*Outcome             `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"`   // which gets these outcomes,
-	Milestone     *Milestone             `protobuf:"bytes,3,opt,name=milestone,proto3" json:"milestone,omitempty"` // once this is reached.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ShardSession_Answer) Reset() {
-	*x = ShardSession_Answer{}
-	mi := &file_meta_proto_msgTypes[49]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShardSession_Answer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShardSession_Answer) ProtoMessage() {}
-
-func (x *ShardSession_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShardSession_Answer.ProtoReflect.Descriptor instead.
-func (*ShardSession_Answer) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21, 0}
-}
-
-func (x *ShardSession_Answer) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *ShardSession_Answer) GetOutcomes() []*Outcome {
-	if x != nil {
-		return x.Outcomes
-	}
-	return nil
-}
-
-func (x *ShardSession_Answer) GetMilestone() *Milestone {
-	if x != nil {
-		return x.Milestone
-	}
-	return nil
-}
-
 type RecoveryStep_Begin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
@@ -4492,7 +4099,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4504,7 +4111,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4517,7 +4124,7 @@ func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Begin.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Begin) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22, 0}
+	return file_meta_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *RecoveryStep_Begin) GetEra() uint64 {
@@ -4560,7 +4167,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\arealmfs\x1a\fbackup.proto\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\xb5\x04\n" +
+	"meta.proto\x12\arealmfs\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\x86\x04\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12-\n" +
@@ -4573,20 +4180,18 @@ const file_meta_proto_rawDesc = "" +
 	"\trestoring\x18( \x01(\v2\x12.realmfs.RestoringH\x00R\trestoring\x12&\n" +
 	"\x05quota\x18P \x01(\v2\x0e.realmfs.QuotaH\x00R\x05quota\x12)\n" +
 	"\x04mend\x18\x8c\x01 \x01(\v2\x12.realmfs.ShardMendH\x00R\x04mend\x12/\n" +
-	"\trecovered\x18\x8d\x01 \x01(\v2\x0e.realmfs.EmptyH\x00R\trecovered\x12-\n" +
-	"\abackups\x18\xac\x02 \x01(\v2\x10.realmfs.BackupsH\x00R\abackups\x12'\n" +
+	"\trecovered\x18\x8d\x01 \x01(\v2\x0e.realmfs.EmptyH\x00R\trecovered\x12'\n" +
 	"\x04held\x182 \x01(\v2\x11.realmfs.SnapshotH\x00R\x04heldB\x06\n" +
 	"\x04what\"e\n" +
 	"\tRestoring\x12*\n" +
 	"\arestore\x18\x01 \x01(\v2\x10.realmfs.RestoreR\arestore\x12,\n" +
-	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\"\x89\x01\n" +
+	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\"u\n" +
 	"\aAttempt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04home\x18x \x01(\rR\x04home\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x10\n" +
-	"\x03try\x18\x04 \x01(\x04R\x03try\x12\x12\n" +
-	"\x04lane\x18\x05 \x01(\rR\x04lane\"\xd9\x03\n" +
+	"\x03try\x18\x04 \x01(\x04R\x03try\"\xd9\x03\n" +
 	"\bDecision\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.realmfs.AttemptR\aattempt\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12\x14\n" +
@@ -4622,11 +4227,10 @@ const file_meta_proto_rawDesc = "" +
 	"\bPrepared\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.realmfs.AttemptR\aattempt\x12!\n" +
 	"\x04part\x18\x02 \x01(\v2\r.realmfs.PartR\x04part\x12\x1a\n" +
-	"\brecalled\x18\x03 \x03(\x04R\brecalled\"\x8c\x01\n" +
+	"\brecalled\x18\x03 \x03(\x04R\brecalled\"h\n" +
 	"\x0ePrepareRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12-\n" +
-	"\bprepared\x18\x02 \x01(\v2\x11.realmfs.PreparedR\bprepared\x12\"\n" +
-	"\fmay_postpone\x18\xc3\x01 \x01(\bR\vmayPostpone\"t\n" +
+	"\bprepared\x18\x02 \x01(\v2\x11.realmfs.PreparedR\bprepared\"t\n" +
 	"\fPrepareReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05retry\x18\x02 \x01(\bR\x05retry\x12\x14\n" +
@@ -4658,13 +4262,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x1aE\n" +
 	"\aSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
-	"\adecided\x18\x02 \x03(\v2\x10.realmfs.AttemptR\adecided\"?\n" +
+	"\adecided\x18\x02 \x01(\v2\x10.realmfs.AttemptR\adecided\"?\n" +
 	"\tMilestone\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
 	"\fFlushRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xcf\b\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xe9\a\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
 	"\x06caller\x18F \x01(\v2\x0f.realmfs.HolderR\x06caller\x121\n" +
@@ -4682,16 +4286,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x05chore\x183 \x01(\v2\x0e.realmfs.ChoreH\x00R\x05chore\x12\x18\n" +
 	"\x06secret\x18G \x01(\fH\x00R\x06secret\x120\n" +
 	"\x05quota\x18P \x01(\v2\x18.realmfs.SetQuotaRequestH\x00R\x05quota\x124\n" +
-	"\brecovery\x18\x8c\x01 \x01(\v2\x15.realmfs.RecoveryStepH\x00R\brecovery\x121\n" +
-	"\x06backup\x18\xac\x02 \x01(\v2\x16.realmfs.BackupRequestH\x00R\x06backup\x121\n" +
-	"\tout_after\x18\xbe\x01 \x01(\v2\x11.realmfs.OutAfterH\x00R\boutAfter\x12%\n" +
+	"\brecovery\x18\x8c\x01 \x01(\v2\x15.realmfs.RecoveryStepH\x00R\brecovery\x12%\n" +
 	"\rabort_restore\x18x \x01(\x04H\x00R\fabortRestore\x12)\n" +
 	"\x0fdiscard_restore\x18y \x01(\x04H\x00R\x0ediscardRestore\x12*\n" +
 	"\x06roster\x18\x1e \x01(\v2\x10.realmfs.ClusterH\x00R\x06roster\x1aH\n" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
 	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06changeB\x06\n" +
-	"\x04what\"\xe8\x03\n" +
+	"\x04what\"\xe9\x02\n" +
 	"\x0eTimelineTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
@@ -4703,27 +4305,21 @@ const file_meta_proto_rawDesc = "" +
 	"\tschedules\x182 \x01(\x04R\tschedules\x12\x1a\n" +
 	"\brestores\x18( \x01(\x04R\brestores\x12\x14\n" +
 	"\x05deeds\x18K \x01(\x04R\x05deeds\x12\x16\n" +
-	"\x06frozen\x18) \x01(\x04R\x06frozen\x12/\n" +
-	"\tout_after\x18\xbe\x01 \x01(\v2\x11.realmfs.OutAfterR\boutAfter\x12\x1f\n" +
-	"\n" +
-	"maintained\x18\xbf\x01 \x01(\x03R\n" +
-	"maintained\x12\x16\n" +
+	"\x06frozen\x18) \x01(\x04R\x06frozen\x12\x16\n" +
 	"\x06quotas\x18P \x01(\x04R\x06quotas\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x17\n" +
-	"\x06forced\x18\x8d\x01 \x01(\x04R\x06forced\x12+\n" +
-	"\abackups\x18\xac\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"\xa4\x01\n" +
+	"\x06forced\x18\x8d\x01 \x01(\x04R\x06forced\"\xa4\x01\n" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
-	"\adecided\x18\x03 \x03(\v2\x10.realmfs.AttemptR\adecided\x12#\n" +
-	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\xe8\x01\n" +
+	"\adecided\x18\x03 \x01(\v2\x10.realmfs.AttemptR\adecided\x12#\n" +
+	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\xc6\x01\n" +
 	"\vTimelineDir\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +
 	"\x04name\x18\n" +
 	" \x01(\fR\x04name\x129\n" +
-	"\bbranches\x18x \x03(\v2\x1d.realmfs.TimelineDir.BranchesR\bbranches\x12 \n" +
-	"\vdescendants\x18y \x01(\x04R\vdescendants\x1a8\n" +
+	"\bbranches\x18x \x03(\v2\x1d.realmfs.TimelineDir.BranchesR\bbranches\x1a8\n" +
 	"\bBranches\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\rR\x06height\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"\xb7\x01\n" +
@@ -4731,8 +4327,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
-	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xda\n" +
-	"\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xbe\t\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -4746,10 +4341,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06forced\x18\x8c\x01 \x01(\x04H\x00R\x06forced\x12\x1d\n" +
 	"\bdiverged\x18\x8d\x01 \x01(\x04H\x00R\bdiverged\x123\n" +
 	"\adiscard\x18x \x01(\v2\x17.realmfs.DiscardRequestH\x00R\adiscard\x120\n" +
-	"\x04void\x18y \x01(\v2\x1a.realmfs.ShardCommand.VoidH\x00R\x04void\x120\n" +
 	"\agive_up\x18\x96\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x06giveUp\x12-\n" +
-	"\x05found\x18\x97\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x05found\x120\n" +
-	"\acounted\x18\xbe\x01 \x01(\v2\x13.realmfs.QuotaCountH\x00R\acounted\x12 \n" +
+	"\x05found\x18\x97\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x05found\x12 \n" +
 	"\n" +
 	"sweep_file\x18\xf0\x01 \x01(\x04H\x00R\tsweepFile\x12&\n" +
 	"\rsweep_session\x18\xf1\x01 \x01(\x04H\x00R\fsweepSession\x12)\n" +
@@ -4771,21 +4364,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x1a\n" +
 	"\breleases\x18\x02 \x01(\bR\breleases\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x04 \x01(\x04R\athrough\x1a6\n" +
-	"\x04Void\x12\x18\n" +
-	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x14\n" +
-	"\x05files\x18\x02 \x03(\x04R\x05filesB\x06\n" +
-	"\x04what\"\xca\x01\n" +
-	"\n" +
-	"QuotaCount\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\acounted\x18\x02 \x01(\x04R\acounted\x12@\n" +
-	"\vcorrections\x18\x03 \x03(\v2\x1e.realmfs.QuotaCount.CorrectionR\vcorrections\x1aJ\n" +
-	"\n" +
-	"Correction\x12\x10\n" +
-	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x12R\x05bytes\x12\x14\n" +
-	"\x05files\x18\x03 \x01(\x12R\x05files\"\xbb\x05\n" +
+	"\athrough\x18\x04 \x01(\x04R\athroughB\x06\n" +
+	"\x04what\"\xda\x04\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -4798,10 +4378,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0eexpired_clones\x18\xa1\x01 \x01(\x04R\rexpiredClones\x12\x14\n" +
 	"\x05index\x18\a \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voided\x18( \x01(\x04R\x06voided\x12*\n" +
-	"\x06seeded\x18\x14 \x01(\v2\x12.realmfs.Seed.MarkR\x06seeded\x12 \n" +
-	"\vquota_epoch\x18\xbe\x01 \x01(\x04R\n" +
-	"quotaEpoch\x12$\n" +
-	"\rquota_counted\x18\xbf\x01 \x01(\x04R\fquotaCounted\x12\x11\n" +
+	"\x06seeded\x18\x14 \x01(\v2\x12.realmfs.Seed.MarkR\x06seeded\x12\x11\n" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12\x17\n" +
 	"\x06forced\x18\x8d\x01 \x01(\x04R\x06forced\x12\x1e\n" +
 	"\n" +
@@ -4810,42 +4387,36 @@ const file_meta_proto_rawDesc = "" +
 	"\amending\x18\x90\x01 \x01(\bR\amending\x12\x1c\n" +
 	"\x06intact\x18\x91\x01 \x01(\x04H\x00R\x06intact\x88\x01\x01\x12\"\n" +
 	"\flast_restore\x18\x92\x01 \x01(\x04R\vlastRestore\x12(\n" +
-	"\x0fstopped_restore\x18\x93\x01 \x01(\bR\x0estoppedRestore\x12\x17\n" +
-	"\x06backup\x18\xac\x02 \x01(\x04R\x06backupB\t\n" +
-	"\a_intact\"\x91\x03\n" +
-	"\fShardSession\x122\n" +
-	"\x05local\x18\x01 \x01(\v2\x1c.realmfs.ShardSession.AnswerR\x05local\x128\n" +
-	"\bcrossing\x18\x02 \x03(\v2\x1c.realmfs.ShardSession.AnswerR\bcrossing\x12\x18\n" +
-	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
-	"\adecided\x18\x05 \x03(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
-	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\x12!\n" +
-	"\flocked_files\x18x \x01(\rR\vlockedFiles\x1a\x80\x01\n" +
-	"\x06Answer\x12\x16\n" +
+	"\x0fstopped_restore\x18\x93\x01 \x01(\bR\x0estoppedRestoreB\t\n" +
+	"\a_intact\"\x98\x02\n" +
+	"\fShardSession\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\x120\n" +
-	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\"\xa7\x03\n" +
+	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12\x18\n" +
+	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
+	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
+	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\x12!\n" +
+	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\x8a\x03\n" +
 	"\fRecoveryStep\x12\x14\n" +
 	"\x04halt\x18\x01 \x01(\x04H\x00R\x04halt\x123\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1b.realmfs.RecoveryStep.BeginH\x00R\x05begin\x12#\n" +
 	"\x04mend\x18\x03 \x01(\v2\r.realmfs.MendH\x00R\x04mend\x12\x14\n" +
 	"\x04stop\x18\x06 \x01(\x04H\x00R\x04stop\x12(\n" +
 	"\x06finish\x18\x04 \x01(\v2\x0e.realmfs.EmptyH\x00R\x06finish\x12\x18\n" +
-	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x12\x1b\n" +
-	"\brestored\x18\xac\x02 \x01(\x04R\brestored\x1a\xa7\x01\n" +
+	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x1a\xa7\x01\n" +
 	"\x05Begin\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brestores\x18\x02 \x01(\x04R\brestores\x12$\n" +
 	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x18\n" +
 	"\aresumed\x18\x04 \x03(\x04R\aresumed\x120\n" +
 	"\astopped\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\astoppedB\x06\n" +
-	"\x04what\"\xc5\x01\n" +
+	"\x04what\"\x98\x01\n" +
 	"\bEraStart\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12$\n" +
 	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12&\n" +
 	"\x06quotas\x18\x04 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12\x18\n" +
-	"\aresumed\x18\x05 \x03(\x04R\aresumed\x12+\n" +
-	"\abackups\x18\xac\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"\xcc\x01\n" +
+	"\aresumed\x18\x05 \x03(\x04R\aresumed\"\xcc\x01\n" +
 	"\x04Mend\x12%\n" +
 	"\x04tree\x18\x01 \x03(\v2\x11.realmfs.TreeEditR\x04tree\x12+\n" +
 	"\adeleted\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\adeleted\x12(\n" +
@@ -4916,7 +4487,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -4938,196 +4509,178 @@ var file_meta_proto_goTypes = []any{
 	(*TimelineDir)(nil),                    // 17: realmfs.TimelineDir
 	(*SnapshotOutcome)(nil),                // 18: realmfs.SnapshotOutcome
 	(*ShardCommand)(nil),                   // 19: realmfs.ShardCommand
-	(*QuotaCount)(nil),                     // 20: realmfs.QuotaCount
-	(*ShardTotals)(nil),                    // 21: realmfs.ShardTotals
-	(*ShardSession)(nil),                   // 22: realmfs.ShardSession
-	(*RecoveryStep)(nil),                   // 23: realmfs.RecoveryStep
-	(*EraStart)(nil),                       // 24: realmfs.EraStart
-	(*Mend)(nil),                           // 25: realmfs.Mend
-	(*ShardMend)(nil),                      // 26: realmfs.ShardMend
-	(*StandingRequest)(nil),                // 27: realmfs.StandingRequest
-	(*ShardStanding)(nil),                  // 28: realmfs.ShardStanding
-	(*SurveyRequest)(nil),                  // 29: realmfs.SurveyRequest
-	(*SurveyReply)(nil),                    // 30: realmfs.SurveyReply
-	(*TreeLink)(nil),                       // 31: realmfs.TreeLink
-	(*Locks)(nil),                          // 32: realmfs.Locks
-	(*Remains)(nil),                        // 33: realmfs.Remains
-	(*Relayed)(nil),                        // 34: realmfs.Relayed
-	(*Decision_Move)(nil),                  // 35: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 36: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 37: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 38: realmfs.Part.LinkEdit
-	(*Seed_Mark)(nil),                      // 39: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 40: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 41: realmfs.TimelineCommand.Replan
-	(*TimelineDir_Branches)(nil),           // 42: realmfs.TimelineDir.Branches
-	(*ShardCommand_Acquire)(nil),           // 43: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 44: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 45: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 46: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Void)(nil),              // 47: realmfs.ShardCommand.Void
-	(*ShardCommand_Delivered_Stretch)(nil), // 48: realmfs.ShardCommand.Delivered.Stretch
-	(*QuotaCount_Correction)(nil),          // 49: realmfs.QuotaCount.Correction
-	(*ShardSession_Answer)(nil),            // 50: realmfs.ShardSession.Answer
-	(*RecoveryStep_Begin)(nil),             // 51: realmfs.RecoveryStep.Begin
-	(*Snapshot)(nil),                       // 52: realmfs.Snapshot
-	(*Empty)(nil),                          // 53: realmfs.Empty
-	(*MapChange)(nil),                      // 54: realmfs.MapChange
-	(*Quota)(nil),                          // 55: realmfs.Quota
-	(*Backups)(nil),                        // 56: realmfs.Backups
-	(*Restore)(nil),                        // 57: realmfs.Restore
-	(*Inode)(nil),                          // 58: realmfs.Inode
-	(*Changes)(nil),                        // 59: realmfs.Changes
-	(*Header)(nil),                         // 60: realmfs.Header
-	(*Holder)(nil),                         // 61: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 62: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 63: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 64: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 65: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 66: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 67: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 68: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 69: realmfs.KeepRequest
-	(*Chore)(nil),                          // 70: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 71: realmfs.SetQuotaRequest
-	(*BackupRequest)(nil),                  // 72: realmfs.BackupRequest
-	(*OutAfter)(nil),                       // 73: realmfs.OutAfter
-	(*Cluster)(nil),                        // 74: realmfs.Cluster
-	(*Recovery)(nil),                       // 75: realmfs.Recovery
-	(*Session)(nil),                        // 76: realmfs.Session
-	(*Schedule)(nil),                       // 77: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 78: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 79: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 80: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 81: realmfs.LossRequest
-	(*Mark)(nil),                           // 82: realmfs.Mark
-	(*Claims)(nil),                         // 83: realmfs.Claims
-	(*TreeEdit)(nil),                       // 84: realmfs.TreeEdit
-	(*RestoreTrace)(nil),                   // 85: realmfs.RestoreTrace
-	(*Lock)(nil),                           // 86: realmfs.Lock
-	(*Entry)(nil),                          // 87: realmfs.Entry
-	(*Outcome)(nil),                        // 88: realmfs.Outcome
+	(*ShardTotals)(nil),                    // 20: realmfs.ShardTotals
+	(*ShardSession)(nil),                   // 21: realmfs.ShardSession
+	(*RecoveryStep)(nil),                   // 22: realmfs.RecoveryStep
+	(*EraStart)(nil),                       // 23: realmfs.EraStart
+	(*Mend)(nil),                           // 24: realmfs.Mend
+	(*ShardMend)(nil),                      // 25: realmfs.ShardMend
+	(*StandingRequest)(nil),                // 26: realmfs.StandingRequest
+	(*ShardStanding)(nil),                  // 27: realmfs.ShardStanding
+	(*SurveyRequest)(nil),                  // 28: realmfs.SurveyRequest
+	(*SurveyReply)(nil),                    // 29: realmfs.SurveyReply
+	(*TreeLink)(nil),                       // 30: realmfs.TreeLink
+	(*Locks)(nil),                          // 31: realmfs.Locks
+	(*Remains)(nil),                        // 32: realmfs.Remains
+	(*Relayed)(nil),                        // 33: realmfs.Relayed
+	(*Decision_Move)(nil),                  // 34: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 35: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 36: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 37: realmfs.Part.LinkEdit
+	(*Seed_Mark)(nil),                      // 38: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 39: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 40: realmfs.TimelineCommand.Replan
+	(*TimelineDir_Branches)(nil),           // 41: realmfs.TimelineDir.Branches
+	(*ShardCommand_Acquire)(nil),           // 42: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 43: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 44: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 45: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Delivered_Stretch)(nil), // 46: realmfs.ShardCommand.Delivered.Stretch
+	(*RecoveryStep_Begin)(nil),             // 47: realmfs.RecoveryStep.Begin
+	(*Snapshot)(nil),                       // 48: realmfs.Snapshot
+	(*Empty)(nil),                          // 49: realmfs.Empty
+	(*MapChange)(nil),                      // 50: realmfs.MapChange
+	(*Quota)(nil),                          // 51: realmfs.Quota
+	(*Restore)(nil),                        // 52: realmfs.Restore
+	(*Inode)(nil),                          // 53: realmfs.Inode
+	(*Changes)(nil),                        // 54: realmfs.Changes
+	(*Header)(nil),                         // 55: realmfs.Header
+	(*Holder)(nil),                         // 56: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 57: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 58: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 59: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 60: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 61: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 62: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 63: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 64: realmfs.KeepRequest
+	(*Chore)(nil),                          // 65: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 66: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 67: realmfs.Cluster
+	(*Recovery)(nil),                       // 68: realmfs.Recovery
+	(*Session)(nil),                        // 69: realmfs.Session
+	(*Schedule)(nil),                       // 70: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 71: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 72: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 73: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 74: realmfs.LossRequest
+	(*Mark)(nil),                           // 75: realmfs.Mark
+	(*Outcome)(nil),                        // 76: realmfs.Outcome
+	(*Claims)(nil),                         // 77: realmfs.Claims
+	(*TreeEdit)(nil),                       // 78: realmfs.TreeEdit
+	(*RestoreTrace)(nil),                   // 79: realmfs.RestoreTrace
+	(*Lock)(nil),                           // 80: realmfs.Lock
+	(*Entry)(nil),                          // 81: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	52,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	53,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	48,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	49,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
 	4,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	54,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	50,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	2,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	55,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
-	26,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
-	53,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
-	56,  // 8: realmfs.Event.backups:type_name -> realmfs.Backups
-	52,  // 9: realmfs.Event.held:type_name -> realmfs.Snapshot
-	57,  // 10: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	35,  // 11: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	3,   // 12: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	35,  // 13: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	58,  // 14: realmfs.Decision.made:type_name -> realmfs.Inode
-	36,  // 15: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	37,  // 16: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	38,  // 17: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	59,  // 18: realmfs.Part.changes:type_name -> realmfs.Changes
-	3,   // 19: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	5,   // 20: realmfs.Prepared.part:type_name -> realmfs.Part
-	60,  // 21: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	6,   // 22: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	39,  // 23: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	1,   // 24: realmfs.Events.events:type_name -> realmfs.Event
-	11,  // 25: realmfs.Events.seed:type_name -> realmfs.Seed
-	24,  // 26: realmfs.Events.era:type_name -> realmfs.EraStart
-	39,  // 27: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	39,  // 28: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	35,  // 29: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	52,  // 30: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	40,  // 31: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	54,  // 32: realmfs.Seed.map:type_name -> realmfs.MapChange
-	55,  // 33: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	60,  // 34: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	61,  // 35: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	62,  // 36: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	63,  // 37: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	64,  // 38: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	65,  // 39: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	4,   // 40: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	66,  // 41: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	41,  // 42: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	67,  // 43: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	68,  // 44: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	69,  // 45: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	70,  // 46: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	71,  // 47: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	23,  // 48: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	72,  // 49: realmfs.TimelineCommand.backup:type_name -> realmfs.BackupRequest
-	73,  // 50: realmfs.TimelineCommand.out_after:type_name -> realmfs.OutAfter
-	74,  // 51: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	73,  // 52: realmfs.TimelineTotals.out_after:type_name -> realmfs.OutAfter
-	75,  // 53: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	56,  // 54: realmfs.TimelineTotals.backups:type_name -> realmfs.Backups
-	76,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	3,   // 56: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	42,  // 57: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	52,  // 58: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	12,  // 59: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	77,  // 60: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	61,  // 61: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	10,  // 62: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	78,  // 63: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	6,   // 64: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	43,  // 65: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	45,  // 66: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	46,  // 67: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	79,  // 68: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	80,  // 69: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	47,  // 70: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	81,  // 71: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	81,  // 72: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	20,  // 73: realmfs.ShardCommand.counted:type_name -> realmfs.QuotaCount
-	82,  // 74: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	49,  // 75: realmfs.QuotaCount.corrections:type_name -> realmfs.QuotaCount.Correction
-	39,  // 76: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	50,  // 77: realmfs.ShardSession.local:type_name -> realmfs.ShardSession.Answer
-	50,  // 78: realmfs.ShardSession.crossing:type_name -> realmfs.ShardSession.Answer
-	3,   // 79: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	83,  // 80: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	51,  // 81: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	25,  // 82: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	53,  // 83: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	54,  // 84: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	55,  // 85: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	56,  // 86: realmfs.EraStart.backups:type_name -> realmfs.Backups
-	84,  // 87: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	52,  // 88: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	26,  // 89: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	35,  // 90: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	5,   // 91: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	52,  // 92: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	60,  // 93: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	54,  // 94: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	85,  // 95: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	60,  // 96: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 97: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	37,  // 98: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	58,  // 99: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	35,  // 100: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	52,  // 101: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	86,  // 102: realmfs.Locks.locks:type_name -> realmfs.Lock
-	58,  // 103: realmfs.Remains.inode:type_name -> realmfs.Inode
-	61,  // 104: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	87,  // 105: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	3,   // 106: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	54,  // 107: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	44,  // 108: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	48,  // 109: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	88,  // 110: realmfs.ShardSession.Answer.outcomes:type_name -> realmfs.Outcome
-	12,  // 111: realmfs.ShardSession.Answer.milestone:type_name -> realmfs.Milestone
-	54,  // 112: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	85,  // 113: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
-	114, // [114:114] is the sub-list for method output_type
-	114, // [114:114] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	51,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	25,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
+	49,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
+	48,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	52,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	34,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	3,   // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
+	34,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	53,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
+	35,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	36,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	37,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	54,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
+	3,   // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	5,   // 19: realmfs.Prepared.part:type_name -> realmfs.Part
+	55,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	6,   // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	38,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	1,   // 23: realmfs.Events.events:type_name -> realmfs.Event
+	11,  // 24: realmfs.Events.seed:type_name -> realmfs.Seed
+	23,  // 25: realmfs.Events.era:type_name -> realmfs.EraStart
+	38,  // 26: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	38,  // 27: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	34,  // 28: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	48,  // 29: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	39,  // 30: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	50,  // 31: realmfs.Seed.map:type_name -> realmfs.MapChange
+	51,  // 32: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	55,  // 33: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	56,  // 34: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	57,  // 35: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	58,  // 36: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	59,  // 37: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	60,  // 38: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	4,   // 39: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	61,  // 40: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	40,  // 41: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	62,  // 42: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	63,  // 43: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	64,  // 44: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	65,  // 45: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	66,  // 46: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	22,  // 47: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	67,  // 48: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	68,  // 49: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	69,  // 50: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	3,   // 51: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	41,  // 52: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	48,  // 53: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	12,  // 54: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	70,  // 55: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	56,  // 56: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	10,  // 57: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	71,  // 58: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	6,   // 59: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	42,  // 60: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	44,  // 61: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	45,  // 62: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	72,  // 63: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	73,  // 64: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	74,  // 65: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	74,  // 66: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	75,  // 67: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	38,  // 68: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	76,  // 69: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	12,  // 70: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	3,   // 71: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	77,  // 72: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	47,  // 73: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	24,  // 74: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	49,  // 75: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	50,  // 76: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	51,  // 77: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	78,  // 78: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	48,  // 79: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	25,  // 80: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	34,  // 81: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	5,   // 82: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	48,  // 83: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	55,  // 84: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	50,  // 85: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	79,  // 86: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	55,  // 87: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 88: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	36,  // 89: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	53,  // 90: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	34,  // 91: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	48,  // 92: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	80,  // 93: realmfs.Locks.locks:type_name -> realmfs.Lock
+	53,  // 94: realmfs.Remains.inode:type_name -> realmfs.Inode
+	56,  // 95: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	81,  // 96: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	3,   // 97: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	50,  // 98: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	43,  // 99: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	46,  // 100: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	50,  // 101: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	79,  // 102: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	103, // [103:103] is the sub-list for method output_type
+	103, // [103:103] is the sub-list for method input_type
+	103, // [103:103] is the sub-list for extension type_name
+	103, // [103:103] is the sub-list for extension extendee
+	0,   // [0:103] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5135,7 +4688,6 @@ func file_meta_proto_init() {
 	if File_meta_proto != nil {
 		return
 	}
-	file_backup_proto_init()
 	file_keeping_proto_init()
 	file_quota_proto_init()
 	file_restore_proto_init()
@@ -5153,7 +4705,6 @@ func file_meta_proto_init() {
 		(*Event_Quota)(nil),
 		(*Event_Mend)(nil),
 		(*Event_Recovered)(nil),
-		(*Event_Backups)(nil),
 		(*Event_Held)(nil),
 	}
 	file_meta_proto_msgTypes[13].OneofWrappers = []any{
@@ -5172,8 +4723,6 @@ func file_meta_proto_init() {
 		(*TimelineCommand_Secret)(nil),
 		(*TimelineCommand_Quota)(nil),
 		(*TimelineCommand_Recovery)(nil),
-		(*TimelineCommand_Backup)(nil),
-		(*TimelineCommand_OutAfter)(nil),
 		(*TimelineCommand_AbortRestore)(nil),
 		(*TimelineCommand_DiscardRestore)(nil),
 		(*TimelineCommand_Roster)(nil),
@@ -5190,15 +4739,13 @@ func file_meta_proto_init() {
 		(*ShardCommand_Forced)(nil),
 		(*ShardCommand_Diverged)(nil),
 		(*ShardCommand_Discard)(nil),
-		(*ShardCommand_Void_)(nil),
 		(*ShardCommand_GiveUp)(nil),
 		(*ShardCommand_Found)(nil),
-		(*ShardCommand_Counted)(nil),
 		(*ShardCommand_SweepFile)(nil),
 		(*ShardCommand_SweepSession)(nil),
 	}
-	file_meta_proto_msgTypes[20].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[22].OneofWrappers = []any{
+	file_meta_proto_msgTypes[19].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[21].OneofWrappers = []any{
 		(*RecoveryStep_Halt)(nil),
 		(*RecoveryStep_Begin_)(nil),
 		(*RecoveryStep_Mend)(nil),
@@ -5206,14 +4753,14 @@ func file_meta_proto_init() {
 		(*RecoveryStep_Finish)(nil),
 		(*RecoveryStep_Accept)(nil),
 	}
-	file_meta_proto_msgTypes[27].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

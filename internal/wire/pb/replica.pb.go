@@ -119,7 +119,6 @@ type Era struct {
 	Number        uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	Previous      uint64 `protobuf:"varint,140,opt,name=previous,proto3" json:"previous,omitempty"` // The highest number among the kept members.
 	Kept          uint64 `protobuf:"varint,2,opt,name=kept,proto3" json:"kept,omitempty"`           // A bit for each member that the recovery drew on.
-	Backup        uint64 `protobuf:"varint,300,opt,name=backup,proto3" json:"backup,omitempty"`     // If not 0, the crew was restored from this backup, and kept no member.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,13 +170,6 @@ func (x *Era) GetPrevious() uint64 {
 func (x *Era) GetKept() uint64 {
 	if x != nil {
 		return x.Kept
-	}
-	return 0
-}
-
-func (x *Era) GetBackup() uint64 {
-	if x != nil {
-		return x.Backup
 	}
 	return 0
 }
@@ -335,8 +327,7 @@ type RaftMessage struct {
 	Reject        bool                   `protobuf:"varint,7,opt,name=reject,proto3" json:"reject,omitempty"`
 	RejectHint    uint64                 `protobuf:"varint,8,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context       []byte                 `protobuf:"bytes,9,opt,name=context,proto3" json:"context,omitempty"`
-	Entries       []*RaftMessage_Entry   `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"`        // From index + 1 on.
-	Everywhere    uint64                 `protobuf:"varint,11,opt,name=everywhere,proto3" json:"everywhere,omitempty"` // In a heartbeat: every member's log has reached this entry.
+	Entries       []*RaftMessage_Entry   `protobuf:"bytes,10,rep,name=entries,proto3" json:"entries,omitempty"` // From index + 1 on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,126 +432,6 @@ func (x *RaftMessage) GetEntries() []*RaftMessage_Entry {
 	return nil
 }
 
-func (x *RaftMessage) GetEverywhere() uint64 {
-	if x != nil {
-		return x.Everywhere
-	}
-	return 0
-}
-
-// ReplayRequest brings a follower committed entries from its leader's archive.
-type ReplayRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Era           *Era                   `protobuf:"bytes,2,opt,name=era,proto3" json:"era,omitempty"`
-	Tenure        uint64                 `protobuf:"varint,3,opt,name=tenure,proto3" json:"tenure,omitempty"` // The sender's.
-	Append        *RaftMessage           `protobuf:"bytes,4,opt,name=append,proto3" json:"append,omitempty"`  // Without entries it only asks.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReplayRequest) Reset() {
-	*x = ReplayRequest{}
-	mi := &file_replica_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReplayRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReplayRequest) ProtoMessage() {}
-
-func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
-func (*ReplayRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ReplayRequest) GetCluster() uint64 {
-	if x != nil {
-		return x.Cluster
-	}
-	return 0
-}
-
-func (x *ReplayRequest) GetEra() *Era {
-	if x != nil {
-		return x.Era
-	}
-	return nil
-}
-
-func (x *ReplayRequest) GetTenure() uint64 {
-	if x != nil {
-		return x.Tenure
-	}
-	return 0
-}
-
-func (x *ReplayRequest) GetAppend() *RaftMessage {
-	if x != nil {
-		return x.Append
-	}
-	return nil
-}
-
-type ReplayReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Committed     uint64                 `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"` // The last entry that the follower knows to be committed.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReplayReply) Reset() {
-	*x = ReplayReply{}
-	mi := &file_replica_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReplayReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReplayReply) ProtoMessage() {}
-
-func (x *ReplayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReplayReply.ProtoReflect.Descriptor instead.
-func (*ReplayReply) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *ReplayReply) GetCommitted() uint64 {
-	if x != nil {
-		return x.Committed
-	}
-	return 0
-}
-
 // Poll is how a member that has started learns what it may have forgotten.
 type PollRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -575,7 +446,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +458,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[6]
+	mi := &file_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +471,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{6}
+	return file_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PollRequest) GetAsker() *MetaIdentity {
@@ -648,7 +519,7 @@ type PollReply struct {
 
 func (x *PollReply) Reset() {
 	*x = PollReply{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +531,7 @@ func (x *PollReply) String() string {
 func (*PollReply) ProtoMessage() {}
 
 func (x *PollReply) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +544,7 @@ func (x *PollReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
 func (*PollReply) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PollReply) GetIdentity() *MetaIdentity {
@@ -710,7 +581,7 @@ type StateChunk struct {
 
 func (x *StateChunk) Reset() {
 	*x = StateChunk{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +593,7 @@ func (x *StateChunk) String() string {
 func (*StateChunk) ProtoMessage() {}
 
 func (x *StateChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +606,7 @@ func (x *StateChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChunk.ProtoReflect.Descriptor instead.
 func (*StateChunk) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StateChunk) GetCluster() uint64 {
@@ -827,7 +698,7 @@ type MetaStatus struct {
 
 func (x *MetaStatus) Reset() {
 	*x = MetaStatus{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +710,7 @@ func (x *MetaStatus) String() string {
 func (*MetaStatus) ProtoMessage() {}
 
 func (x *MetaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +723,7 @@ func (x *MetaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatus.ProtoReflect.Descriptor instead.
 func (*MetaStatus) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MetaStatus) GetAddress() string {
@@ -922,7 +793,7 @@ type ForceRecoveryRequest struct {
 
 func (x *ForceRecoveryRequest) Reset() {
 	*x = ForceRecoveryRequest{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +805,7 @@ func (x *ForceRecoveryRequest) String() string {
 func (*ForceRecoveryRequest) ProtoMessage() {}
 
 func (x *ForceRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +818,7 @@ func (x *ForceRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{10}
+	return file_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ForceRecoveryRequest) GetAcceptDataLoss() bool {
@@ -968,7 +839,7 @@ type ForceRecoveryReply struct {
 
 func (x *ForceRecoveryReply) Reset() {
 	*x = ForceRecoveryReply{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +851,7 @@ func (x *ForceRecoveryReply) String() string {
 func (*ForceRecoveryReply) ProtoMessage() {}
 
 func (x *ForceRecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +864,7 @@ func (x *ForceRecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoveryReply.ProtoReflect.Descriptor instead.
 func (*ForceRecoveryReply) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{11}
+	return file_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ForceRecoveryReply) GetKept() []string {
@@ -1027,7 +898,7 @@ type RaftMessage_Entry struct {
 
 func (x *RaftMessage_Entry) Reset() {
 	*x = RaftMessage_Entry{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +910,7 @@ func (x *RaftMessage_Entry) String() string {
 func (*RaftMessage_Entry) ProtoMessage() {}
 
 func (x *RaftMessage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +951,7 @@ type PollReply_Group struct {
 
 func (x *PollReply_Group) Reset() {
 	*x = PollReply_Group{}
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +963,7 @@ func (x *PollReply_Group) String() string {
 func (*PollReply_Group) ProtoMessage() {}
 
 func (x *PollReply_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[13]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +976,7 @@ func (x *PollReply_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply_Group.ProtoReflect.Descriptor instead.
 func (*PollReply_Group) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7, 0}
+	return file_replica_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *PollReply_Group) GetTerm() uint64 {
@@ -1139,14 +1010,13 @@ type MetaStatus_Group struct {
 	Commit        uint64                 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
 	Awaits        string                 `protobuf:"bytes,7,opt,name=awaits,proto3" json:"awaits,omitempty"` // Empty if the group has caught up and has a leader.
 	LogBytes      uint64                 `protobuf:"varint,8,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	ArchiveBytes  uint64                 `protobuf:"varint,9,opt,name=archive_bytes,json=archiveBytes,proto3" json:"archive_bytes,omitempty"` // Of older log, kept on disk for members that lack it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetaStatus_Group) Reset() {
 	*x = MetaStatus_Group{}
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1028,7 @@ func (x *MetaStatus_Group) String() string {
 func (*MetaStatus_Group) ProtoMessage() {}
 
 func (x *MetaStatus_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[14]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1041,7 @@ func (x *MetaStatus_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatus_Group.ProtoReflect.Descriptor instead.
 func (*MetaStatus_Group) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9, 0}
+	return file_replica_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *MetaStatus_Group) GetGroup() uint32 {
@@ -1230,13 +1100,6 @@ func (x *MetaStatus_Group) GetLogBytes() uint64 {
 	return 0
 }
 
-func (x *MetaStatus_Group) GetArchiveBytes() uint64 {
-	if x != nil {
-		return x.ArchiveBytes
-	}
-	return 0
-}
-
 var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
@@ -1248,12 +1111,11 @@ const file_replica_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06tenure\x18\x04 \x01(\x04R\x06tenure\x12\x14\n" +
 	"\x05blank\x18\x05 \x01(\bR\x05blank\x12\x1e\n" +
-	"\x03era\x18\x06 \x01(\v2\f.realmfs.EraR\x03era\"g\n" +
+	"\x03era\x18\x06 \x01(\v2\f.realmfs.EraR\x03era\"N\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\bprevious\x18\x8c\x01 \x01(\x04R\bprevious\x12\x12\n" +
-	"\x04kept\x18\x02 \x01(\x04R\x04kept\x12\x17\n" +
-	"\x06backup\x18\xac\x02 \x01(\x04R\x06backup\"\xe1\x02\n" +
+	"\x04kept\x18\x02 \x01(\x04R\x04kept\"\xe1\x02\n" +
 	"\tRaftBatch\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +
 	"\x03era\x18\x02 \x01(\v2\f.realmfs.EraR\x03era\x12\x16\n" +
@@ -1268,7 +1130,7 @@ const file_replica_proto_rawDesc = "" +
 	" \x01(\bR\x05limps\x12\x18\n" +
 	"\apadding\x18\v \x01(\fR\apadding\x12\x14\n" +
 	"\x05clock\x18\f \x01(\x03R\x05clock\x12\x18\n" +
-	"\ahitches\x18\r \x01(\x04R\ahitches\"\xf4\x02\n" +
+	"\ahitches\x18\r \x01(\x04R\ahitches\"\xd4\x02\n" +
 	"\vRaftMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1281,20 +1143,10 @@ const file_replica_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\t \x01(\fR\acontext\x124\n" +
 	"\aentries\x18\n" +
-	" \x03(\v2\x1a.realmfs.RaftMessage.EntryR\aentries\x12\x1e\n" +
-	"\n" +
-	"everywhere\x18\v \x01(\x04R\n" +
-	"everywhere\x1a5\n" +
+	" \x03(\v2\x1a.realmfs.RaftMessage.EntryR\aentries\x1a5\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\fR\acommand\"\x8f\x01\n" +
-	"\rReplayRequest\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +
-	"\x03era\x18\x02 \x01(\v2\f.realmfs.EraR\x03era\x12\x16\n" +
-	"\x06tenure\x18\x03 \x01(\x04R\x06tenure\x12,\n" +
-	"\x06append\x18\x04 \x01(\v2\x14.realmfs.RaftMessageR\x06append\"+\n" +
-	"\vReplayReply\x12\x1c\n" +
-	"\tcommitted\x18\x01 \x01(\x04R\tcommitted\"\x96\x01\n" +
+	"\acommand\x18\x02 \x01(\fR\acommand\"\x96\x01\n" +
 	"\vPollRequest\x12+\n" +
 	"\x05asker\x18\x01 \x01(\v2\x15.realmfs.MetaIdentityR\x05asker\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x16\n" +
@@ -1321,7 +1173,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x04keys\x18\b \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\t \x03(\fR\x06values\x12\x12\n" +
 	"\x04last\x18\n" +
-	" \x01(\bR\x04last\"\xeb\x03\n" +
+	" \x01(\bR\x04last\"\xc6\x03\n" +
 	"\n" +
 	"MetaStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -1333,7 +1185,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x19.realmfs.MetaStatus.GroupR\x06groups\x12(\n" +
 	"\x06roster\x18\x06 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
 	"\x06tenure\x18\a \x01(\x04R\x06tenure\x12\x10\n" +
-	"\x03rot\x18\b \x01(\tR\x03rot\x1a\xe9\x01\n" +
+	"\x03rot\x18\b \x01(\tR\x03rot\x1a\xc4\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -1342,8 +1194,7 @@ const file_replica_proto_rawDesc = "" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x16\n" +
 	"\x06commit\x18\x06 \x01(\x04R\x06commit\x12\x16\n" +
 	"\x06awaits\x18\a \x01(\tR\x06awaits\x12\x1b\n" +
-	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\x12#\n" +
-	"\rarchive_bytes\x18\t \x01(\x04R\farchiveBytes\"@\n" +
+	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\"@\n" +
 	"\x14ForceRecoveryRequest\x12(\n" +
 	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\"`\n" +
 	"\x12ForceRecoveryReply\x12\x12\n" +
@@ -1363,44 +1214,40 @@ func file_replica_proto_rawDescGZIP() []byte {
 	return file_replica_proto_rawDescData
 }
 
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_replica_proto_goTypes = []any{
 	(*MetaIdentity)(nil),         // 0: realmfs.MetaIdentity
 	(*Era)(nil),                  // 1: realmfs.Era
 	(*RaftBatch)(nil),            // 2: realmfs.RaftBatch
 	(*RaftMessage)(nil),          // 3: realmfs.RaftMessage
-	(*ReplayRequest)(nil),        // 4: realmfs.ReplayRequest
-	(*ReplayReply)(nil),          // 5: realmfs.ReplayReply
-	(*PollRequest)(nil),          // 6: realmfs.PollRequest
-	(*PollReply)(nil),            // 7: realmfs.PollReply
-	(*StateChunk)(nil),           // 8: realmfs.StateChunk
-	(*MetaStatus)(nil),           // 9: realmfs.MetaStatus
-	(*ForceRecoveryRequest)(nil), // 10: realmfs.ForceRecoveryRequest
-	(*ForceRecoveryReply)(nil),   // 11: realmfs.ForceRecoveryReply
-	(*RaftMessage_Entry)(nil),    // 12: realmfs.RaftMessage.Entry
-	(*PollReply_Group)(nil),      // 13: realmfs.PollReply.Group
-	(*MetaStatus_Group)(nil),     // 14: realmfs.MetaStatus.Group
-	(*Cluster)(nil),              // 15: realmfs.Cluster
+	(*PollRequest)(nil),          // 4: realmfs.PollRequest
+	(*PollReply)(nil),            // 5: realmfs.PollReply
+	(*StateChunk)(nil),           // 6: realmfs.StateChunk
+	(*MetaStatus)(nil),           // 7: realmfs.MetaStatus
+	(*ForceRecoveryRequest)(nil), // 8: realmfs.ForceRecoveryRequest
+	(*ForceRecoveryReply)(nil),   // 9: realmfs.ForceRecoveryReply
+	(*RaftMessage_Entry)(nil),    // 10: realmfs.RaftMessage.Entry
+	(*PollReply_Group)(nil),      // 11: realmfs.PollReply.Group
+	(*MetaStatus_Group)(nil),     // 12: realmfs.MetaStatus.Group
+	(*Cluster)(nil),              // 13: realmfs.Cluster
 }
 var file_replica_proto_depIdxs = []int32{
-	15, // 0: realmfs.MetaIdentity.roster:type_name -> realmfs.Cluster
+	13, // 0: realmfs.MetaIdentity.roster:type_name -> realmfs.Cluster
 	1,  // 1: realmfs.MetaIdentity.era:type_name -> realmfs.Era
 	1,  // 2: realmfs.RaftBatch.era:type_name -> realmfs.Era
 	3,  // 3: realmfs.RaftBatch.messages:type_name -> realmfs.RaftMessage
-	12, // 4: realmfs.RaftMessage.entries:type_name -> realmfs.RaftMessage.Entry
-	1,  // 5: realmfs.ReplayRequest.era:type_name -> realmfs.Era
-	3,  // 6: realmfs.ReplayRequest.append:type_name -> realmfs.RaftMessage
-	0,  // 7: realmfs.PollRequest.asker:type_name -> realmfs.MetaIdentity
-	0,  // 8: realmfs.PollReply.identity:type_name -> realmfs.MetaIdentity
-	13, // 9: realmfs.PollReply.groups:type_name -> realmfs.PollReply.Group
-	1,  // 10: realmfs.StateChunk.era:type_name -> realmfs.Era
-	14, // 11: realmfs.MetaStatus.groups:type_name -> realmfs.MetaStatus.Group
-	15, // 12: realmfs.MetaStatus.roster:type_name -> realmfs.Cluster
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 4: realmfs.RaftMessage.entries:type_name -> realmfs.RaftMessage.Entry
+	0,  // 5: realmfs.PollRequest.asker:type_name -> realmfs.MetaIdentity
+	0,  // 6: realmfs.PollReply.identity:type_name -> realmfs.MetaIdentity
+	11, // 7: realmfs.PollReply.groups:type_name -> realmfs.PollReply.Group
+	1,  // 8: realmfs.StateChunk.era:type_name -> realmfs.Era
+	12, // 9: realmfs.MetaStatus.groups:type_name -> realmfs.MetaStatus.Group
+	13, // 10: realmfs.MetaStatus.roster:type_name -> realmfs.Cluster
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1415,7 +1262,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

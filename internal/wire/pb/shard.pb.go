@@ -69,7 +69,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{35, 0}
+	return file_shard_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type JudgeReply_Verdict int32
@@ -122,7 +122,7 @@ func (x JudgeReply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JudgeReply_Verdict.Descriptor instead.
 func (JudgeReply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{38, 0}
+	return file_shard_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // Header opens every request to a shard. The shard catches up with `position`,
@@ -140,10 +140,7 @@ type Header struct {
 	Era    uint64      `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`    // That the session's client knows of. In any other the answer is FENCED.
 	Leases *LeaseClaim `protobuf:"bytes,6,opt,name=leases,proto3" json:"leases,omitempty"` // Set in a read or a poll of a session that uses read leases. A change has only the tick.
 	// In a change: the read leases that the session has stopped using until it is answered.
-	Surrendered []uint64 `protobuf:"varint,7,rep,packed,name=surrendered,proto3" json:"surrendered,omitempty"`
-	// In a local commit: the read leases that the session does not use until it is answered, and
-	// whose records it then brings up to date from the outcomes. The commit does not recall them.
-	Kept          []uint64 `protobuf:"varint,8,rep,packed,name=kept,proto3" json:"kept,omitempty"`
+	Surrendered   []uint64 `protobuf:"varint,7,rep,packed,name=surrendered,proto3" json:"surrendered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,13 +231,6 @@ func (x *Header) GetSurrendered() []uint64 {
 	return nil
 }
 
-func (x *Header) GetKept() []uint64 {
-	if x != nil {
-		return x.Kept
-	}
-	return nil
-}
-
 // LeaseClaim acknowledges recalls of read leases (see wire.ReadLease).
 type LeaseClaim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -324,7 +314,6 @@ type Leases struct {
 	Granted  []uint64 `protobuf:"varint,5,rep,packed,name=granted,proto3" json:"granted,omitempty"` // These cover the records in the same answer.
 	// This answer starts no term, because a change may be waiting for one of its recalls.
 	NoTerm        bool `protobuf:"varint,190,opt,name=no_term,json=noTerm,proto3" json:"no_term,omitempty"`
-	ShortTerm     bool `protobuf:"varint,195,opt,name=short_term,json=shortTerm,proto3" json:"short_term,omitempty"` // The term is divided by wire.ShortTermDivisor, because this holder has been late.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,20 +390,10 @@ func (x *Leases) GetNoTerm() bool {
 	return false
 }
 
-func (x *Leases) GetShortTerm() bool {
-	if x != nil {
-		return x.ShortTerm
-	}
-	return false
-}
-
 // Renew only starts a new term.
 type RenewRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Header *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	// From a client: its claims at other shards, each with only the shard and the leases.
-	// From a shard that passes those on: a header for each session.
-	Others        []*Header `protobuf:"bytes,2,rep,name=others,proto3" json:"others,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,18 +435,10 @@ func (x *RenewRequest) GetHeader() *Header {
 	return nil
 }
 
-func (x *RenewRequest) GetOthers() []*Header {
-	if x != nil {
-		return x.Others
-	}
-	return nil
-}
-
 type RenewReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Leases        *Leases                `protobuf:"bytes,2,opt,name=leases,proto3" json:"leases,omitempty"`
-	Others        []*RenewReply          `protobuf:"bytes,3,rep,name=others,proto3" json:"others,omitempty"` // In the order of the request's. One without leases says nothing.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,13 +483,6 @@ func (x *RenewReply) GetPosition() uint64 {
 func (x *RenewReply) GetLeases() *Leases {
 	if x != nil {
 		return x.Leases
-	}
-	return nil
-}
-
-func (x *RenewReply) GetOthers() []*RenewReply {
-	if x != nil {
-		return x.Others
 	}
 	return nil
 }
@@ -720,7 +684,6 @@ type StatRequest struct {
 	FirstObject   uint64                 `protobuf:"varint,4,opt,name=first_object,json=firstObject,proto3" json:"first_object,omitempty"` // Send the map for [first_object, first_object+objects),
 	Objects       uint32                 `protobuf:"varint,5,opt,name=objects,proto3" json:"objects,omitempty"`                            // at most wire.MaxObjectsPerPage indexes.
 	Listings      bool                   `protobuf:"varint,180,opt,name=listings,proto3" json:"listings,omitempty"`                        // As in LookupRequest.
-	Others        []uint64               `protobuf:"varint,181,rep,packed,name=others,proto3" json:"others,omitempty"`                     // Only in a snapshot: more inodes of this shard that the caller wants.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -797,13 +760,6 @@ func (x *StatRequest) GetListings() bool {
 	return false
 }
 
-func (x *StatRequest) GetOthers() []uint64 {
-	if x != nil {
-		return x.Others
-	}
-	return nil
-}
-
 type StatReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -812,8 +768,6 @@ type StatReply struct {
 	Crowded       bool                   `protobuf:"varint,4,opt,name=crowded,proto3" json:"crowded,omitempty"` // As in LookupReply.
 	Leases        *Leases                `protobuf:"bytes,5,opt,name=leases,proto3" json:"leases,omitempty"`
 	Listings      []*ListReply           `protobuf:"bytes,180,rep,name=listings,proto3" json:"listings,omitempty"` // As in LookupReply.
-	Mapped        bool                   `protobuf:"varint,181,opt,name=mapped,proto3" json:"mapped,omitempty"`    // As in LookupReply.
-	Others        *ListReply             `protobuf:"bytes,182,opt,name=others,proto3" json:"others,omitempty"`     // Has only inodes and maps. The shard may send fewer than were asked for.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -886,20 +840,6 @@ func (x *StatReply) GetLeases() *Leases {
 func (x *StatReply) GetListings() []*ListReply {
 	if x != nil {
 		return x.Listings
-	}
-	return nil
-}
-
-func (x *StatReply) GetMapped() bool {
-	if x != nil {
-		return x.Mapped
-	}
-	return false
-}
-
-func (x *StatReply) GetOthers() *ListReply {
-	if x != nil {
-		return x.Others
 	}
 	return nil
 }
@@ -1642,7 +1582,7 @@ type AttendReply struct {
 	Contexts []*AttendReply_NewContext `protobuf:"bytes,3,rep,name=contexts,proto3" json:"contexts,omitempty"`
 	// If not 0: commit the whole log, then at once attend with this as `flushed`.
 	Flush uint64 `protobuf:"varint,4,opt,name=flush,proto3" json:"flush,omitempty"`
-	// This rises whenever a rollback voids a lease here. If it has, the session's leases
+	// When a rollback last voided a lease here. If that is news, the session's leases
 	// that are not void are listed. Giving up the others keeps the client from
 	// accepting writes that the rollback overwrites.
 	Voided        uint64   `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`
@@ -1734,8 +1674,8 @@ func (x *AttendReply) GetSpared() []uint64 {
 // (see wire.Home). That shard carries out as many as it can alone, at least
 // one, and drives the first across shards if it has to. The client offers the
 // rest again under a new number. Numbers rise through the session, and a repeat
-// gets the first answer, refusals included. A session has in flight at most one
-// `local` commit to each shard, and one other commit in each lane.
+// gets the first answer, refusals included. A session has one commit in flight
+// to a shard at most, and one that is not `local` has no other beside it.
 type CommitRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -1743,10 +1683,7 @@ type CommitRequest struct {
 	Steps  []*Step                `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
 	// Drive nothing across shards. If the first step needs that, the answer has
 	// no outcomes.
-	Local bool `protobuf:"varint,4,opt,name=local,proto3" json:"local,omitempty"`
-	// Of a commit that is not `local`. It is below wire.Lanes. Servers order a session's commits
-	// across shards only within a lane, so those in different lanes can be in flight together.
-	Lane          uint32 `protobuf:"varint,5,opt,name=lane,proto3" json:"lane,omitempty"`
+	Local         bool `protobuf:"varint,4,opt,name=local,proto3" json:"local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1807,13 +1744,6 @@ func (x *CommitRequest) GetLocal() bool {
 		return x.Local
 	}
 	return false
-}
-
-func (x *CommitRequest) GetLane() uint32 {
-	if x != nil {
-		return x.Lane
-	}
-	return 0
 }
 
 type CommitReply struct {
@@ -1900,9 +1830,7 @@ type Step struct {
 	//	*Step_SetXattr
 	//	*Step_SetLock
 	Op            isStep_Op `protobuf_oneof:"op"`
-	OverQuota     bool      `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`        // Set by the shard's leader: refuse it, if nothing else does.
-	MayPostpone   bool      `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"` // Its caller waits, and offers it again after the outcome wire.Postponed.
-	Postponed     bool      `protobuf:"varint,196,opt,name=postponed,proto3" json:"postponed,omitempty"`                        // Set by the shard's leader: give it that outcome.
+	OverQuota     bool      `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"` // Set by the shard's leader: refuse it, if nothing else does.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2026,20 +1954,6 @@ func (x *Step) GetSetLock() *SetLock {
 func (x *Step) GetOverQuota() bool {
 	if x != nil {
 		return x.OverQuota
-	}
-	return false
-}
-
-func (x *Step) GetMayPostpone() bool {
-	if x != nil {
-		return x.MayPostpone
-	}
-	return false
-}
-
-func (x *Step) GetPostponed() bool {
-	if x != nil {
-		return x.Postponed
 	}
 	return false
 }
@@ -2271,19 +2185,14 @@ func (x *Changes) GetMark() uint64 {
 }
 
 type FileChange struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Ino     uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
-	Base    uint64                 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`      // The generation that this change was made to.
-	Cut     *uint64                `protobuf:"varint,3,opt,name=cut,proto3,oneof" json:"cut,omitempty"`  // First drop all bytes from here on,
-	Holes   []*Hole                `protobuf:"bytes,20,rep,name=holes,proto3" json:"holes,omitempty"`    // and those in these holes,
-	Objects []*Staged              `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"` // then put these in the map,
-	Size    uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`      // then set the size.
-	Mtime   int64                  `protobuf:"varint,6,opt,name=mtime,proto3" json:"mtime,omitempty"`
-	Drop    *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`
-	// Attributes that the writer has set. They are applied after `drop`.
-	Uid           *uint32 `protobuf:"varint,10,opt,name=uid,proto3,oneof" json:"uid,omitempty"`
-	Gid           *uint32 `protobuf:"varint,11,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
-	Atime         *int64  `protobuf:"varint,12,opt,name=atime,proto3,oneof" json:"atime,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
+	Base          uint64                 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`      // The generation that this change was made to.
+	Cut           *uint64                `protobuf:"varint,3,opt,name=cut,proto3,oneof" json:"cut,omitempty"`  // First drop all bytes from here on,
+	Objects       []*Staged              `protobuf:"bytes,4,rep,name=objects,proto3" json:"objects,omitempty"` // then put these in the map,
+	Size          uint64                 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`      // then set the size.
+	Mtime         int64                  `protobuf:"varint,6,opt,name=mtime,proto3" json:"mtime,omitempty"`
+	Drop          *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2339,13 +2248,6 @@ func (x *FileChange) GetCut() uint64 {
 	return 0
 }
 
-func (x *FileChange) GetHoles() []*Hole {
-	if x != nil {
-		return x.Holes
-	}
-	return nil
-}
-
 func (x *FileChange) GetObjects() []*Staged {
 	if x != nil {
 		return x.Objects
@@ -2374,81 +2276,6 @@ func (x *FileChange) GetDrop() *DropPrivileges {
 	return nil
 }
 
-func (x *FileChange) GetUid() uint32 {
-	if x != nil && x.Uid != nil {
-		return *x.Uid
-	}
-	return 0
-}
-
-func (x *FileChange) GetGid() uint32 {
-	if x != nil && x.Gid != nil {
-		return *x.Gid
-	}
-	return 0
-}
-
-func (x *FileChange) GetAtime() int64 {
-	if x != nil && x.Atime != nil {
-		return *x.Atime
-	}
-	return 0
-}
-
-// Hole is the bytes [from, to), where `to` is the end of an object. A change's holes are
-// in order, share no object, and lie within what it keeps. It has wire.MaxHoles at most.
-type Hole struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Hole) Reset() {
-	*x = Hole{}
-	mi := &file_shard_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Hole) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Hole) ProtoMessage() {}
-
-func (x *Hole) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Hole.ProtoReflect.Descriptor instead.
-func (*Hole) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *Hole) GetFrom() uint64 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *Hole) GetTo() uint64 {
-	if x != nil {
-		return x.To
-	}
-	return 0
-}
-
 // DropPrivileges clears setuid, and clears setgid if the file's group may execute
 // it, or if any of these groups of the writers is not the file's.
 type DropPrivileges struct {
@@ -2460,7 +2287,7 @@ type DropPrivileges struct {
 
 func (x *DropPrivileges) Reset() {
 	*x = DropPrivileges{}
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2299,7 @@ func (x *DropPrivileges) String() string {
 func (*DropPrivileges) ProtoMessage() {}
 
 func (x *DropPrivileges) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2312,7 @@ func (x *DropPrivileges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropPrivileges.ProtoReflect.Descriptor instead.
 func (*DropPrivileges) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{27}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DropPrivileges) GetGroups() []uint32 {
@@ -2505,7 +2332,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2344,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2357,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{28}
+	return file_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Staged) GetObject() *Object {
@@ -2548,26 +2375,23 @@ func (x *Staged) GetHolders() []*Staged_Holder {
 }
 
 // Make creates a file, directory, symbolic link or special file: EEXIST if the
-// name is taken. The shard applies a setgid directory's group, and its default ACL.
+// name is taken. The shard applies a setgid directory's group.
 type Make struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Place  *Place                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
-	Mode   uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
-	Uid    uint32                 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
-	Gid    uint32                 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
-	Rdev   uint32                 `protobuf:"varint,5,opt,name=rdev,proto3" json:"rdev,omitempty"`
-	Target []byte                 `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
-	Lease  bool                   `protobuf:"varint,7,opt,name=lease,proto3" json:"lease,omitempty"`
-	// A regular file gets no name, as with O_TMPFILE. It is an orphan until a Link gives it one.
-	Unnamed       bool   `protobuf:"varint,9,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
-	Umask         uint32 `protobuf:"varint,8,opt,name=umask,proto3" json:"umask,omitempty"` // Ignored if the directory has a default ACL.
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Place         *Place                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	Mode          uint32                 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	Uid           uint32                 `protobuf:"varint,3,opt,name=uid,proto3" json:"uid,omitempty"`
+	Gid           uint32                 `protobuf:"varint,4,opt,name=gid,proto3" json:"gid,omitempty"`
+	Rdev          uint32                 `protobuf:"varint,5,opt,name=rdev,proto3" json:"rdev,omitempty"`
+	Target        []byte                 `protobuf:"bytes,6,opt,name=target,proto3" json:"target,omitempty"`
+	Lease         bool                   `protobuf:"varint,7,opt,name=lease,proto3" json:"lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Make) Reset() {
 	*x = Make{}
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2403,7 @@ func (x *Make) String() string {
 func (*Make) ProtoMessage() {}
 
 func (x *Make) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2416,7 @@ func (x *Make) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Make.ProtoReflect.Descriptor instead.
 func (*Make) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{29}
+	return file_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Make) GetPlace() *Place {
@@ -2644,20 +2468,6 @@ func (x *Make) GetLease() bool {
 	return false
 }
 
-func (x *Make) GetUnnamed() bool {
-	if x != nil {
-		return x.Unnamed
-	}
-	return false
-}
-
-func (x *Make) GetUmask() uint32 {
-	if x != nil {
-		return x.Umask
-	}
-	return 0
-}
-
 type Link struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
@@ -2668,7 +2478,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2490,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2503,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{30}
+	return file_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Link) GetIno() uint64 {
@@ -2720,7 +2530,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2542,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2555,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{31}
+	return file_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Remove) GetPlace() *Place {
@@ -2774,7 +2584,7 @@ type Rename struct {
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2596,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2609,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{32}
+	return file_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Rename) GetFrom() *Place {
@@ -2830,9 +2640,7 @@ func (x *Rename) GetExchange() bool {
 	return false
 }
 
-// SetAttr needs no lease, with one exception: while another session has the file's
-// lease, a change of the owner or the times gets EAGAIN, since that session's log may
-// have older ones. Sizes change through FileChange.
+// SetAttr needs no lease. Sizes change through FileChange.
 type SetAttr struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
@@ -2848,7 +2656,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2668,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2681,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{33}
+	return file_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetAttr) GetIno() uint64 {
@@ -2925,7 +2733,6 @@ func (x *SetAttr) GetDrop() *DropPrivileges {
 	return nil
 }
 
-// The shard checks an ACL, and an access ACL also sets the mode. See package acl.
 type SetXattr struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ino           uint64                 `protobuf:"varint,1,opt,name=ino,proto3" json:"ino,omitempty"`
@@ -2933,14 +2740,13 @@ type SetXattr struct {
 	Remove        bool                   `protobuf:"varint,3,opt,name=remove,proto3" json:"remove,omitempty"`
 	MustBeNew     bool                   `protobuf:"varint,4,opt,name=must_be_new,json=mustBeNew,proto3" json:"must_be_new,omitempty"`
 	MustExist     bool                   `protobuf:"varint,5,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
-	ClearSetgid   bool                   `protobuf:"varint,6,opt,name=clear_setgid,json=clearSetgid,proto3" json:"clear_setgid,omitempty"` // With an access ACL: the caller is not in the file's group.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +2758,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +2771,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{34}
+	return file_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetXattr) GetIno() uint64 {
@@ -3003,13 +2809,6 @@ func (x *SetXattr) GetMustExist() bool {
 	return false
 }
 
-func (x *SetXattr) GetClearSetgid() bool {
-	if x != nil {
-		return x.ClearSetgid
-	}
-	return false
-}
-
 // Lock is an advisory lock. It ends with its session.
 type Lock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3026,7 +2825,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +2837,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +2850,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{35}
+	return file_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -3115,7 +2914,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +2926,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +2939,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{36}
+	return file_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetLock) GetIno() uint64 {
@@ -3175,7 +2974,7 @@ type JudgeRequest struct {
 
 func (x *JudgeRequest) Reset() {
 	*x = JudgeRequest{}
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +2986,7 @@ func (x *JudgeRequest) String() string {
 func (*JudgeRequest) ProtoMessage() {}
 
 func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +2999,7 @@ func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeRequest.ProtoReflect.Descriptor instead.
 func (*JudgeRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{37}
+	return file_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *JudgeRequest) GetHeader() *Header {
@@ -3227,7 +3026,7 @@ type JudgeReply struct {
 
 func (x *JudgeReply) Reset() {
 	*x = JudgeReply{}
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3038,7 @@ func (x *JudgeReply) String() string {
 func (*JudgeReply) ProtoMessage() {}
 
 func (x *JudgeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3051,7 @@ func (x *JudgeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeReply.ProtoReflect.Descriptor instead.
 func (*JudgeReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{38}
+	return file_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *JudgeReply) GetPosition() uint64 {
@@ -3285,7 +3084,7 @@ type NamedRequest struct {
 
 func (x *NamedRequest) Reset() {
 	*x = NamedRequest{}
-	mi := &file_shard_proto_msgTypes[39]
+	mi := &file_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3297,7 +3096,7 @@ func (x *NamedRequest) String() string {
 func (*NamedRequest) ProtoMessage() {}
 
 func (x *NamedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[39]
+	mi := &file_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3310,7 +3109,7 @@ func (x *NamedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedRequest.ProtoReflect.Descriptor instead.
 func (*NamedRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{39}
+	return file_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NamedRequest) GetHeader() *Header {
@@ -3352,7 +3151,7 @@ type NamedReply struct {
 
 func (x *NamedReply) Reset() {
 	*x = NamedReply{}
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3364,7 +3163,7 @@ func (x *NamedReply) String() string {
 func (*NamedReply) ProtoMessage() {}
 
 func (x *NamedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3377,7 +3176,7 @@ func (x *NamedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedReply.ProtoReflect.Descriptor instead.
 func (*NamedReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{40}
+	return file_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NamedReply) GetPosition() uint64 {
@@ -3410,7 +3209,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3221,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3234,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{41}
+	return file_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ShardStatusRequest) GetHeader() *Header {
@@ -3463,14 +3262,13 @@ type ShardStatus struct {
 	Leases         uint64 `protobuf:"varint,8,opt,name=leases,proto3" json:"leases,omitempty"`                                         // And marks.
 	Undecided      uint64 `protobuf:"varint,9,opt,name=undecided,proto3" json:"undecided,omitempty"`                                   // Operations across shards that hold locks here.
 	ReadLeases     uint64 `protobuf:"varint,10,opt,name=read_leases,json=readLeases,proto3" json:"read_leases,omitempty"`
-	BackupBytes    uint64 `protobuf:"varint,300,opt,name=backup_bytes,json=backupBytes,proto3" json:"backup_bytes,omitempty"` // Of the file data that only backups need, one copy counted.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3280,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3293,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{42}
+	return file_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ShardStatus) GetPosition() uint64 {
@@ -3582,30 +3380,19 @@ func (x *ShardStatus) GetReadLeases() uint64 {
 	return 0
 }
 
-func (x *ShardStatus) GetBackupBytes() uint64 {
-	if x != nil {
-		return x.BackupBytes
-	}
-	return 0
-}
-
 // Audit makes a shard check its own records: that the count of names of each
 // version is right, that each old record is filed under a snapshot, and that its
 // entries agree with the directory tree and with the table of snapshots.
 type AuditRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Header *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	// The caller's name for the audit, with which it asks again until that is finished.
-	// With 0, the one call waits for the end.
-	Job           uint64 `protobuf:"fixed64,2,opt,name=job,proto3" json:"job,omitempty"`
-	Applied       uint64 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"` // An entry of the shard's log that the audited state must have.
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3617,7 +3404,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3630,7 +3417,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{43}
+	return file_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AuditRequest) GetHeader() *Header {
@@ -3640,36 +3427,19 @@ func (x *AuditRequest) GetHeader() *Header {
 	return nil
 }
 
-func (x *AuditRequest) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
-func (x *AuditRequest) GetApplied() uint64 {
-	if x != nil {
-		return x.Applied
-	}
-	return 0
-}
-
 type AuditReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Records       uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
 	Problems      []string               `protobuf:"bytes,3,rep,name=problems,proto3" json:"problems,omitempty"`
 	GivenUp       uint64                 `protobuf:"varint,150,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"` // Versions.
-	Unfinished    bool                   `protobuf:"varint,4,opt,name=unfinished,proto3" json:"unfinished,omitempty"`            // Only the next two are set then.
-	Read          uint64                 `protobuf:"varint,5,opt,name=read,proto3" json:"read,omitempty"`                        // How many records so far.
-	Expected      uint64                 `protobuf:"varint,6,opt,name=expected,proto3" json:"expected,omitempty"`                // An estimate of how many in all.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3681,7 +3451,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3694,7 +3464,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{44}
+	return file_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AuditReply) GetPosition() uint64 {
@@ -3725,27 +3495,6 @@ func (x *AuditReply) GetGivenUp() uint64 {
 	return 0
 }
 
-func (x *AuditReply) GetUnfinished() bool {
-	if x != nil {
-		return x.Unfinished
-	}
-	return false
-}
-
-func (x *AuditReply) GetRead() uint64 {
-	if x != nil {
-		return x.Read
-	}
-	return 0
-}
-
-func (x *AuditReply) GetExpected() uint64 {
-	if x != nil {
-		return x.Expected
-	}
-	return 0
-}
-
 // GiveUp marks versions as lost for good: Named leaves them out, so repair ends without
 // them. The records that name them stay, so reads of them fail, and never give zeros.
 // Found takes the mark off again. Versions that no record names are passed over.
@@ -3759,7 +3508,7 @@ type LossRequest struct {
 
 func (x *LossRequest) Reset() {
 	*x = LossRequest{}
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3520,7 @@ func (x *LossRequest) String() string {
 func (*LossRequest) ProtoMessage() {}
 
 func (x *LossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +3533,7 @@ func (x *LossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRequest.ProtoReflect.Descriptor instead.
 func (*LossRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{45}
+	return file_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LossRequest) GetHeader() *Header {
@@ -3814,7 +3563,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3826,7 +3575,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3839,7 +3588,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{46}
+	return file_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LocateRequest) GetHeader() *Header {
@@ -3873,7 +3622,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3885,7 +3634,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3898,7 +3647,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{47}
+	return file_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LocateReply) GetUses() []*LocateReply_Use {
@@ -3927,7 +3676,7 @@ type CrossingsRequest struct {
 
 func (x *CrossingsRequest) Reset() {
 	*x = CrossingsRequest{}
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3939,7 +3688,7 @@ func (x *CrossingsRequest) String() string {
 func (*CrossingsRequest) ProtoMessage() {}
 
 func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3952,7 +3701,7 @@ func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsRequest.ProtoReflect.Descriptor instead.
 func (*CrossingsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{48}
+	return file_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CrossingsRequest) GetHeader() *Header {
@@ -3980,7 +3729,7 @@ type CrossingsReply struct {
 
 func (x *CrossingsReply) Reset() {
 	*x = CrossingsReply{}
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3992,7 +3741,7 @@ func (x *CrossingsReply) String() string {
 func (*CrossingsReply) ProtoMessage() {}
 
 func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4005,7 +3754,7 @@ func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply.ProtoReflect.Descriptor instead.
 func (*CrossingsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{49}
+	return file_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CrossingsReply) GetPosition() uint64 {
@@ -4040,7 +3789,7 @@ type ListReply_Map struct {
 
 func (x *ListReply_Map) Reset() {
 	*x = ListReply_Map{}
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4052,7 +3801,7 @@ func (x *ListReply_Map) String() string {
 func (*ListReply_Map) ProtoMessage() {}
 
 func (x *ListReply_Map) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4092,7 +3841,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4104,7 +3853,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4144,7 +3893,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4156,7 +3905,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4197,7 +3946,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4209,7 +3958,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4222,7 +3971,7 @@ func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged_Holder.ProtoReflect.Descriptor instead.
 func (*Staged_Holder) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{28, 0}
+	return file_shard_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *Staged_Holder) GetStore() uint32 {
@@ -4263,7 +4012,7 @@ type LocateReply_Use struct {
 
 func (x *LocateReply_Use) Reset() {
 	*x = LocateReply_Use{}
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4275,7 +4024,7 @@ func (x *LocateReply_Use) String() string {
 func (*LocateReply_Use) ProtoMessage() {}
 
 func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4288,7 +4037,7 @@ func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply_Use.ProtoReflect.Descriptor instead.
 func (*LocateReply_Use) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{47, 0}
+	return file_shard_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *LocateReply_Use) GetSnapshot() uint64 {
@@ -4358,7 +4107,7 @@ type CrossingsReply_Crossing struct {
 
 func (x *CrossingsReply_Crossing) Reset() {
 	*x = CrossingsReply_Crossing{}
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4370,7 +4119,7 @@ func (x *CrossingsReply_Crossing) String() string {
 func (*CrossingsReply_Crossing) ProtoMessage() {}
 
 func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4383,7 +4132,7 @@ func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply_Crossing.ProtoReflect.Descriptor instead.
 func (*CrossingsReply_Crossing) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{49, 0}
+	return file_shard_proto_rawDescGZIP(), []int{48, 0}
 }
 
 func (x *CrossingsReply_Crossing) GetDir() uint64 {
@@ -4411,7 +4160,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\arealmfs\x1a\vtypes.proto\"\xf0\x01\n" +
+	"\vshard.proto\x12\arealmfs\x1a\vtypes.proto\"\xdc\x01\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
@@ -4420,31 +4169,26 @@ const file_shard_proto_rawDesc = "" +
 	"\x04pass\x18\x05 \x01(\fR\x04pass\x12\x11\n" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12+\n" +
 	"\x06leases\x18\x06 \x01(\v2\x13.realmfs.LeaseClaimR\x06leases\x12 \n" +
-	"\vsurrendered\x18\a \x03(\x04R\vsurrendered\x12\x12\n" +
-	"\x04kept\x18\b \x03(\x04R\x04kept\"b\n" +
+	"\vsurrendered\x18\a \x03(\x04R\vsurrendered\"b\n" +
 	"\n" +
 	"LeaseClaim\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05heard\x18\x03 \x01(\x04R\x05heard\x12\x12\n" +
-	"\x04tick\x18\x04 \x01(\x04R\x04tick\"\xbc\x01\n" +
+	"\x04tick\x18\x04 \x01(\x04R\x04tick\"\x9c\x01\n" +
 	"\x06Leases\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x1a\n" +
 	"\brecalled\x18\x03 \x03(\x04R\brecalled\x12\x16\n" +
 	"\x06latest\x18\x04 \x01(\x04R\x06latest\x12\x18\n" +
 	"\agranted\x18\x05 \x03(\x04R\agranted\x12\x18\n" +
-	"\ano_term\x18\xbe\x01 \x01(\bR\x06noTerm\x12\x1e\n" +
-	"\n" +
-	"short_term\x18\xc3\x01 \x01(\bR\tshortTerm\"`\n" +
+	"\ano_term\x18\xbe\x01 \x01(\bR\x06noTerm\"7\n" +
 	"\fRenewRequest\x12'\n" +
-	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12'\n" +
-	"\x06others\x18\x02 \x03(\v2\x0f.realmfs.HeaderR\x06others\"~\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"Q\n" +
 	"\n" +
 	"RenewReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12'\n" +
-	"\x06leases\x18\x02 \x01(\v2\x0f.realmfs.LeasesR\x06leases\x12+\n" +
-	"\x06others\x18\x03 \x03(\v2\x13.realmfs.RenewReplyR\x06others\"\xb1\x01\n" +
+	"\x06leases\x18\x02 \x01(\v2\x0f.realmfs.LeasesR\x06leases\"\xb1\x01\n" +
 	"\rLookupRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12$\n" +
@@ -4460,24 +4204,21 @@ const file_shard_proto_rawDesc = "" +
 	"\x06leases\x18\x06 \x01(\v2\x0f.realmfs.LeasesR\x06leases\x12 \n" +
 	"\x03dir\x18\a \x01(\v2\x0e.realmfs.InodeR\x03dir\x12\x16\n" +
 	"\x06mapped\x18\b \x01(\bR\x06mapped\x12/\n" +
-	"\blistings\x18\xb4\x01 \x03(\v2\x12.realmfs.ListReplyR\blistings\"\xd7\x01\n" +
+	"\blistings\x18\xb4\x01 \x03(\v2\x12.realmfs.ListReplyR\blistings\"\xbe\x01\n" +
 	"\vStatRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12!\n" +
 	"\ffirst_object\x18\x04 \x01(\x04R\vfirstObject\x12\x18\n" +
 	"\aobjects\x18\x05 \x01(\rR\aobjects\x12\x1b\n" +
-	"\blistings\x18\xb4\x01 \x01(\bR\blistings\x12\x17\n" +
-	"\x06others\x18\xb5\x01 \x03(\x04R\x06others\"\xb2\x02\n" +
+	"\blistings\x18\xb4\x01 \x01(\bR\blistings\"\xec\x01\n" +
 	"\tStatReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12)\n" +
 	"\aobjects\x18\x03 \x03(\v2\x0f.realmfs.ObjectR\aobjects\x12\x18\n" +
 	"\acrowded\x18\x04 \x01(\bR\acrowded\x12'\n" +
 	"\x06leases\x18\x05 \x01(\v2\x0f.realmfs.LeasesR\x06leases\x12/\n" +
-	"\blistings\x18\xb4\x01 \x03(\v2\x12.realmfs.ListReplyR\blistings\x12\x17\n" +
-	"\x06mapped\x18\xb5\x01 \x01(\bR\x06mapped\x12+\n" +
-	"\x06others\x18\xb6\x01 \x01(\v2\x12.realmfs.ListReplyR\x06others\"\xa8\x01\n" +
+	"\blistings\x18\xb4\x01 \x03(\v2\x12.realmfs.ListReplyR\blistings\"\xa8\x01\n" +
 	"\vListRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
@@ -4549,13 +4290,12 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"NewContext\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12*\n" +
-	"\acontext\x18\x02 \x01(\v2\x10.realmfs.ContextR\acontext\"\x9f\x01\n" +
+	"\acontext\x18\x02 \x01(\v2\x10.realmfs.ContextR\acontext\"\x8b\x01\n" +
 	"\rCommitRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12#\n" +
 	"\x05steps\x18\x03 \x03(\v2\r.realmfs.StepR\x05steps\x12\x14\n" +
-	"\x05local\x18\x04 \x01(\bR\x05local\x12\x12\n" +
-	"\x04lane\x18\x05 \x01(\rR\x04lane\"\xea\x01\n" +
+	"\x05local\x18\x04 \x01(\bR\x05local\"\xea\x01\n" +
 	"\vCommitReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12,\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\x12\x18\n" +
@@ -4563,7 +4303,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06limits\x18Q \x03(\v2\x1b.realmfs.CommitReply.LimitsR\x06limits\x1aB\n" +
 	"\x06Limits\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12&\n" +
-	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xe0\x03\n" +
+	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\x9d\x03\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12,\n" +
 	"\achanges\x18\x02 \x01(\v2\x10.realmfs.ChangesH\x00R\achanges\x12#\n" +
@@ -4575,9 +4315,7 @@ const file_shard_proto_rawDesc = "" +
 	"\tset_xattr\x18\b \x01(\v2\x11.realmfs.SetXattrH\x00R\bsetXattr\x12-\n" +
 	"\bset_lock\x18\t \x01(\v2\x10.realmfs.SetLockH\x00R\asetLock\x12\x1d\n" +
 	"\n" +
-	"over_quota\x18P \x01(\bR\toverQuota\x12\"\n" +
-	"\fmay_postpone\x18\xc3\x01 \x01(\bR\vmayPostpone\x12\x1d\n" +
-	"\tpostponed\x18\xc4\x01 \x01(\bR\tpostponedB\x04\n" +
+	"over_quota\x18P \x01(\bR\toverQuotaB\x04\n" +
 	"\x02op\"\x96\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12&\n" +
@@ -4593,28 +4331,17 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18F \x03(\x04R\n" +
 	"unfinished\x12\x12\n" +
-	"\x04mark\x18G \x01(\x04R\x04mark\"\xdb\x02\n" +
+	"\x04mark\x18G \x01(\x04R\x04mark\"\xd3\x01\n" +
 	"\n" +
 	"FileChange\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x15\n" +
-	"\x03cut\x18\x03 \x01(\x04H\x00R\x03cut\x88\x01\x01\x12#\n" +
-	"\x05holes\x18\x14 \x03(\v2\r.realmfs.HoleR\x05holes\x12)\n" +
+	"\x03cut\x18\x03 \x01(\x04H\x00R\x03cut\x88\x01\x01\x12)\n" +
 	"\aobjects\x18\x04 \x03(\v2\x0f.realmfs.StagedR\aobjects\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12\x14\n" +
 	"\x05mtime\x18\x06 \x01(\x03R\x05mtime\x12+\n" +
-	"\x04drop\x18n \x01(\v2\x17.realmfs.DropPrivilegesR\x04drop\x12\x15\n" +
-	"\x03uid\x18\n" +
-	" \x01(\rH\x01R\x03uid\x88\x01\x01\x12\x15\n" +
-	"\x03gid\x18\v \x01(\rH\x02R\x03gid\x88\x01\x01\x12\x19\n" +
-	"\x05atime\x18\f \x01(\x03H\x03R\x05atime\x88\x01\x01B\x06\n" +
-	"\x04_cutB\x06\n" +
-	"\x04_uidB\x06\n" +
-	"\x04_gidB\b\n" +
-	"\x06_atime\"*\n" +
-	"\x04Hole\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\"(\n" +
+	"\x04drop\x18n \x01(\v2\x17.realmfs.DropPrivilegesR\x04dropB\x06\n" +
+	"\x04_cut\"(\n" +
 	"\x0eDropPrivileges\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xbf\x01\n" +
 	"\x06Staged\x12'\n" +
@@ -4623,7 +4350,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06Holder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
-	"\areceipt\x18\x03 \x01(\fR\areceipt\"\xd6\x01\n" +
+	"\areceipt\x18\x03 \x01(\fR\areceipt\"\xa6\x01\n" +
 	"\x04Make\x12$\n" +
 	"\x05place\x18\x01 \x01(\v2\x0e.realmfs.PlaceR\x05place\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -4631,9 +4358,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x03gid\x18\x04 \x01(\rR\x03gid\x12\x12\n" +
 	"\x04rdev\x18\x05 \x01(\rR\x04rdev\x12\x16\n" +
 	"\x06target\x18\x06 \x01(\fR\x06target\x12\x14\n" +
-	"\x05lease\x18\a \x01(\bR\x05lease\x12\x18\n" +
-	"\aunnamed\x18\t \x01(\bR\aunnamed\x12\x14\n" +
-	"\x05umask\x18\b \x01(\rR\x05umask\">\n" +
+	"\x05lease\x18\a \x01(\bR\x05lease\">\n" +
 	"\x04Link\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12$\n" +
 	"\x05place\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x05place\"@\n" +
@@ -4658,15 +4383,14 @@ const file_shard_proto_rawDesc = "" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\b\n" +
 	"\x06_atimeB\b\n" +
-	"\x06_mtime\"\xbc\x01\n" +
+	"\x06_mtime\"\x99\x01\n" +
 	"\bSetXattr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12$\n" +
 	"\x05xattr\x18\x02 \x01(\v2\x0e.realmfs.XattrR\x05xattr\x12\x16\n" +
 	"\x06remove\x18\x03 \x01(\bR\x06remove\x12\x1e\n" +
 	"\vmust_be_new\x18\x04 \x01(\bR\tmustBeNew\x12\x1d\n" +
 	"\n" +
-	"must_exist\x18\x05 \x01(\bR\tmustExist\x12!\n" +
-	"\fclear_setgid\x18\x06 \x01(\bR\vclearSetgid\"\xdf\x01\n" +
+	"must_exist\x18\x05 \x01(\bR\tmustExist\"\xdf\x01\n" +
 	"\x04Lock\x12&\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x12.realmfs.Lock.KindR\x04kind\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
@@ -4708,7 +4432,7 @@ const file_shard_proto_rawDesc = "" +
 	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\"=\n" +
 	"\x12ShardStatusRequest\x12'\n" +
-	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\xba\x03\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\x96\x03\n" +
 	"\vShardStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06inodes\x18\x02 \x01(\x04R\x06inodes\x12\x1f\n" +
@@ -4727,23 +4451,15 @@ const file_shard_proto_rawDesc = "" +
 	"\tundecided\x18\t \x01(\x04R\tundecided\x12\x1f\n" +
 	"\vread_leases\x18\n" +
 	" \x01(\x04R\n" +
-	"readLeases\x12\"\n" +
-	"\fbackup_bytes\x18\xac\x02 \x01(\x04R\vbackupBytes\"c\n" +
+	"readLeases\"7\n" +
 	"\fAuditRequest\x12'\n" +
-	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03job\x18\x02 \x01(\x06R\x03job\x12\x18\n" +
-	"\aapplied\x18\x03 \x01(\x04R\aapplied\"\xca\x01\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"z\n" +
 	"\n" +
 	"AuditReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x1a\n" +
 	"\bproblems\x18\x03 \x03(\tR\bproblems\x12\x1a\n" +
-	"\bgiven_up\x18\x96\x01 \x01(\x04R\agivenUp\x12\x1e\n" +
-	"\n" +
-	"unfinished\x18\x04 \x01(\bR\n" +
-	"unfinished\x12\x12\n" +
-	"\x04read\x18\x05 \x01(\x04R\x04read\x12\x1a\n" +
-	"\bexpected\x18\x06 \x01(\x04R\bexpected\"d\n" +
+	"\bgiven_up\x18\x96\x01 \x01(\x04R\agivenUp\"d\n" +
 	"\vLossRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
 	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"|\n" +
@@ -4788,7 +4504,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
@@ -4818,140 +4534,135 @@ var file_shard_proto_goTypes = []any{
 	(*Outcome)(nil),                 // 25: realmfs.Outcome
 	(*Changes)(nil),                 // 26: realmfs.Changes
 	(*FileChange)(nil),              // 27: realmfs.FileChange
-	(*Hole)(nil),                    // 28: realmfs.Hole
-	(*DropPrivileges)(nil),          // 29: realmfs.DropPrivileges
-	(*Staged)(nil),                  // 30: realmfs.Staged
-	(*Make)(nil),                    // 31: realmfs.Make
-	(*Link)(nil),                    // 32: realmfs.Link
-	(*Remove)(nil),                  // 33: realmfs.Remove
-	(*Rename)(nil),                  // 34: realmfs.Rename
-	(*SetAttr)(nil),                 // 35: realmfs.SetAttr
-	(*SetXattr)(nil),                // 36: realmfs.SetXattr
-	(*Lock)(nil),                    // 37: realmfs.Lock
-	(*SetLock)(nil),                 // 38: realmfs.SetLock
-	(*JudgeRequest)(nil),            // 39: realmfs.JudgeRequest
-	(*JudgeReply)(nil),              // 40: realmfs.JudgeReply
-	(*NamedRequest)(nil),            // 41: realmfs.NamedRequest
-	(*NamedReply)(nil),              // 42: realmfs.NamedReply
-	(*ShardStatusRequest)(nil),      // 43: realmfs.ShardStatusRequest
-	(*ShardStatus)(nil),             // 44: realmfs.ShardStatus
-	(*AuditRequest)(nil),            // 45: realmfs.AuditRequest
-	(*AuditReply)(nil),              // 46: realmfs.AuditReply
-	(*LossRequest)(nil),             // 47: realmfs.LossRequest
-	(*LocateRequest)(nil),           // 48: realmfs.LocateRequest
-	(*LocateReply)(nil),             // 49: realmfs.LocateReply
-	(*CrossingsRequest)(nil),        // 50: realmfs.CrossingsRequest
-	(*CrossingsReply)(nil),          // 51: realmfs.CrossingsReply
-	(*ListReply_Map)(nil),           // 52: realmfs.ListReply.Map
-	(*AttendReply_NewContext)(nil),  // 53: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),      // 54: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),           // 55: realmfs.Staged.Holder
-	(*LocateReply_Use)(nil),         // 56: realmfs.LocateReply.Use
-	(*CrossingsReply_Crossing)(nil), // 57: realmfs.CrossingsReply.Crossing
-	(*Place)(nil),                   // 58: realmfs.Place
-	(*Entry)(nil),                   // 59: realmfs.Entry
-	(*Inode)(nil),                   // 60: realmfs.Inode
-	(*Object)(nil),                  // 61: realmfs.Object
-	(*Holder)(nil),                  // 62: realmfs.Holder
-	(*Snapshot)(nil),                // 63: realmfs.Snapshot
-	(*Context)(nil),                 // 64: realmfs.Context
-	(*Quota)(nil),                   // 65: realmfs.Quota
-	(*Xattr)(nil),                   // 66: realmfs.Xattr
-	(*Version)(nil),                 // 67: realmfs.Version
+	(*DropPrivileges)(nil),          // 28: realmfs.DropPrivileges
+	(*Staged)(nil),                  // 29: realmfs.Staged
+	(*Make)(nil),                    // 30: realmfs.Make
+	(*Link)(nil),                    // 31: realmfs.Link
+	(*Remove)(nil),                  // 32: realmfs.Remove
+	(*Rename)(nil),                  // 33: realmfs.Rename
+	(*SetAttr)(nil),                 // 34: realmfs.SetAttr
+	(*SetXattr)(nil),                // 35: realmfs.SetXattr
+	(*Lock)(nil),                    // 36: realmfs.Lock
+	(*SetLock)(nil),                 // 37: realmfs.SetLock
+	(*JudgeRequest)(nil),            // 38: realmfs.JudgeRequest
+	(*JudgeReply)(nil),              // 39: realmfs.JudgeReply
+	(*NamedRequest)(nil),            // 40: realmfs.NamedRequest
+	(*NamedReply)(nil),              // 41: realmfs.NamedReply
+	(*ShardStatusRequest)(nil),      // 42: realmfs.ShardStatusRequest
+	(*ShardStatus)(nil),             // 43: realmfs.ShardStatus
+	(*AuditRequest)(nil),            // 44: realmfs.AuditRequest
+	(*AuditReply)(nil),              // 45: realmfs.AuditReply
+	(*LossRequest)(nil),             // 46: realmfs.LossRequest
+	(*LocateRequest)(nil),           // 47: realmfs.LocateRequest
+	(*LocateReply)(nil),             // 48: realmfs.LocateReply
+	(*CrossingsRequest)(nil),        // 49: realmfs.CrossingsRequest
+	(*CrossingsReply)(nil),          // 50: realmfs.CrossingsReply
+	(*ListReply_Map)(nil),           // 51: realmfs.ListReply.Map
+	(*AttendReply_NewContext)(nil),  // 52: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),      // 53: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),           // 54: realmfs.Staged.Holder
+	(*LocateReply_Use)(nil),         // 55: realmfs.LocateReply.Use
+	(*CrossingsReply_Crossing)(nil), // 56: realmfs.CrossingsReply.Crossing
+	(*Place)(nil),                   // 57: realmfs.Place
+	(*Entry)(nil),                   // 58: realmfs.Entry
+	(*Inode)(nil),                   // 59: realmfs.Inode
+	(*Object)(nil),                  // 60: realmfs.Object
+	(*Holder)(nil),                  // 61: realmfs.Holder
+	(*Snapshot)(nil),                // 62: realmfs.Snapshot
+	(*Context)(nil),                 // 63: realmfs.Context
+	(*Quota)(nil),                   // 64: realmfs.Quota
+	(*Xattr)(nil),                   // 65: realmfs.Xattr
+	(*Version)(nil),                 // 66: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	3,  // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
 	2,  // 1: realmfs.RenewRequest.header:type_name -> realmfs.Header
-	2,  // 2: realmfs.RenewRequest.others:type_name -> realmfs.Header
-	4,  // 3: realmfs.RenewReply.leases:type_name -> realmfs.Leases
-	6,  // 4: realmfs.RenewReply.others:type_name -> realmfs.RenewReply
-	2,  // 5: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	58, // 6: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	59, // 7: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	60, // 8: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	61, // 9: realmfs.LookupReply.objects:type_name -> realmfs.Object
-	4,  // 10: realmfs.LookupReply.leases:type_name -> realmfs.Leases
-	60, // 11: realmfs.LookupReply.dir:type_name -> realmfs.Inode
-	12, // 12: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
-	2,  // 13: realmfs.StatRequest.header:type_name -> realmfs.Header
-	60, // 14: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	61, // 15: realmfs.StatReply.objects:type_name -> realmfs.Object
-	4,  // 16: realmfs.StatReply.leases:type_name -> realmfs.Leases
-	12, // 17: realmfs.StatReply.listings:type_name -> realmfs.ListReply
-	12, // 18: realmfs.StatReply.others:type_name -> realmfs.ListReply
-	2,  // 19: realmfs.ListRequest.header:type_name -> realmfs.Header
-	59, // 20: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	60, // 21: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	60, // 22: realmfs.ListReply.dir:type_name -> realmfs.Inode
-	4,  // 23: realmfs.ListReply.leases:type_name -> realmfs.Leases
-	52, // 24: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
-	2,  // 25: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	62, // 26: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	63, // 27: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
-	2,  // 28: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	60, // 29: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	61, // 30: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	64, // 31: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	65, // 32: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	2,  // 33: realmfs.AttendRequest.header:type_name -> realmfs.Header
-	2,  // 34: realmfs.FinishedRequest.header:type_name -> realmfs.Header
-	19, // 35: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
-	4,  // 36: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	53, // 37: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
-	2,  // 38: realmfs.CommitRequest.header:type_name -> realmfs.Header
-	24, // 39: realmfs.CommitRequest.steps:type_name -> realmfs.Step
-	25, // 40: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	54, // 41: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	26, // 42: realmfs.Step.changes:type_name -> realmfs.Changes
-	31, // 43: realmfs.Step.make:type_name -> realmfs.Make
-	32, // 44: realmfs.Step.link:type_name -> realmfs.Link
-	33, // 45: realmfs.Step.remove:type_name -> realmfs.Remove
-	34, // 46: realmfs.Step.rename:type_name -> realmfs.Rename
-	35, // 47: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	36, // 48: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	38, // 49: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	60, // 50: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	37, // 51: realmfs.Outcome.conflict:type_name -> realmfs.Lock
-	27, // 52: realmfs.Changes.files:type_name -> realmfs.FileChange
-	16, // 53: realmfs.Changes.claims:type_name -> realmfs.Claims
-	28, // 54: realmfs.FileChange.holes:type_name -> realmfs.Hole
-	30, // 55: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	29, // 56: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	61, // 57: realmfs.Staged.object:type_name -> realmfs.Object
-	55, // 58: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	58, // 59: realmfs.Make.place:type_name -> realmfs.Place
-	58, // 60: realmfs.Link.place:type_name -> realmfs.Place
-	58, // 61: realmfs.Remove.place:type_name -> realmfs.Place
-	58, // 62: realmfs.Rename.from:type_name -> realmfs.Place
-	58, // 63: realmfs.Rename.to:type_name -> realmfs.Place
-	29, // 64: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	66, // 65: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,  // 66: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	37, // 67: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,  // 68: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	67, // 69: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,  // 70: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	2,  // 71: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	67, // 72: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	67, // 73: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 74: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 75: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,  // 76: realmfs.LossRequest.header:type_name -> realmfs.Header
-	67, // 77: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,  // 78: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	67, // 79: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	56, // 80: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,  // 81: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	57, // 82: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	61, // 83: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	64, // 84: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	65, // 85: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	59, // 86: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	4,  // 2: realmfs.RenewReply.leases:type_name -> realmfs.Leases
+	2,  // 3: realmfs.LookupRequest.header:type_name -> realmfs.Header
+	57, // 4: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	58, // 5: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	59, // 6: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	60, // 7: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	4,  // 8: realmfs.LookupReply.leases:type_name -> realmfs.Leases
+	59, // 9: realmfs.LookupReply.dir:type_name -> realmfs.Inode
+	12, // 10: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
+	2,  // 11: realmfs.StatRequest.header:type_name -> realmfs.Header
+	59, // 12: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	60, // 13: realmfs.StatReply.objects:type_name -> realmfs.Object
+	4,  // 14: realmfs.StatReply.leases:type_name -> realmfs.Leases
+	12, // 15: realmfs.StatReply.listings:type_name -> realmfs.ListReply
+	2,  // 16: realmfs.ListRequest.header:type_name -> realmfs.Header
+	58, // 17: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	59, // 18: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	59, // 19: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	4,  // 20: realmfs.ListReply.leases:type_name -> realmfs.Leases
+	51, // 21: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
+	2,  // 22: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
+	61, // 23: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	62, // 24: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	2,  // 25: realmfs.AcquireRequest.header:type_name -> realmfs.Header
+	59, // 26: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	60, // 27: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	63, // 28: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	64, // 29: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	2,  // 30: realmfs.AttendRequest.header:type_name -> realmfs.Header
+	2,  // 31: realmfs.FinishedRequest.header:type_name -> realmfs.Header
+	19, // 32: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
+	4,  // 33: realmfs.AttendReply.leases:type_name -> realmfs.Leases
+	52, // 34: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	2,  // 35: realmfs.CommitRequest.header:type_name -> realmfs.Header
+	24, // 36: realmfs.CommitRequest.steps:type_name -> realmfs.Step
+	25, // 37: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
+	53, // 38: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	26, // 39: realmfs.Step.changes:type_name -> realmfs.Changes
+	30, // 40: realmfs.Step.make:type_name -> realmfs.Make
+	31, // 41: realmfs.Step.link:type_name -> realmfs.Link
+	32, // 42: realmfs.Step.remove:type_name -> realmfs.Remove
+	33, // 43: realmfs.Step.rename:type_name -> realmfs.Rename
+	34, // 44: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	35, // 45: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	37, // 46: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	59, // 47: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	36, // 48: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	27, // 49: realmfs.Changes.files:type_name -> realmfs.FileChange
+	16, // 50: realmfs.Changes.claims:type_name -> realmfs.Claims
+	29, // 51: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	28, // 52: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
+	60, // 53: realmfs.Staged.object:type_name -> realmfs.Object
+	54, // 54: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	57, // 55: realmfs.Make.place:type_name -> realmfs.Place
+	57, // 56: realmfs.Link.place:type_name -> realmfs.Place
+	57, // 57: realmfs.Remove.place:type_name -> realmfs.Place
+	57, // 58: realmfs.Rename.from:type_name -> realmfs.Place
+	57, // 59: realmfs.Rename.to:type_name -> realmfs.Place
+	28, // 60: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
+	65, // 61: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,  // 62: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	36, // 63: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,  // 64: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	66, // 65: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,  // 66: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	2,  // 67: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	66, // 68: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	66, // 69: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	2,  // 70: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 71: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,  // 72: realmfs.LossRequest.header:type_name -> realmfs.Header
+	66, // 73: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,  // 74: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	66, // 75: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	55, // 76: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,  // 77: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	56, // 78: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	60, // 79: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	63, // 80: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	64, // 81: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	58, // 82: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -4971,14 +4682,14 @@ func file_shard_proto_init() {
 		(*Step_SetLock)(nil),
 	}
 	file_shard_proto_msgTypes[25].OneofWrappers = []any{}
-	file_shard_proto_msgTypes[33].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   56,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

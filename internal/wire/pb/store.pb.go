@@ -91,8 +91,7 @@ type WriteRequest struct {
 	// to every member. The others get this request without bulk, and ask the forwarder
 	// for it. They fail with LACKS if the forwarder does not deliver. A forwarded
 	// write has one extent.
-	Forwarder     uint32                  `protobuf:"varint,220,opt,name=forwarder,proto3" json:"forwarder,omitempty"`
-	Preloaded     *WriteRequest_Preloaded `protobuf:"bytes,221,opt,name=preloaded,proto3" json:"preloaded,omitempty"`
+	Forwarder     uint32 `protobuf:"varint,220,opt,name=forwarder,proto3" json:"forwarder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,13 +187,6 @@ func (x *WriteRequest) GetForwarder() uint32 {
 		return x.Forwarder
 	}
 	return 0
-}
-
-func (x *WriteRequest) GetPreloaded() *WriteRequest_Preloaded {
-	if x != nil {
-		return x.Preloaded
-	}
-	return nil
 }
 
 // Forward asks a write's forwarder for its bulk. It fails with LACKS if the write
@@ -1171,67 +1163,11 @@ func (x *WriteRequest_Extent) GetLength() uint32 {
 	return 0
 }
 
-// Preloaded says that the write's one extent, which starts at 0, is not the bulk. It is
-// some parts, one after another, with the bulk laid over them. Each part has come by a
-// call of Preload, whose request has only a version, one extent, a forwarder and a map
-// position. The write fails with LACKS if a part does not come.
-type WriteRequest_Preloaded struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parts         []uint64               `protobuf:"varint,1,rep,packed,name=parts,proto3" json:"parts,omitempty"` // The numbers that stand for this version's in their names.
-	Rest          []*WriteRequest_Extent `protobuf:"bytes,2,rep,name=rest,proto3" json:"rest,omitempty"`           // Where the bulk goes.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WriteRequest_Preloaded) Reset() {
-	*x = WriteRequest_Preloaded{}
-	mi := &file_store_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WriteRequest_Preloaded) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WriteRequest_Preloaded) ProtoMessage() {}
-
-func (x *WriteRequest_Preloaded) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WriteRequest_Preloaded.ProtoReflect.Descriptor instead.
-func (*WriteRequest_Preloaded) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{0, 1}
-}
-
-func (x *WriteRequest_Preloaded) GetParts() []uint64 {
-	if x != nil {
-		return x.Parts
-	}
-	return nil
-}
-
-func (x *WriteRequest_Preloaded) GetRest() []*WriteRequest_Extent {
-	if x != nil {
-		return x.Rest
-	}
-	return nil
-}
-
 var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\arealmfs\x1a\vtypes.proto\"\x9f\x04\n" +
+	"\vstore.proto\x12\arealmfs\x1a\vtypes.proto\"\x8a\x03\n" +
 	"\fWriteRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x12\n" +
@@ -1241,14 +1177,10 @@ const file_store_proto_rawDesc = "" +
 	"\acontext\x18\x06 \x01(\v2\x10.realmfs.ContextR\acontext\x12\x1c\n" +
 	"\tchecksums\x18\a \x03(\aR\tchecksums\x12!\n" +
 	"\fmap_position\x18\b \x01(\x04R\vmapPosition\x12\x1d\n" +
-	"\tforwarder\x18\xdc\x01 \x01(\rR\tforwarder\x12>\n" +
-	"\tpreloaded\x18\xdd\x01 \x01(\v2\x1f.realmfs.WriteRequest.PreloadedR\tpreloaded\x1a8\n" +
+	"\tforwarder\x18\xdc\x01 \x01(\rR\tforwarder\x1a8\n" +
 	"\x06Extent\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\rR\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\rR\x06length\x1aS\n" +
-	"\tPreloaded\x12\x14\n" +
-	"\x05parts\x18\x01 \x03(\x04R\x05parts\x120\n" +
-	"\x04rest\x18\x02 \x03(\v2\x1c.realmfs.WriteRequest.ExtentR\x04rest\"r\n" +
+	"\x06length\x18\x02 \x01(\rR\x06length\"r\n" +
 	"\x0eForwardRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x124\n" +
 	"\x06extent\x18\x02 \x01(\v2\x1c.realmfs.WriteRequest.ExtentR\x06extent\"\xb2\x01\n" +
@@ -1358,55 +1290,52 @@ func file_store_proto_rawDescGZIP() []byte {
 }
 
 var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_store_proto_goTypes = []any{
-	(ReadRequest_Route)(0),         // 0: realmfs.ReadRequest.Route
-	(*WriteRequest)(nil),           // 1: realmfs.WriteRequest
-	(*ForwardRequest)(nil),         // 2: realmfs.ForwardRequest
-	(*WriteReply)(nil),             // 3: realmfs.WriteReply
-	(*ReadRequest)(nil),            // 4: realmfs.ReadRequest
-	(*ReadReply)(nil),              // 5: realmfs.ReadReply
-	(*Notices)(nil),                // 6: realmfs.Notices
-	(*Overwrite)(nil),              // 7: realmfs.Overwrite
-	(*StoreStatus)(nil),            // 8: realmfs.StoreStatus
-	(*GroupStatus)(nil),            // 9: realmfs.GroupStatus
-	(*InventoryRequest)(nil),       // 10: realmfs.InventoryRequest
-	(*InventoryReply)(nil),         // 11: realmfs.InventoryReply
-	(*WriteRequest_Extent)(nil),    // 12: realmfs.WriteRequest.Extent
-	(*WriteRequest_Preloaded)(nil), // 13: realmfs.WriteRequest.Preloaded
-	(*Version)(nil),                // 14: realmfs.Version
-	(*Context)(nil),                // 15: realmfs.Context
+	(ReadRequest_Route)(0),      // 0: realmfs.ReadRequest.Route
+	(*WriteRequest)(nil),        // 1: realmfs.WriteRequest
+	(*ForwardRequest)(nil),      // 2: realmfs.ForwardRequest
+	(*WriteReply)(nil),          // 3: realmfs.WriteReply
+	(*ReadRequest)(nil),         // 4: realmfs.ReadRequest
+	(*ReadReply)(nil),           // 5: realmfs.ReadReply
+	(*Notices)(nil),             // 6: realmfs.Notices
+	(*Overwrite)(nil),           // 7: realmfs.Overwrite
+	(*StoreStatus)(nil),         // 8: realmfs.StoreStatus
+	(*GroupStatus)(nil),         // 9: realmfs.GroupStatus
+	(*InventoryRequest)(nil),    // 10: realmfs.InventoryRequest
+	(*InventoryReply)(nil),      // 11: realmfs.InventoryReply
+	(*WriteRequest_Extent)(nil), // 12: realmfs.WriteRequest.Extent
+	(*Version)(nil),             // 13: realmfs.Version
+	(*Context)(nil),             // 14: realmfs.Context
 }
 var file_store_proto_depIdxs = []int32{
-	14, // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
-	14, // 1: realmfs.WriteRequest.base:type_name -> realmfs.Version
+	13, // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
+	13, // 1: realmfs.WriteRequest.base:type_name -> realmfs.Version
 	12, // 2: realmfs.WriteRequest.extents:type_name -> realmfs.WriteRequest.Extent
-	15, // 3: realmfs.WriteRequest.context:type_name -> realmfs.Context
-	13, // 4: realmfs.WriteRequest.preloaded:type_name -> realmfs.WriteRequest.Preloaded
-	14, // 5: realmfs.ForwardRequest.version:type_name -> realmfs.Version
-	12, // 6: realmfs.ForwardRequest.extent:type_name -> realmfs.WriteRequest.Extent
-	14, // 7: realmfs.ReadRequest.version:type_name -> realmfs.Version
-	0,  // 8: realmfs.ReadRequest.route:type_name -> realmfs.ReadRequest.Route
-	15, // 9: realmfs.ReadReply.context:type_name -> realmfs.Context
-	14, // 10: realmfs.ReadReply.family:type_name -> realmfs.Version
-	14, // 11: realmfs.Notices.keep:type_name -> realmfs.Version
-	14, // 12: realmfs.Notices.clone:type_name -> realmfs.Version
-	14, // 13: realmfs.Notices.release:type_name -> realmfs.Version
-	14, // 14: realmfs.Notices.unsettled:type_name -> realmfs.Version
-	7,  // 15: realmfs.Notices.overwrites:type_name -> realmfs.Overwrite
-	14, // 16: realmfs.Overwrite.version:type_name -> realmfs.Version
-	14, // 17: realmfs.Overwrite.base:type_name -> realmfs.Version
-	9,  // 18: realmfs.StoreStatus.groups:type_name -> realmfs.GroupStatus
-	14, // 19: realmfs.InventoryRequest.after:type_name -> realmfs.Version
-	14, // 20: realmfs.InventoryReply.versions:type_name -> realmfs.Version
-	14, // 21: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
-	14, // 22: realmfs.InventoryReply.resume:type_name -> realmfs.Version
-	12, // 23: realmfs.WriteRequest.Preloaded.rest:type_name -> realmfs.WriteRequest.Extent
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	14, // 3: realmfs.WriteRequest.context:type_name -> realmfs.Context
+	13, // 4: realmfs.ForwardRequest.version:type_name -> realmfs.Version
+	12, // 5: realmfs.ForwardRequest.extent:type_name -> realmfs.WriteRequest.Extent
+	13, // 6: realmfs.ReadRequest.version:type_name -> realmfs.Version
+	0,  // 7: realmfs.ReadRequest.route:type_name -> realmfs.ReadRequest.Route
+	14, // 8: realmfs.ReadReply.context:type_name -> realmfs.Context
+	13, // 9: realmfs.ReadReply.family:type_name -> realmfs.Version
+	13, // 10: realmfs.Notices.keep:type_name -> realmfs.Version
+	13, // 11: realmfs.Notices.clone:type_name -> realmfs.Version
+	13, // 12: realmfs.Notices.release:type_name -> realmfs.Version
+	13, // 13: realmfs.Notices.unsettled:type_name -> realmfs.Version
+	7,  // 14: realmfs.Notices.overwrites:type_name -> realmfs.Overwrite
+	13, // 15: realmfs.Overwrite.version:type_name -> realmfs.Version
+	13, // 16: realmfs.Overwrite.base:type_name -> realmfs.Version
+	9,  // 17: realmfs.StoreStatus.groups:type_name -> realmfs.GroupStatus
+	13, // 18: realmfs.InventoryRequest.after:type_name -> realmfs.Version
+	13, // 19: realmfs.InventoryReply.versions:type_name -> realmfs.Version
+	13, // 20: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
+	13, // 21: realmfs.InventoryReply.resume:type_name -> realmfs.Version
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1421,7 +1350,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,10 +26,9 @@ const (
 type ArrangeStoresRequest_What int32
 
 const (
-	ArrangeStoresRequest_DRAIN    ArrangeStoresRequest_What = 0
-	ArrangeStoresRequest_UNDRAIN  ArrangeStoresRequest_What = 1
-	ArrangeStoresRequest_REMOVE   ArrangeStoresRequest_What = 2 // Only those that have been drained.
-	ArrangeStoresRequest_MAINTAIN ArrangeStoresRequest_What = 3 // Set their Store.maintenance_until.
+	ArrangeStoresRequest_DRAIN   ArrangeStoresRequest_What = 0
+	ArrangeStoresRequest_UNDRAIN ArrangeStoresRequest_What = 1
+	ArrangeStoresRequest_REMOVE  ArrangeStoresRequest_What = 2 // Only those that have been drained.
 )
 
 // Enum value maps for ArrangeStoresRequest_What.
@@ -38,13 +37,11 @@ var (
 		0: "DRAIN",
 		1: "UNDRAIN",
 		2: "REMOVE",
-		3: "MAINTAIN",
 	}
 	ArrangeStoresRequest_What_value = map[string]int32{
-		"DRAIN":    0,
-		"UNDRAIN":  1,
-		"REMOVE":   2,
-		"MAINTAIN": 3,
+		"DRAIN":   0,
+		"UNDRAIN": 1,
+		"REMOVE":  2,
 	}
 )
 
@@ -316,12 +313,11 @@ type HeartbeatRequest struct {
 	MapPosition uint64                 `protobuf:"varint,2,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	// Set, with the ended session, by a client that refuses changes until its
 	// lost writes are reported. The answer is then not FENCED.
-	Stuck         bool      `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
-	Client        string    `protobuf:"bytes,130,opt,name=client,proto3" json:"client,omitempty"` // With `stuck`: as in OpenSessionRequest, which the timeline has forgotten.
-	Pass          []byte    `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
-	Saves         []byte    `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"`       // Since the last heartbeat, one byte each (see package latency).
-	Activity      *Activity `protobuf:"bytes,51,opt,name=activity,proto3" json:"activity,omitempty"` // Not set by a client that is idle.
-	RosterVersion uint64    `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	Stuck         bool   `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Client        string `protobuf:"bytes,130,opt,name=client,proto3" json:"client,omitempty"` // With `stuck`: as in OpenSessionRequest, which the timeline has forgotten.
+	Pass          []byte `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
+	Saves         []byte `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"` // Since the last heartbeat, one byte each (see package latency).
+	RosterVersion uint64 `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,13 +390,6 @@ func (x *HeartbeatRequest) GetPass() []byte {
 func (x *HeartbeatRequest) GetSaves() []byte {
 	if x != nil {
 		return x.Saves
-	}
-	return nil
-}
-
-func (x *HeartbeatRequest) GetActivity() *Activity {
-	if x != nil {
-		return x.Activity
 	}
 	return nil
 }
@@ -886,7 +875,6 @@ type JoinRequest struct {
 	Era           uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`           // In which it last joined.
 	Held          []uint32               `protobuf:"varint,141,rep,packed,name=held,proto3" json:"held,omitempty"`  // The groups of which it has versions.
 	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // About the highest number of a rollback or a clone that it has heard of.
-	Backups       *Backups               `protobuf:"bytes,300,opt,name=backups,proto3" json:"backups,omitempty"`    // As it last noted them.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,13 +963,6 @@ func (x *JoinRequest) GetRestores() uint64 {
 		return x.Restores
 	}
 	return 0
-}
-
-func (x *JoinRequest) GetBackups() *Backups {
-	if x != nil {
-		return x.Backups
-	}
-	return nil
 }
 
 type JoinReply struct {
@@ -1155,7 +1136,6 @@ type ReportReply struct {
 	Roster        *Cluster               `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"`        // If it is newer. It has every shard that `position` has.
 	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // As in JoinReply.
-	Backups       *Backups               `protobuf:"bytes,300,opt,name=backups,proto3" json:"backups,omitempty"`    // For the store to note on its disk.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1232,27 +1212,17 @@ func (x *ReportReply) GetRestores() uint64 {
 	return 0
 }
 
-func (x *ReportReply) GetBackups() *Backups {
-	if x != nil {
-		return x.Backups
-	}
-	return nil
-}
-
 type TimelineStatus struct {
 	state          protoimpl.MessageState    `protogen:"open.v1"`
 	Position       uint64                    `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Snapshots      uint64                    `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Sessions       uint64                    `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	Map            *MapChange                `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`          // The whole map.
-	Settled        bool                      `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"` // The placement needs no further change.
-	OutAfter       *OutAfter                 `protobuf:"bytes,190,opt,name=out_after,json=outAfter,proto3" json:"out_after,omitempty"`
-	Time           int64                     `protobuf:"varint,191,opt,name=time,proto3" json:"time,omitempty"`        // By the leader's clock, in nanoseconds since 1970.
+	Map            *MapChange                `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`             // The whole map.
+	Settled        bool                      `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`    // The placement needs no further change.
 	Restores       []*TimelineStatus_Restore `protobuf:"bytes,120,rep,name=restores,proto3" json:"restores,omitempty"` // Rollbacks and clones that are under way, oldest first.
 	Recovery       *Recovery                 `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	RecoveryAwaits string                    `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"` // While one is under way.
 	Stopped        []*TimelineStatus_Restore `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                     // Those of the recovery, which comes without them.
-	Backups        *Backups                  `protobuf:"bytes,300,opt,name=backups,proto3" json:"backups,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1322,20 +1292,6 @@ func (x *TimelineStatus) GetSettled() bool {
 	return false
 }
 
-func (x *TimelineStatus) GetOutAfter() *OutAfter {
-	if x != nil {
-		return x.OutAfter
-	}
-	return nil
-}
-
-func (x *TimelineStatus) GetTime() int64 {
-	if x != nil {
-		return x.Time
-	}
-	return 0
-}
-
 func (x *TimelineStatus) GetRestores() []*TimelineStatus_Restore {
 	if x != nil {
 		return x.Restores
@@ -1360,13 +1316,6 @@ func (x *TimelineStatus) GetRecoveryAwaits() string {
 func (x *TimelineStatus) GetStopped() []*TimelineStatus_Restore {
 	if x != nil {
 		return x.Stopped
-	}
-	return nil
-}
-
-func (x *TimelineStatus) GetBackups() *Backups {
-	if x != nil {
-		return x.Backups
 	}
 	return nil
 }
@@ -1684,10 +1633,9 @@ type ArrangeStoresRequest struct {
 	// Nothing happens if one of them has changed since, so a late repeat is harmless.
 	MapPosition uint64 `protobuf:"varint,3,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	// The caller has found that these groups hold nothing, so their stores may be drained though all are down.
-	EmptyGroups      []uint32 `protobuf:"varint,150,rep,packed,name=empty_groups,json=emptyGroups,proto3" json:"empty_groups,omitempty"`
-	MaintenanceUntil int64    `protobuf:"varint,4,opt,name=maintenance_until,json=maintenanceUntil,proto3" json:"maintenance_until,omitempty"` // With MAINTAIN, by the leader's clock. 0 ends a maintenance.
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	EmptyGroups   []uint32 `protobuf:"varint,150,rep,packed,name=empty_groups,json=emptyGroups,proto3" json:"empty_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArrangeStoresRequest) Reset() {
@@ -1748,68 +1696,6 @@ func (x *ArrangeStoresRequest) GetEmptyGroups() []uint32 {
 	return nil
 }
 
-func (x *ArrangeStoresRequest) GetMaintenanceUntil() int64 {
-	if x != nil {
-		return x.MaintenanceUntil
-	}
-	return 0
-}
-
-// OutAfter is the silence after which a store's data is copied elsewhere. As a request
-// it changes that setting, and is answered with the setting as it then is.
-type OutAfter struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Nanoseconds int64                  `protobuf:"varint,1,opt,name=nanoseconds,proto3" json:"nanoseconds,omitempty"`
-	// How often it has been set. A request counts only if this is right, so a late repeat is harmless.
-	Changes       uint64 `protobuf:"varint,2,opt,name=changes,proto3" json:"changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OutAfter) Reset() {
-	*x = OutAfter{}
-	mi := &file_timeline_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OutAfter) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OutAfter) ProtoMessage() {}
-
-func (x *OutAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OutAfter.ProtoReflect.Descriptor instead.
-func (*OutAfter) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *OutAfter) GetNanoseconds() int64 {
-	if x != nil {
-		return x.Nanoseconds
-	}
-	return 0
-}
-
-func (x *OutAfter) GetChanges() uint64 {
-	if x != nil {
-		return x.Changes
-	}
-	return 0
-}
-
 // The answer to a Snapshot that has its sequence, directory and name.
 type ConfirmSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1823,7 +1709,7 @@ type ConfirmSnapshotRequest struct {
 
 func (x *ConfirmSnapshotRequest) Reset() {
 	*x = ConfirmSnapshotRequest{}
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1721,7 @@ func (x *ConfirmSnapshotRequest) String() string {
 func (*ConfirmSnapshotRequest) ProtoMessage() {}
 
 func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1734,7 @@ func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{23}
+	return file_timeline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConfirmSnapshotRequest) GetSequence() uint64 {
@@ -1888,7 +1774,7 @@ type ConfirmSnapshotReply struct {
 
 func (x *ConfirmSnapshotReply) Reset() {
 	*x = ConfirmSnapshotReply{}
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1786,7 @@ func (x *ConfirmSnapshotReply) String() string {
 func (*ConfirmSnapshotReply) ProtoMessage() {}
 
 func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1799,7 @@ func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotReply.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{24}
+	return file_timeline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ConfirmSnapshotReply) GetPromised() bool {
@@ -1934,7 +1820,7 @@ type SessionsReply_State struct {
 
 func (x *SessionsReply_State) Reset() {
 	*x = SessionsReply_State{}
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +1832,7 @@ func (x *SessionsReply_State) String() string {
 func (*SessionsReply_State) ProtoMessage() {}
 
 func (x *SessionsReply_State) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +1884,7 @@ type TimelineStatus_Restore struct {
 
 func (x *TimelineStatus_Restore) Reset() {
 	*x = TimelineStatus_Restore{}
-	mi := &file_timeline_proto_msgTypes[26]
+	mi := &file_timeline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +1896,7 @@ func (x *TimelineStatus_Restore) String() string {
 func (*TimelineStatus_Restore) ProtoMessage() {}
 
 func (x *TimelineStatus_Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[26]
+	mi := &file_timeline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +1965,7 @@ var File_timeline_proto protoreflect.FileDescriptor
 
 const file_timeline_proto_rawDesc = "" +
 	"\n" +
-	"\x0etimeline.proto\x12\arealmfs\x1a\x0eactivity.proto\x1a\fbackup.proto\x1a\vstore.proto\x1a\vtypes.proto\"B\n" +
+	"\x0etimeline.proto\x12\arealmfs\x1a\vstore.proto\x1a\vtypes.proto\"B\n" +
 	"\x12OpenSessionRequest\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\tR\x06client\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"p\n" +
@@ -2094,15 +1980,14 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04pass\x18\x03 \x01(\fR\x04pass\x12!\n" +
 	"\fawait_shards\x18x \x01(\bR\vawaitShards\"-\n" +
 	"\x0fEndSessionReply\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xfe\x01\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\xcf\x01\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x14\n" +
 	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12\x17\n" +
 	"\x06client\x18\x82\x01 \x01(\tR\x06client\x12\x12\n" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\x12\x14\n" +
-	"\x05saves\x182 \x01(\fR\x05saves\x12-\n" +
-	"\bactivity\x183 \x01(\v2\x11.realmfs.ActivityR\bactivity\x12%\n" +
+	"\x05saves\x182 \x01(\fR\x05saves\x12%\n" +
 	"\x0eroster_version\x18\n" +
 	" \x01(\x04R\rrosterVersion\"\x85\x02\n" +
 	"\x0eHeartbeatReply\x12$\n" +
@@ -2144,7 +2029,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12\x18\n" +
 	"\apending\x18( \x01(\bR\apending\x12\x1a\n" +
-	"\brestored\x18) \x01(\x04R\brestored\"\xf3\x01\n" +
+	"\brestored\x18) \x01(\x04R\brestored\"\xc6\x01\n" +
 	"\vJoinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2153,8 +2038,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\bcapacity\x18\x14 \x01(\x04R\bcapacity\x12\x11\n" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12\x13\n" +
 	"\x04held\x18\x8d\x01 \x03(\rR\x04held\x12\x1b\n" +
-	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\x12+\n" +
-	"\abackups\x18\xac\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"\xf2\x01\n" +
+	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\"\xf2\x01\n" +
 	"\tJoinReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12$\n" +
@@ -2168,7 +2052,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12!\n" +
 	"\ffenced_after\x18\x03 \x01(\x04R\vfencedAfter\x12%\n" +
 	"\x0eroster_version\x18\n" +
-	" \x01(\x04R\rrosterVersion\"\x8b\x02\n" +
+	" \x01(\x04R\rrosterVersion\"\xde\x01\n" +
 	"\vReportReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x16\n" +
@@ -2176,21 +2060,17 @@ const file_timeline_proto_rawDesc = "" +
 	"\x06roster\x18\n" +
 	" \x01(\v2\x10.realmfs.ClusterR\x06roster\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x1b\n" +
-	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\x12+\n" +
-	"\abackups\x18\xac\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\"\xa2\x05\n" +
+	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\"\xaf\x04\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
 	"\bsessions\x18\x03 \x01(\x04R\bsessions\x12$\n" +
 	"\x03map\x18\x04 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x18\n" +
-	"\asettled\x18\x05 \x01(\bR\asettled\x12/\n" +
-	"\tout_after\x18\xbe\x01 \x01(\v2\x11.realmfs.OutAfterR\boutAfter\x12\x13\n" +
-	"\x04time\x18\xbf\x01 \x01(\x03R\x04time\x12;\n" +
+	"\asettled\x18\x05 \x01(\bR\asettled\x12;\n" +
 	"\brestores\x18x \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\brestores\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12(\n" +
 	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\x12:\n" +
-	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x12+\n" +
-	"\abackups\x18\xac\x02 \x01(\v2\x10.realmfs.BackupsR\abackups\x1a\xb3\x01\n" +
+	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x1a\xb3\x01\n" +
 	"\aRestore\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12\x12\n" +
@@ -2220,22 +2100,17 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05drain\x18\x02 \x01(\tH\x00R\x05drain\x12\x18\n" +
 	"\x06forget\x18\x03 \x01(\tH\x00R\x06forget\x12\x18\n" +
 	"\x06revoke\x18< \x01(\x06H\x00R\x06revokeB\x06\n" +
-	"\x04what\"\x94\x02\n" +
+	"\x04what\"\xd9\x01\n" +
 	"\x14ArrangeStoresRequest\x126\n" +
 	"\x04what\x18\x01 \x01(\x0e2\".realmfs.ArrangeStoresRequest.WhatR\x04what\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\rR\x06stores\x12!\n" +
 	"\fmap_position\x18\x03 \x01(\x04R\vmapPosition\x12\"\n" +
-	"\fempty_groups\x18\x96\x01 \x03(\rR\vemptyGroups\x12+\n" +
-	"\x11maintenance_until\x18\x04 \x01(\x03R\x10maintenanceUntil\"8\n" +
+	"\fempty_groups\x18\x96\x01 \x03(\rR\vemptyGroups\"*\n" +
 	"\x04What\x12\t\n" +
 	"\x05DRAIN\x10\x00\x12\v\n" +
 	"\aUNDRAIN\x10\x01\x12\n" +
 	"\n" +
-	"\x06REMOVE\x10\x02\x12\f\n" +
-	"\bMAINTAIN\x10\x03\"F\n" +
-	"\bOutAfter\x12 \n" +
-	"\vnanoseconds\x18\x01 \x01(\x03R\vnanoseconds\x12\x18\n" +
-	"\achanges\x18\x02 \x01(\x04R\achanges\"p\n" +
+	"\x06REMOVE\x10\x02\"p\n" +
 	"\x16ConfirmSnapshotRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -2257,7 +2132,7 @@ func file_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_timeline_proto_goTypes = []any{
 	(ArrangeStoresRequest_What)(0), // 0: realmfs.ArrangeStoresRequest.What
 	(*OpenSessionRequest)(nil),     // 1: realmfs.OpenSessionRequest
@@ -2282,52 +2157,44 @@ var file_timeline_proto_goTypes = []any{
 	(*MetaReportReply)(nil),        // 20: realmfs.MetaReportReply
 	(*ArrangeRequest)(nil),         // 21: realmfs.ArrangeRequest
 	(*ArrangeStoresRequest)(nil),   // 22: realmfs.ArrangeStoresRequest
-	(*OutAfter)(nil),               // 23: realmfs.OutAfter
-	(*ConfirmSnapshotRequest)(nil), // 24: realmfs.ConfirmSnapshotRequest
-	(*ConfirmSnapshotReply)(nil),   // 25: realmfs.ConfirmSnapshotReply
-	(*SessionsReply_State)(nil),    // 26: realmfs.SessionsReply.State
-	(*TimelineStatus_Restore)(nil), // 27: realmfs.TimelineStatus.Restore
-	(*Activity)(nil),               // 28: realmfs.Activity
-	(*MapChange)(nil),              // 29: realmfs.MapChange
-	(*Cluster)(nil),                // 30: realmfs.Cluster
-	(*Snapshot)(nil),               // 31: realmfs.Snapshot
-	(*Backups)(nil),                // 32: realmfs.Backups
-	(*Recovery)(nil),               // 33: realmfs.Recovery
-	(*StoreStatus)(nil),            // 34: realmfs.StoreStatus
-	(*Session)(nil),                // 35: realmfs.Session
+	(*ConfirmSnapshotRequest)(nil), // 23: realmfs.ConfirmSnapshotRequest
+	(*ConfirmSnapshotReply)(nil),   // 24: realmfs.ConfirmSnapshotReply
+	(*SessionsReply_State)(nil),    // 25: realmfs.SessionsReply.State
+	(*TimelineStatus_Restore)(nil), // 26: realmfs.TimelineStatus.Restore
+	(*MapChange)(nil),              // 27: realmfs.MapChange
+	(*Cluster)(nil),                // 28: realmfs.Cluster
+	(*Snapshot)(nil),               // 29: realmfs.Snapshot
+	(*Recovery)(nil),               // 30: realmfs.Recovery
+	(*StoreStatus)(nil),            // 31: realmfs.StoreStatus
+	(*Session)(nil),                // 32: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	28, // 0: realmfs.HeartbeatRequest.activity:type_name -> realmfs.Activity
-	29, // 1: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	30, // 2: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	26, // 3: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
-	9,  // 4: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	31, // 5: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
-	9,  // 6: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	31, // 7: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	32, // 8: realmfs.JoinRequest.backups:type_name -> realmfs.Backups
-	29, // 9: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	30, // 10: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	33, // 11: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	34, // 12: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	29, // 13: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	30, // 14: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	33, // 15: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	32, // 16: realmfs.ReportReply.backups:type_name -> realmfs.Backups
-	29, // 17: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	23, // 18: realmfs.TimelineStatus.out_after:type_name -> realmfs.OutAfter
-	27, // 19: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	33, // 20: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	27, // 21: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	32, // 22: realmfs.TimelineStatus.backups:type_name -> realmfs.Backups
-	30, // 23: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	0,  // 24: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	35, // 25: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	27, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	28, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	25, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	9,  // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	29, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	9,  // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
+	29, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	27, // 7: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	28, // 8: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	30, // 9: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	31, // 10: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	27, // 11: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	28, // 12: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	30, // 13: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	27, // 14: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	26, // 15: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	30, // 16: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	26, // 17: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	28, // 18: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	0,  // 19: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	32, // 20: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }
@@ -2335,8 +2202,6 @@ func file_timeline_proto_init() {
 	if File_timeline_proto != nil {
 		return
 	}
-	file_activity_proto_init()
-	file_backup_proto_init()
 	file_store_proto_init()
 	file_types_proto_init()
 	file_timeline_proto_msgTypes[8].OneofWrappers = []any{}
@@ -2352,7 +2217,7 @@ func file_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timeline_proto_rawDesc), len(file_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

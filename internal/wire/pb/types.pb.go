@@ -394,15 +394,12 @@ func (x *Version) GetPermit() []byte {
 
 // Object is one line of an object map. Bytes that no object covers are zeros.
 type Object struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Index      uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // It starts at index * realm.ObjectSize.
-	Version    *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
-	Length     uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`           // How much of the version counts: a truncate lowers it.
-	Sequence   uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`       // Of the context under which it was written.
-	Generation uint64                 `protobuf:"varint,240,opt,name=generation,proto3" json:"generation,omitempty"` // The file's, when the record was written. It stays inside the shard.
-	// An inline object has its bytes here, all `length` of them, and has no version. Only
-	// the first object of a file can be inline, up to realm.MaxInline bytes.
-	Data          []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"` // It starts at index * realm.ObjectSize.
+	Version       *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	Length        uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`           // How much of the version counts: a truncate lowers it.
+	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`       // Of the context under which it was written.
+	Generation    uint64                 `protobuf:"varint,240,opt,name=generation,proto3" json:"generation,omitempty"` // The file's, when the record was written. It stays inside the shard.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,13 +467,6 @@ func (x *Object) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
-}
-
-func (x *Object) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
 }
 
 type Xattr struct {
@@ -568,10 +558,7 @@ type Inode struct {
 	// The sessions that have given up the lease, and still have the file open for writing.
 	OpenIn []uint64 `protobuf:"varint,70,rep,packed,name=open_in,json=openIn,proto3" json:"open_in,omitempty"`
 	// Of an orphan: the directories above its last link, which decide who may use it.
-	Ancestors []uint64 `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
-	// Set for a file that was made without a name and has never had one: the Raft index
-	// under which it is listed as an orphan. No other orphan can be given a link.
-	UnnamedSince  *uint64      `protobuf:"varint,76,opt,name=unnamed_since,json=unnamedSince,proto3,oneof" json:"unnamed_since,omitempty"`
+	Ancestors     []uint64     `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	Cuts          []*Inode_Cut `protobuf:"bytes,240,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -768,13 +755,6 @@ func (x *Inode) GetAncestors() []uint64 {
 	return nil
 }
 
-func (x *Inode) GetUnnamedSince() uint64 {
-	if x != nil && x.UnnamedSince != nil {
-		return *x.UnnamedSince
-	}
-	return 0
-}
-
 func (x *Inode) GetCuts() []*Inode_Cut {
 	if x != nil {
 		return x.Cuts
@@ -905,7 +885,6 @@ type Snapshot struct {
 	Hold          *Hold                  `protobuf:"bytes,50,opt,name=hold,proto3" json:"hold,omitempty"`              // While it is set, the snapshot cannot be deleted.
 	Schedule      uint64                 `protobuf:"varint,51,opt,name=schedule,proto3" json:"schedule,omitempty"`     // The one that took it, and may let it expire, or 0.
 	Shards        []uint32               `protobuf:"varint,140,rep,packed,name=shards,proto3" json:"shards,omitempty"` // Those that may hold a part of it. A recovery needs to know.
-	Origin        uint64                 `protobuf:"fixed64,12,opt,name=origin,proto3" json:"origin,omitempty"`        // Names the snapshot of which it is a copy, or is 0. Only clients read it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,13 +973,6 @@ func (x *Snapshot) GetShards() []uint32 {
 		return x.Shards
 	}
 	return nil
-}
-
-func (x *Snapshot) GetOrigin() uint64 {
-	if x != nil {
-		return x.Origin
-	}
-	return 0
 }
 
 type Hold struct {
@@ -1199,20 +1171,15 @@ type Store struct {
 	Domain  string                 `protobuf:"bytes,3,opt,name=domain,proto3" json:"domain,omitempty"` // Failure domain.
 	// The position at which this run of the process joined. What it acknowledged
 	// under an earlier incarnation does not count towards a commit.
-	Incarnation uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Down        bool   `protobuf:"varint,5,opt,name=down,proto3" json:"down,omitempty"` // Silent for seconds: avoid it.
-	Out         bool   `protobuf:"varint,6,opt,name=out,proto3" json:"out,omitempty"`   // Silent for long: its groups get other members.
-	Full        bool   `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
-	Changed     uint64 `protobuf:"varint,8,opt,name=changed,proto3" json:"changed,omitempty"`                      // The position of the last change to this record.
-	DownSince   int64  `protobuf:"varint,9,opt,name=down_since,json=downSince,proto3" json:"down_since,omitempty"` // While it is down: in nanoseconds since 1970, by some leader's clock.
-	Draining    bool   `protobuf:"varint,10,opt,name=draining,proto3" json:"draining,omitempty"`                   // To give up its groups, and take no others.
-	Removed     bool   `protobuf:"varint,11,opt,name=removed,proto3" json:"removed,omitempty"`                     // For good: it is down, out and in no group, and its id is never used again.
-	Capacity    uint64 `protobuf:"varint,12,opt,name=capacity,proto3" json:"capacity,omitempty"`                   // In bytes. Its share of the groups is in proportion.
-	// Unless this is 0, an operator expects the store to be away, and silence does not take it out.
-	// The leader clears it at this time, in nanoseconds since 1970.
-	MaintenanceUntil int64 `protobuf:"varint,13,opt,name=maintenance_until,json=maintenanceUntil,proto3" json:"maintenance_until,omitempty"`
-	// It would be out, but the rest of its failure domain is silent too. That is left to an operator.
-	Spared        bool `protobuf:"varint,14,opt,name=spared,proto3" json:"spared,omitempty"`
+	Incarnation   uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Down          bool   `protobuf:"varint,5,opt,name=down,proto3" json:"down,omitempty"` // Silent for seconds: avoid it.
+	Out           bool   `protobuf:"varint,6,opt,name=out,proto3" json:"out,omitempty"`   // Silent for long: its groups get other members.
+	Full          bool   `protobuf:"varint,7,opt,name=full,proto3" json:"full,omitempty"`
+	Changed       uint64 `protobuf:"varint,8,opt,name=changed,proto3" json:"changed,omitempty"`                      // The position of the last change to this record.
+	DownSince     int64  `protobuf:"varint,9,opt,name=down_since,json=downSince,proto3" json:"down_since,omitempty"` // While it is down: in nanoseconds since 1970, by some leader's clock.
+	Draining      bool   `protobuf:"varint,10,opt,name=draining,proto3" json:"draining,omitempty"`                   // To give up its groups, and take no others.
+	Removed       bool   `protobuf:"varint,11,opt,name=removed,proto3" json:"removed,omitempty"`                     // For good: it is down, out and in no group, and its id is never used again.
+	Capacity      uint64 `protobuf:"varint,12,opt,name=capacity,proto3" json:"capacity,omitempty"`                   // In bytes. Its share of the groups is in proportion.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1329,20 +1296,6 @@ func (x *Store) GetCapacity() uint64 {
 		return x.Capacity
 	}
 	return 0
-}
-
-func (x *Store) GetMaintenanceUntil() int64 {
-	if x != nil {
-		return x.MaintenanceUntil
-	}
-	return 0
-}
-
-func (x *Store) GetSpared() bool {
-	if x != nil {
-		return x.Spared
-	}
-	return false
 }
 
 type Group struct {
@@ -1608,8 +1561,6 @@ type Recovery struct {
 	FoundInodes      uint64                 `protobuf:"varint,6,opt,name=found_inodes,json=foundInodes,proto3" json:"found_inodes,omitempty"`                // Their names were lost, so they got new ones in the top directory.
 	DeletedSnapshots uint64                 `protobuf:"varint,7,opt,name=deleted_snapshots,json=deletedSnapshots,proto3" json:"deleted_snapshots,omitempty"` // Some shard had lost its part of them.
 	Stopped          []*RestoreTrace        `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                          // Rollbacks and clones that may be half done, by number.
-	Backup           uint64                 `protobuf:"varint,300,opt,name=backup,proto3" json:"backup,omitempty"`                                           // The backup that was restored, or 0.
-	BackupReleased   bool                   `protobuf:"varint,301,opt,name=backup_released,json=backupReleased,proto3" json:"backup_released,omitempty"`     // A store says that it had been released, so file data may be missing.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1698,20 +1649,6 @@ func (x *Recovery) GetStopped() []*RestoreTrace {
 		return x.Stopped
 	}
 	return nil
-}
-
-func (x *Recovery) GetBackup() uint64 {
-	if x != nil {
-		return x.Backup
-	}
-	return 0
-}
-
-func (x *Recovery) GetBackupReleased() bool {
-	if x != nil {
-		return x.BackupReleased
-	}
-	return false
 }
 
 // Crew is the meta nodes that host the same groups.
@@ -1991,14 +1928,13 @@ func (x *RestoreTrace) GetEnded() uint64 {
 	return 0
 }
 
-// A cut hides the objects in [index, end) that are older than its generation. A
-// truncation or a punch has removed them from the file, and their records wait to be dropped.
+// A cut hides the objects from its index on that are older than its generation. A
+// truncation has removed them from the file, and their records wait to be dropped.
 type Inode_Cut struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"` // Of the change. No later snapshot holds what it hides.
-	End           uint64                 `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"` // Of the truncation. No later snapshot holds what it hides.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2054,13 +1990,6 @@ func (x *Inode_Cut) GetPosition() uint64 {
 	return 0
 }
 
-func (x *Inode_Cut) GetEnd() uint64 {
-	if x != nil {
-		return x.End
-	}
-	return 0
-}
-
 var File_types_proto protoreflect.FileDescriptor
 
 const file_types_proto_rawDesc = "" +
@@ -2095,7 +2024,7 @@ const file_types_proto_rawDesc = "" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
 	"digest_low\x18\x06 \x01(\x06R\tdigestLow\x12\x16\n" +
-	"\x06permit\x18\a \x01(\fR\x06permit\"\xb3\x01\n" +
+	"\x06permit\x18\a \x01(\fR\x06permit\"\x9f\x01\n" +
 	"\x06Object\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12*\n" +
 	"\aversion\x18\x02 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
@@ -2103,11 +2032,10 @@ const file_types_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x1f\n" +
 	"\n" +
 	"generation\x18\xf0\x01 \x01(\x04R\n" +
-	"generation\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"1\n" +
+	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x9b\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xcd\x05\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2135,24 +2063,21 @@ const file_types_proto_rawDesc = "" +
 	"\n" +
 	"lease_void\x18d \x01(\bR\tleaseVoid\x12\x17\n" +
 	"\aopen_in\x18F \x03(\x04R\x06openIn\x12\x1c\n" +
-	"\tancestors\x18K \x03(\x04R\tancestors\x12(\n" +
-	"\runnamed_since\x18L \x01(\x04H\x00R\funnamedSince\x88\x01\x01\x12'\n" +
-	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x1ai\n" +
+	"\tancestors\x18K \x03(\x04R\tancestors\x12'\n" +
+	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x1aW\n" +
 	"\x03Cut\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\x04R\x03endB\x10\n" +
-	"\x0e_unnamed_since\"A\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"A\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\rR\x04type\"-\n" +
 	"\x05Place\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xe8\x01\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xd0\x01\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -2161,8 +2086,7 @@ const file_types_proto_rawDesc = "" +
 	"\x03uid\x18\x05 \x01(\rR\x03uid\x12!\n" +
 	"\x04hold\x182 \x01(\v2\r.realmfs.HoldR\x04hold\x12\x1a\n" +
 	"\bschedule\x183 \x01(\x04R\bschedule\x12\x17\n" +
-	"\x06shards\x18\x8c\x01 \x03(\rR\x06shards\x12\x16\n" +
-	"\x06origin\x18\f \x01(\x06R\x06origin\"\x18\n" +
+	"\x06shards\x18\x8c\x01 \x03(\rR\x06shards\"\x18\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\"\x81\x01\n" +
 	"\x06Holder\x12\x12\n" +
@@ -2175,7 +2099,7 @@ const file_types_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06client\x18\x02 \x01(\tR\x06client\x12\x16\n" +
 	"\x06opened\x18\x03 \x01(\x03R\x06opened\x12'\n" +
-	"\x06holder\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06holder\"\xf5\x02\n" +
+	"\x06holder\x18\x04 \x01(\v2\x0f.realmfs.HolderR\x06holder\"\xb0\x02\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2190,9 +2114,7 @@ const file_types_proto_rawDesc = "" +
 	"\bdraining\x18\n" +
 	" \x01(\bR\bdraining\x12\x18\n" +
 	"\aremoved\x18\v \x01(\bR\aremoved\x12\x1a\n" +
-	"\bcapacity\x18\f \x01(\x04R\bcapacity\x12+\n" +
-	"\x11maintenance_until\x18\r \x01(\x03R\x10maintenanceUntil\x12\x16\n" +
-	"\x06spared\x18\x0e \x01(\bR\x06spared\"y\n" +
+	"\bcapacity\x18\f \x01(\x04R\bcapacity\"y\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12\x16\n" +
@@ -2212,7 +2134,7 @@ const file_types_proto_rawDesc = "" +
 	"\bdraining\x18\x06 \x03(\tR\bdraining\x12\x12\n" +
 	"\x04open\x18\a \x01(\rR\x04open\x12\x18\n" +
 	"\atenures\x18\b \x01(\x04R\atenures\x12\x18\n" +
-	"\arevoked\x18< \x03(\x06R\arevoked\"\x95\x03\n" +
+	"\arevoked\x18< \x03(\x06R\arevoked\"\xd2\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12-\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x17.realmfs.Recovery.StageR\x05stage\x12\x12\n" +
@@ -2221,9 +2143,7 @@ const file_types_proto_rawDesc = "" +
 	"\rremoved_names\x18\x05 \x01(\x04R\fremovedNames\x12!\n" +
 	"\ffound_inodes\x18\x06 \x01(\x04R\vfoundInodes\x12+\n" +
 	"\x11deleted_snapshots\x18\a \x01(\x04R\x10deletedSnapshots\x120\n" +
-	"\astopped\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\astopped\x12\x17\n" +
-	"\x06backup\x18\xac\x02 \x01(\x04R\x06backup\x12(\n" +
-	"\x0fbackup_released\x18\xad\x02 \x01(\bR\x0ebackupReleased\"*\n" +
+	"\astopped\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\astopped\"*\n" +
 	"\x05Stage\x12\b\n" +
 	"\x04OVER\x10\x00\x12\n" +
 	"\n" +
@@ -2320,7 +2240,6 @@ func file_types_proto_init() {
 	if File_types_proto != nil {
 		return
 	}
-	file_types_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

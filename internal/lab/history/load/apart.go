@@ -15,16 +15,12 @@ type Part struct {
 	Mount    string
 }
 
-// copies is the workload that needs Config.Tools.
-const copies = "copies"
-
 // apart has the jobs of each such workload. A page fault that waits for a silent mount stops
 // a whole Go process, and a child closes every descriptor of its parent, not only one writer's.
 func apart() map[string][]job {
 	return map[string][]job{
 		"mappings": {mapFile},
 		"children": {parentWriter, retire, clearAreas},
-		copies:     {copySnapshots, deleteSnapshot, clearAreas},
 	}
 }
 
@@ -39,9 +35,6 @@ func (l *load) startParts(ctx context.Context) (wait func() error, err error) {
 		return err
 	}
 	for workload := range apart() {
-		if workload == copies && !l.Tools {
-			continue
-		}
 		for _, m := range l.mounts {
 			each, err := l.StartPart(ctx, Part{workload, m.Name})
 			if err != nil {

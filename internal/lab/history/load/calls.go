@@ -124,7 +124,7 @@ func (c *client) scanEntry(name, as string, into map[string]history.Entry) error
 	case path.Base(as) == history.LogName:
 		history.DescribeLog(into, path.Dir(as), data)
 	default:
-		into[as] = history.Entry{Mode: stat.Mode, Links: int(stat.Nlink), Data: history.Describe(data, history.Owner(as)), Stamp: stamp, Marks: marksOf(&stat)}
+		into[as] = history.Entry{Mode: stat.Mode, Links: int(stat.Nlink), Data: history.Describe(data, history.Owner(as)), Stamp: stamp}
 	}
 	return nil
 }

@@ -54,10 +54,6 @@ type Config struct {
 	Crowds bool
 	// Locks adds counters that all mounts raise under advisory locks.
 	Locks bool
-	// Tools adds the calls of archivers, large frames, bursts of changes, ACLs, and snapshots that Sync sends.
-	Tools bool
-	// Sync runs "realmfs sync", and kills it when ctx ends. Only RunPart calls it.
-	Sync func(ctx context.Context, source, destination string) error
 	// RenderNode names a mount, not the first, whose role lets it delete no snapshot.
 	RenderNode string
 	// Readers is how many snapshots Audit reads at once, if more than one.
@@ -177,13 +173,6 @@ func (l *load) runJobs(ctx context.Context) {
 	start(l.mounts, []job{userWriter, lateWriter, publishSeldom, publishAnywhere, clearAreas})
 	start(l.mounts[:1], []job{ringWriter})
 	start(l.mounts, []job{largeWriter})
-	if l.Tools {
-		start(l.mounts, []job{archiver, archiver, watchAttributes, burst})
-		start(l.mounts[:1], []job{frameWriter})
-		if possibleWays()[history.ViaUser] {
-			start(l.mounts, []job{guard})
-		}
-	}
 	workers.Wait()
 	l.stragglers.Wait()
 	for _, m := range slices.Concat(l.mounts, l.renderNodes) {

@@ -43,14 +43,11 @@ type handle struct {
 }
 
 func newWriter(c *client, random *rand.Rand) *writer {
-	return &writer{client: c, random: random, id: uniqueID(), buffer: alignedBuffer(maxCells)}
-}
-
-// alignedBuffer starts at a page, since the judge relies on the kernel splitting a write only at whole MiB.
-func alignedBuffer(cells int) []byte {
+	// The judge relies on the kernel splitting a write only at whole MiB.
 	const page = 64 << 10
-	buffer := make([]byte, cells*history.CellSize+page)
-	return buffer[page-int(uintptr(unsafe.Pointer(&buffer[0]))%page):]
+	buffer := make([]byte, maxCells*history.CellSize+page)
+	skip := page - int(uintptr(unsafe.Pointer(&buffer[0]))%page)
+	return &writer{client: c, random: random, id: uniqueID(), buffer: buffer[skip:]}
 }
 
 // live does things until it is time to stop, or to make way for a new writer.
@@ -189,8 +186,6 @@ func (w *writer) open(kind history.Kind, name string, f *file) *handle {
 	switch kind {
 	case history.OpenLog:
 		name, flags = path.Join(name, history.LogName), unix.O_WRONLY|unix.O_APPEND
-	case history.OpenUnnamed:
-		flags = flags&^unix.O_CREAT | unix.O_TMPFILE
 	case history.Rewrite:
 		flags, f.cells = flags|unix.O_TRUNC, 0
 	}

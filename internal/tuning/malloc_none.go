@@ -1,5 +1,0 @@
-//go:build !cgo
-
-package tuning
-
-func trimMalloc() {}
