@@ -1,6 +1,6 @@
 // Testreport reads the output of go test -json. It prints a line for each
-// package and the output of the tests that did not pass. Unlike go test, it
-// fails if a test was skipped.
+// package and each known bug, and the output of the tests that did not pass.
+// Unlike go test, it fails if a test was skipped.
 package main
 
 import (
@@ -14,6 +14,7 @@ import (
 
 type event struct {
 	Action, Package, Test, Output string
+	Key, Value                    string // Of an attribute.
 	Elapsed                       float64
 }
 
@@ -27,7 +28,7 @@ func report(in io.Reader, out io.Writer) (ok bool) {
 	output := map[string]map[string][]string{} // By package, then by unfinished test.
 	// What a crash prints is put down to the test that ended last, even if it passed.
 	latest := map[string][]string{}
-	counts := map[string]int{}
+	counts, known := map[string]int{}, map[string]bool{}
 	for events := json.NewDecoder(in); ; {
 		var e event
 		if err := events.Decode(&e); errors.Is(err, io.EOF) {
@@ -43,6 +44,12 @@ func report(in io.Reader, out io.Writer) (ok bool) {
 		switch ended := e.Action == "pass" || e.Action == "fail" || e.Action == "skip"; {
 		case e.Action == "build-output":
 			fmt.Fprint(out, e.Output)
+		case e.Action == "attr" && e.Key == "known-bug":
+			// Its test is expected to fail, and so does not count as passed.
+			known[e.Package+"."+e.Test] = true
+			fmt.Fprintf(out, "known\t%s\n", e.Value)
+		case e.Action == "pass" && known[e.Package+"."+e.Test]:
+			delete(tests, e.Test)
 		case e.Action == "output":
 			tests[e.Test] = append(tests[e.Test], e.Output)
 		case ended && e.Test != "":
@@ -64,6 +71,9 @@ func report(in io.Reader, out io.Writer) (ok bool) {
 			}
 		}
 	}
+	if len(known) > 0 {
+		fmt.Fprintf(out, "%d tests of known bugs are expected to fail\n", len(known))
+	}
 	fmt.Fprintf(out, "%d passed, %d failed, %d skipped\n", counts["pass"], counts["fail"], counts["skip"])
-	return counts["pass"] > 0 && counts["fail"]+counts["skip"] == 0
+	return counts["pass"]+len(known) > 0 && counts["fail"]+counts["skip"] == 0
 }

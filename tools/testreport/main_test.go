@@ -19,3 +19,12 @@ func TestOnlyPassingTestsPass(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownBugsAreListedAndNotCountedAsPassed(t *testing.T) {
+	const events = `{"Action":"attr","Package":"p","Test":"A","Key":"known-bug","Value":"some-bug showed"}
+		{"Action":"pass","Package":"p","Test":"A"} {"Action":"pass","Package":"p","Test":"B"}`
+	var out strings.Builder
+	if !report(strings.NewReader(events), &out) || !strings.Contains(out.String(), "known\tsome-bug showed\n") || !strings.Contains(out.String(), "1 passed") {
+		t.Error(&out)
+	}
+}
