@@ -13,3 +13,92 @@ guesses. Figures are as they were measured then; [docs/](../docs/) has the prese
 | Supervisors | [rollback, clones and diffs](rollback.md), [a rollback and its writers](rollback-and-writers.md), [unfinished frames](unfinished-frames.md), [schedules and space](schedules-and-space.md), [the console](console.md), [quotas](quotas.md), [safe to review](safe-to-review.md) |
 | Operations | [installing and watching](installing-and-watching.md) |
 | Proof | [every bug found](bugs.md), [changes to the fault tests](test-changes.md), [the history checker](history-checker.md), [its campaigns](campaigns.md), [checking holds, schedules, frames and links](checking-supervisors-tools.md), [checking what an operator relies on](checking-an-operator.md), [checking the mount](checking-the-mount.md), [the simulation](simulation.md), [health and fsck](health-and-fsck.md), [the benchmark](benchmark.md), [the whole farm](the-whole-farm.md), [a job launch](job-launch.md), [what grew in the soak](what-grew.md), [noise, and background work](background-work.md), [how it gives way](giving-way.md), [the time that tests take](test-time.md) |
+
+## Bugs
+
+One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
+
+| Wrong answers | State |
+|---|---|
+| [Snapshots hold part of a single write()](bug-mount-write-cut-in-half.md) | Open |
+| [One unprivileged writer stops all saves and snapshots on a healthy mount, and gets it fenced](bug-mount-slow-writer-gets-mount-fenced.md) | Open |
+| [A snapshot has a client's done marker without the mapped stores that came before it](bug-mount-mapped-store-missing-before-done.md) | Open |
+| [Thousands of first writes beside one long write() make a step that the shard refuses, and the session is lost](bug-mount-many-writers-lose-the-session.md) | Open |
+| [One user's writes to her own files end the session of the whole mount](bug-security-user-gets-the-mount-refused.md) | Open |
+| [One meta with a wrong clock fences every mount whose credential can expire, and status says healthy](bug-raft-one-wrong-clock-fences-mounts.md) | Open |
+| [When the cluster fills up, accepted writes hang for 90 s and are then thrown away](bug-mount-full-cluster-loses-accepted-writes.md) | Open |
+| [Overwriters fill the stores with garbage that cannot be freed, hang for 90 s, and lose their accepted writes](bug-suites-garbage-blocks-accepted-writes.md) | Open |
+| [On a full cluster, a store to space that posix_fallocate reserved is dropped in silence, and later writes succeed](bug-mount-full-cluster-drops-mapped-stores.md) | Open |
+| [Every mount gets ENOSPC while a third of the space is garbage, on disks larger than the manual asks for](bug-suites-garbage-gives-enospc.md) | Open |
+| [Rewriting one small file gives ENOSPC on a cluster that is 6% full](bug-leads-overwriting-fills-the-cluster.md) | Open |
+| [Long after the cluster has room again, another program's write, read or cat gets ENOSPC](bug-suites-enospc-long-after.md) | Open |
+| [Long after a full cluster has room again, a new descriptor gets ENOSPC for an earlier program's mapping](bug-leads-enospc-comes-later-with-room-free.md) | Open |
+| [After another mount has moved the working directory, ../ reads, writes and deletes in the old parent](bug-mount-dotdot-acts-in-old-parent.md) | Open |
+| [A listing of a snapshot that is being deleted ends early, and reports success](bug-reads-listing-of-deleted-snapshot-ends-early.md) | Open |
+| [One listing shows half of a rollback](bug-reads-listing-shows-half-a-rollback.md) | Open |
+| [On a mount that is limited to a subtree, a snapshot loses a file for good](bug-reads-snapshot-loses-names-on-limited-mount.md) | Open |
+| [In a container, a harmless signal makes a stalled fsync and the following close fail](bug-mount-container-fsync-eintr.md) | Open |
+| [A DPX or TIFF frame that is cut in half is "Safe to review"](bug-tools-cut-dpx-is-safe-to-review.md) | Open |
+| [A shot with half a pass is "Safe to review" if that pass has mixed padding, a trailing version, or is behind a link](bug-tools-half-a-pass-is-safe-to-review.md) | Open |
+| [A snapshot is "Safe to review" although the middle of a frame has been given up as lost](bug-leads-given-up-frame-is-safe-to-review.md) | Open |
+| [After a forced recovery, half of a rollback is served as the live tree](bug-raft-half-done-rollback-is-served.md) | Open |
+| [The undo that a rollback prints is refused, if the rollback brought back a removed file or directory](bug-tools-undo-of-a-restore-is-refused.md) | Open |
+| [A clone that is refused when it is resumed leaves its hidden copies for good, and the shard's audit fails](bug-leads-refused-clone-leaves-its-copies.md) | Open |
+| [After `shards add`, a supervisor with a subtree can no longer diff or roll back from older snapshots](bug-snap-diff-stale-after-shard-added.md) | Open |
+| [`snapshot diff` of a mistyped path says "No changes." and exits 0](bug-leads-diff-of-a-typo-says-no-changes.md) | Open |
+| [A schedule's pattern is accepted without a warning, and then snapshots other directories than the shell would](bug-tools-schedule-pattern-skips-shots.md) | Open |
+| [An ordinary user makes a quota's usage wrap round, so that it shows 0 B and never fills](bug-leads-quota-usage-wraps.md) | Open |
+| [A store whose disk gives EIO for everything stays Healthy for as long as nobody uses it](bug-leads-idle-store-with-dead-disk-is-healthy.md) | Open |
+| [A store that is restarted more often than its scrub takes never checks its last groups](bug-leads-scrub-starts-over-at-each-restart.md) | Open |
+| [fsck says "No problems" while two of the three copies of the metadata have rotted](bug-leads-fsck-skips-the-followers.md) | Open |
+| [fsck says "No problems" with two disks, because it counts one of them twice](bug-store-fsck-counts-one-disk-twice.md) | Open |
+| [The console goes on showing "Healthy" when its server and the whole cluster have fallen silent](bug-tools-console-stays-healthy.md) | Open |
+
+| Hangs and crashes | State |
+|---|---|
+| [One meta whose disk hangs keeps leading, and stops its shards for as long as it hangs](bug-raft-hung-disk-leader-keeps-leading.md) | Open |
+| [With one meta gone, a mere restart of another stops the cluster until an operator forces it](bug-raft-one-dead-one-restarted-waits.md) | Open |
+| [One unreadable block makes a meta panic after every start, and it never refills itself](bug-leads-bad-sector-crash-loops-a-meta.md) | Open |
+| [If a spare dies as `shards add` makes a crew of it, `shards add` and `metas remove` never end](bug-leads-dead-spare-blocks-shards-add.md) | Open |
+| [A read over a slow link stops making progress, while the link runs at full speed](bug-store-read-collapses-on-a-slow-link.md) | Open |
+| [Repair over a slow link goes on sending at full speed, and keeps nothing](bug-store-repair-collapses-on-a-full-link.md) | Open |
+| [If the first of two name servers is silent, no new connection can be made to any server](bug-leads-dead-nameserver-blocks-every-dial.md) | Open |
+| [Adding stores that nobody can call moves data onto them, and makes old files unreadable](bug-store-unreachable-stores-are-given-the-data.md) | Open |
+| [An old disk and its replacement restart each other for ever, while status says Healthy](bug-store-two-stores-with-one-id.md) | Open |
+| [A store that has repaired a missing segment exits soon afterwards, if clients are writing](bug-store-crash-after-a-missing-segment.md) | Open |
+| [While one crew of metas is away, a new disk gets no copies of the files on the other crews' shards](bug-store-one-shard-away-stops-repair.md) | Open |
+| [A read of a given-up file waits for ever while a dead store is still in its group](bug-store-given-up-read-hangs.md) | Open |
+| [One truncate of a file with 60 links stops its shard for 19 s, and with 200 links for 85 s](bug-snap-stall-many-links.md) | Open |
+| [Deleting a snapshot of a deep tree that has been removed stops the shard for 14 to 18 s](bug-snap-stall-trim-deep-tree.md) | Open |
+| [The start of a rollback stops the whole shard for about 20 s if many deep files are open for writing](bug-snap-stall-rollback-start.md) | Open |
+| [Closing many files at once stops the shard for 10 to 15 s, and a snapshot of any other directory takes 14 s](bug-snap-stall-closing-many-files.md) | Open |
+| [One rollback with hard links holds up every snapshot in the cluster, for 19 s with 10,000 links and about two minutes with 32,000](bug-snap-rollback-holds-up-all-snapshots.md) | Open |
+| [A rollback waits for slow readers one after another, and holds up snapshots for as long](bug-reads-rollback-waits-for-each-reader-in-turn.md) | Open |
+| [A paused reader delays another mount's snapshot by half a second](bug-reads-paused-reader-delays-snapshot.md) | Open |
+| [During an outage, `realmfs quota` ignores SIGTERM and the first Ctrl-C, and waits without a word](bug-tools-quota-ignores-sigterm.md) | Open |
+| [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | Open |
+| [After `stores remove`, `realmfs up` fails and no longer restarts dead mounts](bug-leads-up-fails-after-stores-remove.md) | Open |
+
+| Security | State |
+|---|---|
+| [A user without any credential kills every meta node and store by opening connections](bug-security-stranger-stops-the-servers.md) | Open |
+| [65 KiB of commits take 870 MiB on every meta node, and a render node may send twenty times as much](bug-security-sessions-fill-every-meta.md) | Open |
+| [1 MiB of small writes takes 3.5 GiB of a store's memory](bug-security-small-writes-fill-a-store.md) | Open |
+| [A read-only client fills a shard leader's memory with pins](bug-security-pins-fill-a-leader.md) | Open |
+| [Replies that a client does not read stay in a server's memory, outside its budget](bug-security-unread-replies-escape-the-budget.md) | Open |
+| [A call that goes by way of another meta node is not charged for its memory](bug-security-relay-escapes-the-budget.md) | Open |
+| [A read-only client that repeats call numbers takes a server's memory outside every budget](bug-leads-repeated-call-numbers-leak.md) | Open |
+| [A read-only client of one subtree shuts every mount out of any directory, the top one included](bug-security-reader-locks-everybody-out.md) | Open |
+| [One machine with twenty addresses gets the machines that share its credential fenced](bug-security-one-machine-fences-its-credential.md) | Open |
+| [A read-only client keeps a whole shard from ever freeing removed files](bug-security-reader-stops-all-reaping.md) | Open |
+| [A render client's writes of one byte all but stop repair while a store is silent](bug-leads-made-up-bases-starve-repair.md) | Open |
+| [A render node can stop a schedule from ever taking a snapshot, by taking its names first](bug-snap-schedule-name-taken.md) | Open |
+| [Any user can stop every listing of `.snap`, diff, clone and rollback in the cluster, in half a minute](bug-snap-many-snapshots-block-every-rollback.md) | Open |
+| [Twenty snapshots by any user make `realmfs snapshot list-all` fail for everybody](bug-snap-list-all-fails-on-long-paths.md) | Open |
+| [80 snapshots by an ordinary user put fsck, list-all and the console out of action](bug-security-deep-snapshots-stop-fsck.md) | Open |
+| [One user's long paths make `schedule list`, `schedule remove` and `quota list` fail for everybody](bug-leads-long-paths-break-schedule-and-quota-lists.md) | Open |
+| [A forced recovery shows the contents of private directories to every user](bug-raft-lost-found-shows-private-files.md) | Open |
+| [A limited credential learns names from outside its subtrees](bug-security-names-leak-from-outside-a-subtree.md) | Open |
+| [Whoever deletes a snapshot can make `realmfs audit` show another name in place of their credential](bug-tools-audit-hides-who-deleted.md) | Open |
+| [`realmfs up` takes a directory that another user may write to through an ACL](bug-security-up-trusts-a-directory-with-an-acl.md) | Open |
+| [Any local user can make everybody's first `realmfs up` hang](bug-leads-any-user-stalls-up.md) | Open |

@@ -1,0 +1,62 @@
+package known
+
+import (
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var root = os.DirFS("../../..")
+
+func read(t *testing.T, name string) string {
+	t.Helper()
+	data, err := fs.ReadFile(root, name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(data)
+}
+
+// add puts the first group of each match into the set.
+func add(set map[string]bool, pattern *regexp.Regexp, text string) {
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		set[match[1]] = true
+	}
+}
+
+func TestMarksJournalAndReadmeNameTheSameBugs(t *testing.T) {
+	marked, open, listed := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	mark, state := regexp.MustCompile(`known\.(?:Racy)?Bug\(t, "([^"]+)"`), regexp.MustCompile(`\*\*State\*\* (Open|Partly)`)
+	err := fs.WalkDir(root, ".", func(name string, _ fs.DirEntry, err error) error {
+		bug, inJournal := strings.CutPrefix(name, "journal/bug-")
+		switch {
+		case inJournal && state.MatchString(read(t, name)):
+			open[strings.TrimSuffix(bug, ".md")] = true
+		case strings.HasSuffix(name, "_test.go"):
+			add(marked, mark, read(t, name))
+		case strings.HasPrefix(name, "internal/e2e/reproducers/") && path.Base(name) == "run":
+			marked[path.Base(path.Dir(name))] = true
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, issues, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
+	add(listed, regexp.MustCompile(`\(journal/bug-(.+?)\.md\)`), issues)
+
+	all := maps.Clone(marked)
+	maps.Copy(all, open)
+	maps.Copy(all, listed)
+	for _, bug := range slices.Sorted(maps.Keys(all)) {
+		if !marked[bug] || !open[bug] || !listed[bug] {
+			t.Errorf("%s: a test is marked: %v; open in the journal: %v; a known issue in the README: %v", bug, marked[bug], open[bug], listed[bug])
+		}
+	}
+}

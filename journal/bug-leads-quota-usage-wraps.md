@@ -1,0 +1,20 @@
+# An ordinary user makes a quota's usage wrap round, so that it shows 0 B and never fills
+
+**State** Open.
+
+**Kind** Wrong answer, and security (a limit is evaded with an honest mount).
+
+**Promise** docs/semantics.md: a directory that is renamed into a quota counts "in full afterwards", and "one mount that writes in one shot stops at the limit exactly".
+
+**Needs** Intent, a few seconds, and a place outside the quota to write in. The user makes 8,208 sparse files of 1 PiB there, and moves their directory in.
+
+**Seen** Real processes, every time. `quota get` shows 0 B and 0%. Each new file beside them may then be as large as the whole quota: six were saved, and it still showed 0 B. With 16 such files it shows 16 PiB, and refuses.
+
+**Cause** Usage is a signed sum of 64 bits (internal/shard/quota/meter.go:28), which passes 2^63, and `encode` (book.go:69) turns a negative sum into 0. (Line numbers are those of 34e1abb.)
+
+**Fix** None yet: worse bugs came first. This is proposed, and not proved. Keep the sums in 128 bits, and cap them only when they are reported. Not tried.
+The trap: a sum that stops at its maximum comes out too low when the files are deleted, and an unsigned one only doubles the number of files that it takes.
+
+**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/leads-quota-usage-wraps/run`. It is expected to fail.
+
+**Known issue** A user can defeat a quota by moving in more than 8 EiB of sparse files. Watch for a usage that falls to 0.

@@ -1,0 +1,20 @@
+# A read-only client that repeats call numbers takes a server's memory outside every budget
+
+**State** Open.
+
+**Kind** Security (denial of service).
+
+**Promise** docs/security.md: a render credential cannot "take the memory that servers need for other credentials, for heartbeats or for revoking it".
+
+**Needs** Any credential, a hostile client, and one connection that stays open.
+
+**Seen** Real processes with TLS. After a million empty calls (27 MiB) were over, the meta's live heap had grown by about 125 MiB. With distinct numbers it grew by 6. By the code there is no bound; no server was driven out of memory.
+
+**Cause** `receiveCall` (internal/wire/transport/server.go:184) overwrites the cancel function of a running call that has the same number. That call's context then stays a child of the connection's until the connection ends. (Line numbers are those of 34e1abb.)
+
+**Fix** None yet: worse bugs came first. This is proposed, and not proved. Hang up on a caller that uses the number of a running call, and let each call cancel its own context when it ends. With the second the reproducer passed.
+The trap: `finish` goes by number, so today the end of one call can cancel another.
+
+**Test** `TestRepeatedCallNumbersLeaveNothingBehind` in `internal/lab/hostile/attacks/call_numbers_test.go`. It is expected to fail.
+
+**Known issue** A hostile reader can fill a server's memory by repeating call numbers. Revoke its credential.

@@ -1,0 +1,19 @@
+# 80 snapshots by an ordinary user put fsck, list-all and the console out of action
+
+**State** Open.
+
+**Kind** Security; broken promise.
+
+**Promise** docs/security.md: a render node can harm only its own subtrees, and only the snapshots "of one directory" can be made unlistable.
+
+**Needs** An ordinary user of any mount that may write; the role render is enough. She takes a snapshot each of 80 directories whose paths have 125 KiB, which is within the documented limits. It will not happen by accident.
+
+**Seen** In every run `realmfs fsck`, `realmfs snapshot list-all` and the console's list of shots fail for the whole cluster: "a *pb.CatalogReply of 10244909 bytes is over the limit". Nothing says which directory is to blame.
+
+**Cause** internal/timeline/overview.go:44 ends a page after 256 snapshots, however long their paths are. One path can have 512 KiB. The list of schedules (internal/timeline/keeping.go:138) has no pages at all, and removing a schedule lists them first; that was not run. (Line numbers are those of 34e1abb.)
+
+**Fix** None yet: worse bugs came first. This is proposed, and not proved. End every page by bytes as well, and shorten paths that are only for people, as `shortPath` does. Ending the catalog's page at 1 MiB made this reproducer pass. snap-list-all-fails-on-long-paths has the same cause.
+
+**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/security-deep-snapshots-stop-fsck/run`. It is expected to fail.
+
+**Known issue** Snapshots with paths of over 100 KiB make `fsck` and the console fail. Delete them, or move them up.

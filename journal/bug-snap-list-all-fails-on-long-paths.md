@@ -1,0 +1,22 @@
+# Twenty snapshots by any user make `realmfs snapshot list-all` fail for everybody
+
+**State** Open.
+
+**Kind** Security (denial of service), and a broken promise.
+
+**Promise** supervisors.md: `snapshot list-all` "lists every snapshot of the cluster". semantics.md allows 2,048 levels with names of 255 bytes.
+
+**Needs** No fault, and no right beyond writing somewhere. The user makes 2,000 levels with long names, and takes snapshots of 20 directories at the bottom. That takes 20 s, and is deliberate.
+It hides their snapshots, and all others, from the command with which an operator would look for what fills the cluster.
+
+**Seen** On a real cluster, every time: "a *pb.CatalogReply of 10240850 bytes is over the limit of 8388608". Before that the command works.
+
+**Cause** internal/timeline/overview.go:42-54 ends a page after 256 snapshots, whatever its size. Each directory comes with its whole path, of up to 512 KiB.
+The replies to Schedules (timeline/keeping.go:149-155) and Quotas (shard/quotas.go:45) carry whole paths in the same way, and a writer can move those directories down. Those two were not run. (Line numbers are those of 34e1abb.)
+
+**Fix** None yet: worse bugs came first. This is proposed, and not proved. End each of these pages by bytes too, and give Schedules pages. Shortening the path, as the audit does, was tried, and the reproducer then passed.
+The trap in that: the operator needs the whole path, or else the inode's number, to delete the snapshot.
+
+**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/snap-list-all-fails-on-long-paths/run`. It is expected to fail.
+
+**Known issue** Snapshots with paths of hundreds of KiB make `snapshot list-all` fail. Delete them, or move them up.

@@ -1,0 +1,23 @@
+# A render node can stop a schedule from ever taking a snapshot, by taking its names first
+
+**State** Open.
+
+**Kind** Security, and a broken promise.
+
+**Promise** supervisors.md: a schedule snapshots every sequence in each period. security.md keeps schedules from the role `render`. It admits that a client "can take the name that a schedule will want", but not that this ends the safety net.
+
+**Needs** No fault. A credential with the role `render` takes one snapshot for each second of the time to be covered, called `auto-YYYY-MM-DD-HHMMSS`. A night is 43,200. It does not happen by accident.
+
+**Seen** In the simulation, every time. A schedule that is due each minute saves a new frame 0 times in 5 minutes, against 5 times in the control. Only the leader's log warns.
+`.snap` meanwhile shows snapshots with just the expected names, and they hold the state from before the night's work. The node can then delete that work, and no snapshot has it.
+
+**Cause** internal/schedule/clock.go:159 makes the name from the time alone. internal/timeline/keeping.go:104-106 refuses the whole chore on EEXIST, so nothing expires either.
+The retry after 5 s (clock.go:83) uses the name of its own second, which is taken too. (Line numbers are those of 34e1abb.)
+
+**Fix** None yet: worse bugs came first. This is proposed, and not proved. Let the timeline choose a free name as it applies the chore, such as the same with its position added. That was tried, and the reproducer then passed.
+Also refuse a person's snapshot whose name has the form of a present schedule's, so that none can pass for a scheduled one in `.snap`.
+The trap: reserving names is not enough alone, since they can be taken before the schedule is added.
+
+**Test** `TestScheduleCannotBeStoppedByARenderNode` in `internal/lab/sim/schedule_names_test.go`. It is expected to fail.
+
+**Known issue** A render node can stop a schedule by taking its snapshots' names first. Watch the metas' logs and the audit.

@@ -1,0 +1,22 @@
+# Repair over a slow link goes on sending at full speed, and keeps nothing
+
+**State** Open.
+
+**Kind** Hang (repair never ends); broken promise.
+
+**Promise** P4's "three soon after" (R10), journal/repair-that-finishes.md, and docs/operations.md: to replace a failed disk, just start the store on the new one.
+
+**Needs** One machine is refilled, and has less than about 20 Mbit/s for each of its disks. That is a link that has fallen back to 100 Mbit/s, a busy uplink, or by extrapolation 60 disks on 1 Gbit/s. No packet need be lost.
+
+**Seen** Real processes, six disks behind 100 Mbit/s, 200 MiB to copy, which the link carries in 19 s. After some progress it stops: in 134 s the link carried 1,586 MiB and 75 were kept, none in the last 98 s. Two more runs kept 27 and 48.
+With one disk behind the same link it takes 35 s. 36 disks behind 1 Gbit/s also finished, having been sent 2.4 times the data.
+
+**Cause** Each fetch has a fixed 3 s (internal/store/repair.go:30 and 106), and asks a second peer after 100 ms. Each store runs 16 of them, however slow they are.
+A reply that is queued is sent even if its caller has given up (internal/wire/transport/server.go:229). Once the queue is 3 s long, every reply comes too late, and the retries keep it that long. (Line numbers are those of 34e1abb.)
+
+**Fix** None yet: worse bugs came first. This is proposed, and not proved. Give up on a fetch only when its peer sends nothing, halve the number of workers after a timeout, hedge by the usual time, and drop queued replies whose call was cancelled.
+A limit of 120 s made the reproducer pass, but only moves the cliff, and lets a silent peer hold a worker for that long.
+
+**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/store-repair-collapses-on-a-full-link/run`. It is expected to fail.
+
+**Known issue** Repair never ends with under about 20 Mbit/s for each disk that is refilled. Bring such disks back one at a time.

@@ -1,0 +1,24 @@
+# Every mount gets ENOSPC while a third of the space is garbage, on disks larger than the manual asks for
+
+**State** Open.
+
+**Kind** Wrong answer, and broken promise. Stores through mappings are lost to it, with an error from `msync`.
+
+**Promise** docs/operations.md: the stores' disks need "four times the data", garbage included. docs/reliability.md: ENOSPC needs "a full disk".
+
+**Needs** No fault. The data takes more than half of each store, and is overwritten here and there while clients keep writing. Scattered deletions should do the same. The size of the cluster does not matter.
+
+**Seen** Every time. One file of 600 MiB, on three stores of 1 GiB, is overwritten in place at 12 MiB/s. After about 250 MiB, a third of the further writes get ENOSPC, and so do saves of 1,000 bytes on another mount. In order, none do.
+By hand, a second way: one file of 32 MiB, overwritten at full speed on stores of 1,200 MiB, got ENOSPC 213 times in 40 s. Through a mapping, the 15th pass was lost whole. All the space came back within 6 s of the end.
+
+**Cause** A busy store leaves a segment alone until half of it is garbage, and lowers that bar only once it is full (internal/store/engine/compact.go:161). But "full" is also what makes clients refuse writes (client/write.go:120).
+So compaction begins only when programs are failing, and stops as soon as they no longer are. `stats` (space.go:141) counts garbage as used.
+In the second way, overwritten data stays for `releaseGrace` (internal/shard/notices.go:19) and a few seconds more, and nothing slows a writer meanwhile. (Line numbers are those of 34e1abb.)
+
+**Fix** None yet: worse bugs came first. This is proposed, and not proved. Lower the bar as free space falls, well before the margin. Treating a store as full for compaction below an eighth of its capacity made the reproducer pass.
+For the whole class, a store should report how much will come back (garbage, and releases that are due). While that is enough, a client should make `write` and write-back wait, and not refuse them.
+The trap is the first step alone: a writer that outruns compaction or the grace still gets ENOSPC.
+
+**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/suites-garbage-gives-enospc/run`. It is expected to fail.
+
+**Known issue** Scattered overwriting gives ENOSPC on stores that are more than half full. Keep them under half, or try again.

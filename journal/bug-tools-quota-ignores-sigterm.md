@@ -1,0 +1,19 @@
+# During an outage, `realmfs quota` ignores SIGTERM and the first Ctrl-C, and waits without a word
+
+**State** Open.
+
+**Kind** Hang.
+
+**Promise** "While servers are down, calls wait... A signal that kills the caller ends the wait within a second" (docs/semantics.md). The snapshot commands keep this.
+
+**Needs** Metas without a leader, and a script such as `timeout 10 realmfs quota get ...`, which then waits for as long as the outage lasts. A second signal, at least a second later, ends it. No data is at risk.
+
+**Seen** Every time, for `quota get`, and by hand for `quota set`. `snapshot list` ends a second after the signal.
+
+**Cause** internal/cli/root.go:24 catches the signal for every command, and only cancels a context. The quota commands are in an ioctl, and `newQuota` (internal/cli/quota.go) does not call `attend`, as `newSnapshot` does. (Line numbers are those of 34e1abb.)
+
+**Fix** None yet: worse bugs came first. This is proposed, and not proved. Call `attend` on the quota commands. For the class, have `Main` exit by itself if a command that is no daemon has not returned a moment after the signal.
+
+**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/tools-quota-ignores-sigterm/run`. It is expected to fail.
+
+**Known issue** During an outage, `realmfs quota` ignores the first signal. Send another.
