@@ -85,7 +85,7 @@ func (c *Client) receive(ctx context.Context, event <-chan struct{}) error {
 
 // header opens a request to a shard. The session may be nil.
 func (c *Client) header(shard realm.Shard, s *session) *pb.Header {
-	header := &pb.Header{Shard: uint32(shard), Position: c.position.Load()}
+	header := &pb.Header{Shard: uint32(shard), Position: c.position.Load(), Seen: c.witness.seen(shard)}
 	if s != nil {
 		header.Session, header.Pass, header.Era = uint64(s.id), s.pass, c.era.Load()
 	}
@@ -110,6 +110,7 @@ func ask[Q, R any](ctx context.Context, c *Client, method wire.Method[Q, R], gro
 		if positioned, ok := any(reply).(interface{ GetPosition() uint64 }); ok {
 			c.heard(positioned.GetPosition())
 		}
+		c.witness.note(group, request, reply)
 		return reply, nil
 	case c.ctx.Err() != nil:
 		return nil, errClosed

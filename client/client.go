@@ -83,7 +83,8 @@ type Client struct {
 
 	position atomic.Uint64 // The furthest that any server has told of (R3).
 	era      atomic.Uint64 // The cluster's, as far as the client knows (era.go). It changes under mu.
-	limited  atomic.Bool   // The cluster has had a quota.
+	witness  witness
+	limited  atomic.Bool // The cluster has had a quota.
 	// splitWrites is how many the session's log has, so that Returned need not take mu. It changes under mu.
 	splitWrites atomic.Int64
 

@@ -2,8 +2,11 @@ package client
 
 import (
 	"context"
+	"sync"
 
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // When the cluster recovers from a loss of metadata it begins a new era, in which a file
@@ -45,4 +48,33 @@ func (c *Client) awaitEra(ctx context.Context, q query) error {
 		}
 	}
 	return nil
+}
+
+// witness keeps the latest point of each shard's log that the client has heard of, and every
+// request shows it. So a shard that has gone back finds out, and begins a recovery, before it
+// takes the number of a lost inode for that of a new one. The zero value is ready.
+type witness struct {
+	mu     sync.Mutex
+	points map[realm.Shard]*pb.LogPoint
+}
+
+func (w *witness) seen(shard realm.Shard) *pb.LogPoint {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.points[shard]
+}
+
+// note takes the point in a reply, if it has one.
+func (w *witness) note(shard realm.Shard, request, reply any) {
+	answered, ok := reply.(interface{ GetPoint() *pb.LogPoint })
+	if !ok {
+		return
+	}
+	shown := request.(interface{ GetHeader() *pb.Header }).GetHeader().GetSeen()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.points == nil {
+		w.points = map[realm.Shard]*pb.LogPoint{}
+	}
+	w.points[shard] = wire.Latest(w.points[shard], shown, answered.GetPoint())
 }

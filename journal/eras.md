@@ -68,6 +68,6 @@ deleted 205 snapshots, and every check passed. None of them stopped a rollback o
 ## What is left
 
 - The comparison holds all directories in the leader's memory, and clients wait for it. We have not tried millions.
-- A crew all of whose members get old disks does not wait, and so is not forced. Running stores and other crews notice that
-  the timeline has gone back, but after a restart of everything nobody may. A crew of one cannot be forced at all.
+- A crew all of whose members get old disks does not wait, and so is not forced. Its witnesses
+  [notice that](bug-raft-old-disks-make-stores-delete.md). A crew of one cannot be forced at all.
 - The stores' brake keeps what the lost files named. It cannot bring back what was deleted before the recovery.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"path"
@@ -33,6 +34,9 @@ type Timeline interface {
 	// Realm returns a directory's own snapshots, and the shards that may hold
 	// something below it: none if it has been removed.
 	Realm(dir uint64) ([]*pb.Snapshot, *pb.Milestone)
+	// Applied reports whether every shard that has a part in a snapshot has applied it. It
+	// waits for that until the context ends.
+	Applied(context.Context, *pb.Snapshot) bool
 	Do(context.Context, *pb.Chore) error
 }
 
@@ -78,7 +82,8 @@ func (c *Clock) run(ctx context.Context, s *pb.Schedule) {
 	every := time.Duration(s.EveryNanoseconds)
 	r := &round{Clock: c, schedule: s, slot: time.Now().Truncate(every), silent: map[realm.Shard]error{}}
 	next := r.slot.Add(every)
-	if r.visit(ctx, s.Dir, parts(s)); r.failure != nil && ctx.Err() == nil {
+	r.visit(ctx, s.Dir, parts(s))
+	if r.revisit(ctx, min(patience, time.Until(next))); r.failure != nil && ctx.Err() == nil {
 		c.log.Warn("a schedule will try some directories again", "schedule", s.Name, "error", r.failure)
 		next = time.Now().Add(min(retryAfter, time.Until(next)))
 	}
@@ -96,6 +101,14 @@ type round struct {
 	slot     time.Time
 	silent   map[realm.Shard]error
 	failure  error // The first.
+	later    []turn
+}
+
+// turn is a directory's place in a round.
+type turn struct {
+	dir   uint64
+	taken bool         // This round has taken a snapshot of it.
+	after *pb.Snapshot // If set, the shards must apply this first.
 }
 
 // ask gives each shard one chance in a round to keep it waiting.
@@ -116,7 +129,7 @@ func ask[Q, R any](ctx context.Context, r *round, method wire.Method[Q, R], shar
 // a shell, a wildcard does not match a leading dot.
 func (r *round) visit(ctx context.Context, dir uint64, pattern []string) {
 	if len(pattern) == 0 {
-		r.failure = cmp.Or(r.failure, r.tend(ctx, dir))
+		r.failure = cmp.Or(r.failure, r.tend(ctx, turn{dir: dir}))
 		return
 	}
 	shard := realm.Ino(dir).Shard()
@@ -139,25 +152,41 @@ func (r *round) visit(ctx context.Context, dir uint64, pattern []string) {
 	}
 }
 
-func (r *round) tend(ctx context.Context, dir uint64) error {
+// revisit comes after all directories have had their turn, so that none waits for the shards of another.
+func (r *round) revisit(ctx context.Context, wait time.Duration) {
+	limited, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	for ; len(r.later) > 0 && ctx.Err() == nil; r.later = r.later[1:] {
+		if t := r.later[0]; t.after == nil || r.timeline.Applied(limited, t.after) {
+			r.failure = cmp.Or(r.failure, r.tend(ctx, t))
+		} else {
+			r.failure = cmp.Or(r.failure, fmt.Errorf("some shard has yet to apply the snapshot %s", t.after.Name))
+		}
+	}
+}
+
+// tend does nothing while a shard has yet to apply the directory's newest snapshot. A recovery
+// would delete that one, so it can take no other's place, and nor could any later one.
+func (r *round) tend(ctx context.Context, t turn) error {
 	s := r.schedule
-	taken, spread := r.timeline.Realm(dir)
+	taken, spread := r.timeline.Realm(t.dir)
 	if len(spread.Shards) == 0 {
 		return nil
 	}
 	taken = slices.DeleteFunc(taken, func(snapshot *pb.Snapshot) bool { return snapshot.Schedule != s.Id })
 	slices.SortFunc(taken, func(a, b *pb.Snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	wanted := len(taken) == 0
-	if !wanted {
+	chore, wanted := &pb.Chore{Schedule: s.Id, Dir: t.dir}, !t.taken
+	if len(taken) > 0 {
 		newest := taken[len(taken)-1]
-		// One from well ahead was dated by a wrong clock, and must not stop the schedule until then.
-		age := r.slot.UnixNano() - newest.Created
-		wanted = (age > 0 || -age > 2*s.EveryNanoseconds) && (!s.SkipUnchanged || !r.unchanged(ctx, newest, spread))
+		if !r.isApplied(ctx, newest) {
+			r.later = append(r.later, turn{t.dir, t.taken, newest})
+			return nil
+		}
+		chore.Successor, chore.SuccessorName = newest.Sequence, newest.Name
+		wanted = wanted && r.isStale(ctx, newest, spread)
 	}
-	chore := &pb.Chore{Schedule: s.Id, Dir: dir}
-	if now := time.Now(); wanted {
-		chore.Take = []byte(s.Name + now.UTC().Format("-2006-01-02-150405"))
-		taken = append(taken, &pb.Snapshot{Created: now.UnixNano()})
+	if wanted {
+		chore.Take = []byte(s.Name + time.Now().UTC().Format("-2006-01-02-150405"))
 	}
 	unwanted := expired(s, taken)
 	for _, snapshot := range unwanted[:min(len(unwanted), maxExpired)] {
@@ -166,7 +195,25 @@ func (r *round) tend(ctx context.Context, dir uint64) error {
 	if !wanted && len(unwanted) == 0 {
 		return nil
 	}
-	return r.timeline.Do(ctx, chore)
+	err := r.timeline.Do(ctx, chore)
+	if wanted && err == nil {
+		r.later = append(r.later, turn{dir: t.dir, taken: true})
+	}
+	return err
+}
+
+// isApplied does not wait.
+func (r *round) isApplied(ctx context.Context, snapshot *pb.Snapshot) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	cancel()
+	return r.timeline.Applied(ctx, snapshot)
+}
+
+// isStale reports whether a directory's newest snapshot is due for a successor.
+func (r *round) isStale(ctx context.Context, newest *pb.Snapshot, spread *pb.Milestone) bool {
+	// One from well ahead was dated by a wrong clock, and must not stop the schedule until then.
+	s, age := r.schedule, r.slot.UnixNano()-newest.Created
+	return (age > 0 || -age > 2*s.EveryNanoseconds) && (!s.SkipUnchanged || !r.unchanged(ctx, newest, spread))
 }
 
 // unchanged is true only if every shard says so. Any change below a directory

@@ -6,7 +6,8 @@
 // in the snapshots themselves: it takes none twice, and does not make up for slots
 // that passed while there was no leader.
 //
-// A schedule deletes only snapshots that it took, and never one that is held.
+// A schedule deletes only snapshots that it took, and never one that is held. It lets
+// one expire only when every shard has applied the one that takes its place.
 package schedule
 
 import (

@@ -58,6 +58,8 @@ func (o *oneRealm) Realm(uint64) ([]*pb.Snapshot, *pb.Milestone) {
 	return slices.Clone(o.taken), &pb.Milestone{Shards: []uint32{1}}
 }
 
+func (o *oneRealm) Applied(context.Context, *pb.Snapshot) bool { return true }
+
 func (o *oneRealm) Do(_ context.Context, chore *pb.Chore) error {
 	if len(chore.Take) > 0 {
 		o.taken = append(o.taken, &pb.Snapshot{Name: chore.Take})

@@ -40,6 +40,7 @@ type leader struct {
 
 	position   watermark // The shard has applied at least this.
 	warrants   atomic.Pointer[warrant.Key]
+	sealed     atomic.Pointer[pb.LogPoint] // The last that was handed out.
 	quorum     quorum
 	tries      atomic.Uint64
 	drivers    turns[realm.Session]
@@ -75,7 +76,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		l.position.Store(s.machine.totals.Position)
 		l.guests = newGuests(s.machine)
 	})
-	for l.noteForced() != nil {
+	for l.beginReign() != nil || l.noteForced() != nil {
 		if wire.Sleep(ctx, tick) != nil {
 			return
 		}
@@ -124,13 +125,20 @@ func (l *leader) indexBefore(d time.Duration) uint64 {
 // follow brings the timeline's events into the shard's own log. Asking for more
 // is also what tells the timeline that the last ones are applied.
 func (l *leader) follow() {
+	var vouched *pb.LogPoint
 	for l.ctx.Err() == nil {
-		request := &pb.FollowRequest{Shard: uint32(l.machine.id)}
+		request := &pb.FollowRequest{Shard: uint32(l.machine.id), Vouched: vouched}
 		l.group.View(func(pebble.Reader) {
+			request.Point = l.machine.point.Load()
 			request.Applied, request.Seeded = l.machine.totals.Position, l.machine.totals.Seeded
 			request.AppliedTime, request.Lost = l.machine.totals.EventTime, l.machine.totals.Lost
 		})
 		news, err := wire.Follow.Ask(l.ctx, l.router, realm.Timeline, request)
+		if seen := news.GetSeen(); seen != nil {
+			if err = l.vouch(l.ctx, seen); err == nil {
+				vouched = seen
+			}
+		}
 		if news.GetDiverged() {
 			l.noteDiverged(request)
 			continue

@@ -24,6 +24,7 @@
 //	q store releases index     pb.Notices that the store has not yet confirmed
 //	j number                   pb.Restore: a rollback or a clone that is under way
 //	J number                   pb.RestoreTrace: one of the latest
+//	R reign                    the Raft index at which it ended (see wire.Includes)
 //	W                          the cluster's secret (see package warrant)
 //	Q dir                      pb.Quota: its limits
 //	m ...                      the cluster map (see package saved)
@@ -56,6 +57,8 @@ type keys struct {
 	records, totals, sessions, prepared, leases, marks, locks, lockers, orphans, queues, cluster, restores kv.Key
 
 	secret, quotas, traces, cut, ended kv.Key
+
+	reigns kv.Key
 }
 
 // Machine is a shard's replicated state.
@@ -72,6 +75,7 @@ type Machine struct {
 	// Copies of what the totals say, for callers outside a View.
 	era           atomic.Uint64
 	lost, mending atomic.Bool
+	point         atomic.Pointer[pb.LogPoint] // Of the last command that has been applied in full.
 
 	records  *records.Records
 	totals   *pb.ShardTotals
@@ -108,7 +112,8 @@ func NewMachine(id realm.Shard) *Machine {
 		records: p.Byte('r'), totals: p.Byte('c'), sessions: p.Byte('s'), prepared: p.Byte('p'), leases: p.Byte('l'),
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
 		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'), traces: p.Byte('J'),
-		cut: p.Byte('u'), ended: p.Byte('e'),
+		reigns: p.Byte('R'),
+		cut:    p.Byte('u'), ended: p.Byte('e'),
 	}}
 }
 
@@ -124,6 +129,7 @@ func (m *Machine) load(state pebble.Reader) {
 		m.totals = &pb.ShardTotals{}
 	}
 	m.publishEra()
+	m.publishPoint()
 	m.sessions = loadBySession[pb.ShardSession](state, m.keys.sessions)
 	m.prepared = loadBySession[pb.Prepared](state, m.keys.prepared)
 	m.leases, m.leased = map[realm.Ino]lease{}, map[realm.Session]map[realm.Ino]bool{}
@@ -189,6 +195,12 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	case *pb.ShardCommand_Forced:
 		u.totals.Forced = what.Forced
 		u.markLost()
+	case *pb.ShardCommand_Reign:
+		u.crown(what.Reign)
+	case *pb.ShardCommand_Witness:
+		if !m.includes(state, what.Witness) {
+			u.markLost()
+		}
 	case *pb.ShardCommand_Diverged:
 		if what.Diverged == u.totals.Position {
 			u.markLost()
@@ -231,6 +243,7 @@ func (u *update) finish() {
 	u.trimming.Store(u.NeedsTrim())
 	u.queueNotices()
 	kv.Put(u.state, u.keys.totals, u.totals)
+	u.publishPoint()
 }
 
 // advance skips the events that an earlier leader's command has brought already.

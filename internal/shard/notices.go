@@ -222,6 +222,7 @@ func (l *leader) send(store *pb.Store, notices *pb.Notices) error {
 		_, err := wire.Notify.Call(ctx, l.router.Node, store.Address, &pb.Notices{
 			Keep: take(&notices.Keep), Clone: take(&notices.Clone), Release: take(&notices.Release),
 			Unsettled: take(&notices.Unsettled), Overwrites: take(&notices.Overwrites), MapPosition: notices.MapPosition, Store: store.Id,
+			Shard: uint32(l.machine.id), Point: l.sealedPoint(),
 		})
 		cancel()
 		if err != nil {

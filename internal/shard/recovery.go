@@ -19,9 +19,10 @@ import (
 // A shard's share of a recovery from a loss of metadata. The timeline leads it: see
 // timeline/recovery.go.
 //
-// A shard is lost once its crew has been forced to recover, or once the timeline has no
-// event that follows the shard's last. From then, or from when it enters a new era, until
-// the event that ends the recovery, it answers only the timeline.
+// A shard is lost once its crew has been forced to recover, once somebody shows it a command
+// that it lacks (see witness.go), or once the timeline has no event that follows the shard's
+// last. From then, or from when it enters a new era, until the event that ends the recovery,
+// it answers only the timeline.
 
 // surveyStride is how many records one page of a survey looks at.
 const surveyStride = 4096

@@ -102,7 +102,11 @@ func handle[Q, R any](d *Dispatcher, method wire.Method[Q, R], answer func(*lead
 		if err := l.guardSession(ctx, header); err != nil {
 			return nil, err
 		}
-		return answer(l, ctx, request)
+		reply, err := answer(l, ctx, request)
+		if err == nil {
+			l.sign(reply)
+		}
+		return reply, err
 	})
 }
 
@@ -116,7 +120,10 @@ func (l *leader) admit(ctx context.Context, method uint16, header *pb.Header) er
 	if err := l.catchUp(ctx, max(header.Position, header.Session, 1)); err != nil {
 		return err
 	}
-	return l.machine.checkEra(method, header)
+	if err := l.machine.checkEra(method, header); err != nil {
+		return err
+	}
+	return l.checkWitness(ctx, header.Seen)
 }
 
 func (l *leader) catchUp(ctx context.Context, position uint64) error {

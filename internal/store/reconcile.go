@@ -236,13 +236,15 @@ type verdicts struct {
 // judge asks about a page of one shard's versions, and drops the released ones. Of those
 // that were given up, it stops wanting what it lacks, and tells the shard of what it has.
 func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
-	position, _ := s.ledger.position()
-	request := &pb.JudgeRequest{Header: &pb.Header{Shard: ids[0].Shard, Position: position}}
+	request := &pb.JudgeRequest{Header: s.header(ids[0].Shard)}
 	for _, id := range ids {
 		request.Versions = append(request.Versions, versionOf(id))
 	}
 	reply, err := askShard(ctx, s, wire.Judge, ids[0].Shard, request)
 	if err != nil {
+		return verdicts{}, err
+	}
+	if err := s.trust(ctx, ids[0].Shard, reply.Point); err != nil {
 		return verdicts{}, err
 	}
 	if len(reply.Verdicts) != len(ids) {

@@ -244,6 +244,9 @@ func (s *store) notify(ctx context.Context, notices *pb.Notices) (*pb.Empty, err
 	if err := s.refresh(ctx, notices.MapPosition); err != nil {
 		return nil, err
 	}
+	if err := s.trust(ctx, notices.Shard, notices.Point); err != nil {
+		return nil, err
+	}
 	var lacking []engine.ID
 	deadline := time.Now().Add(thirdCopyWait)
 	for _, id := range keep {

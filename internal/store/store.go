@@ -8,10 +8,11 @@
 //     committed, the store has left its group, and two members have it. So an
 //     acknowledgement stays true for as long as a commit can rely on it.
 //   - After a recovery of the metadata, nothing is given up until an operator agrees.
+//     Nor is it on the word of metas that lack what the store has heard from them.
 //   - The store calls itself caught up with a group only while it has listed what the
 //     shards name of it, and lacks none of that, nor any that it was told to keep.
 //
-// Only the stamp and the versions survive a crash. What is staged and what is
+// Only the stamp, the versions and the witness survive a crash. What is staged and what is
 // missing is learnt again from the shards at each start, since the store cannot
 // know that its disk is current (R11).
 package store
@@ -68,8 +69,9 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer dir.lock.Close()
+	witness := dir.loadWitness()
 	for {
-		err := runIncarnation(ctx, config, dir)
+		err := runIncarnation(ctx, config, dir, witness)
 		if errors.Is(err, errSuperseded) || errors.Is(err, errNewEra) || errors.Is(err, engine.ErrIndexDamaged) {
 			config.Log.Warn("starting again", "cause", err)
 			if wire.Sleep(ctx, time.Second) == nil {
@@ -90,8 +92,8 @@ type store struct {
 	router *wire.Router
 	engine *engine.Engine
 	ledger *ledger
-	// furthest is the latest position that the timeline has told of, or at first the era on the disk.
-	furthest atomic.Uint64
+
+	witness *witness
 
 	joined      chan struct{} // Closed once the three fields below are set.
 	id          uint32
@@ -118,11 +120,11 @@ type store struct {
 	arrivals map[engine.ID]*arrival
 }
 
-func runIncarnation(ctx context.Context, config Config, dir *directory) (err error) {
+func runIncarnation(ctx context.Context, config Config, dir *directory, witness *witness) (err error) {
 	s := &store{
 		log: config.Log, node: wire.NewNode(config.Network), joined: make(chan struct{}),
 		reads: make(slots, maxReads), fetches: make(slots, maxFetches), arrivals: map[engine.ID]*arrival{},
-		proxy: newProxy(),
+		proxy: newProxy(), witness: witness,
 	}
 	if s.router, err = discover(ctx, s.node, config, dir.stamp.Cluster); err != nil {
 		return err
@@ -146,9 +148,8 @@ func runIncarnation(ctx context.Context, config Config, dir *directory) (err err
 	wire.Notify.Handle(s.node, s.notify)
 	wire.StoreStatus.Handle(s.node, s.serveStatus)
 	wire.Inventory.Handle(s.node, s.inventory)
-	s.furthest.Store(dir.era())
-	wire.Witness.Handle(s.node, func(context.Context, *pb.Empty) (*pb.Milestone, error) {
-		return &pb.Milestone{Position: max(s.furthest.Load(), uint64(s.ledger.currentMap().Position))}, nil
+	wire.Witness.Handle(s.node, func(context.Context, *pb.Empty) (*pb.LogPoint, error) {
+		return cmp.Or(witness.seen(timelineGroup), &pb.LogPoint{}), nil
 	})
 	stop, err := s.node.Listen(config.Listen)
 	if err != nil {
@@ -169,6 +170,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory) (err err
 			loops.Go(func() error { s.repairLoop(ctx, in); return nil })
 		}
 		loops.Go(func() error { s.probeLoop(ctx, dir); return nil })
+		loops.Go(func() error { s.witnessLoop(ctx, dir); return nil })
 		return s.reportLoop(ctx, dir)
 	})
 	return loops.Wait()
@@ -188,9 +190,10 @@ func discover(ctx context.Context, node *wire.Node, config Config, cluster uint6
 
 func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	s.restores = dir.readNumber(restoresFile)
+	seen := s.witness.seen(timelineGroup)
 	reply, err := wire.Join.Ask(ctx, s.router, realm.Timeline, &pb.JoinRequest{
 		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: rand.Uint64(),
-		Capacity: uint64(s.engine.Stats().CapacityBytes), Era: dir.era(), Held: s.heldGroups(), Restores: s.restores,
+		Capacity: uint64(s.engine.Stats().CapacityBytes), Era: dir.era(), Held: s.heldGroups(), Restores: s.restores, Seen: seen,
 	})
 	if err != nil {
 		return fmt.Errorf("joining the cluster: %w", err)
@@ -202,6 +205,7 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 		return err
 	}
 	s.noteRestores(dir, reply.Restores)
+	s.witness.note(timelineGroup, seen, reply.Point)
 	s.era = reply.Recovery.GetEra()
 	s.heedRecovery(reply.Recovery)
 	s.id, s.incarnation, s.key = reply.Id, reply.Incarnation, warrant.NewKey(reply.Secret)
@@ -240,10 +244,11 @@ func (s *store) reportLoop(ctx context.Context, dir *directory) error {
 		status := s.status()
 		s.ledger.reporting(status)
 		s.toldFull.Store(status.Full)
+		seen := s.witness.seen(timelineGroup)
 		reply, err := wire.Report.Ask(attempt, s.router, realm.Timeline,
 			&pb.ReportRequest{
 				Status: status, MapPosition: uint64(s.ledger.currentMap().Position), FencedAfter: fencedAfter,
-				RosterVersion: s.router.Cluster().Version,
+				RosterVersion: s.router.Cluster().Version, Seen: seen,
 			})
 		cancel()
 		if err == nil {
@@ -253,7 +258,7 @@ func (s *store) reportLoop(ctx context.Context, dir *directory) error {
 			s.heedRecovery(reply.Recovery)
 			s.noteRestores(dir, reply.Restores)
 			fencedAfter = reply.Position
-			s.furthest.Store(max(s.furthest.Load(), fencedAfter))
+			s.witness.note(timelineGroup, seen, reply.Point)
 			s.router.Learn(reply.Roster) // First, so that a review asks every shard that the map's position has.
 			s.ledger.hear(reply)
 			if self := s.ledger.currentMap().Store(s.id); self.GetRemoved() {

@@ -105,6 +105,9 @@ func (u update) chore(chore *pb.Chore) any {
 			return wire.Refused(syscall.Errno(errno))
 		}
 	}
+	if successor := kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(chore.Dir).Bytes(chore.SuccessorName)); successor.GetSequence() != chore.Successor {
+		return &pb.Empty{}
+	}
 	for _, name := range chore.Expire {
 		if kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(chore.Dir).Bytes(name)).GetSchedule() == s.Id {
 			u.recorded(pb.Deed_DELETE, nil, u.deleteSnapshot(&pb.DeleteSnapshotRequest{Dir: chore.Dir, Name: name}))
@@ -174,6 +177,10 @@ func (k keeper) Realm(dir uint64) (snapshots []*pb.Snapshot, spread *pb.Mileston
 	return snapshots, spread
 }
 
+func (k keeper) Applied(ctx context.Context, snapshot *pb.Snapshot) bool {
+	return k.awaitShards(ctx, &pb.Milestone{Position: snapshot.Sequence, Shards: snapshot.Shards}) == nil
+}
+
 // Do leaves an expiry that must wait for readers to the background. A round takes one directory
 // at a time, so this snapshot and all the later ones would wait too.
 func (k keeper) Do(ctx context.Context, chore *pb.Chore) error {
@@ -186,7 +193,7 @@ func (k keeper) Do(ctx context.Context, chore *pb.Chore) error {
 	}
 	_, err := propose[pb.Empty](ctx, k.leader, commandOf(&pb.Chore{Schedule: chore.Schedule, Dir: chore.Dir, Take: chore.Take}))
 	if err == nil {
-		expiry := commandOf(&pb.Chore{Schedule: chore.Schedule, Dir: chore.Dir, Expire: chore.Expire})
+		expiry := commandOf(&pb.Chore{Schedule: chore.Schedule, Dir: chore.Dir, Expire: chore.Expire, Successor: chore.Successor, SuccessorName: chore.SuccessorName})
 		k.expiries.Go(func() { _, _ = propose[pb.Empty](ctx, k.leader, expiry) }) // After a failure the next round tries again.
 	}
 	return err

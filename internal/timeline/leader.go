@@ -54,12 +54,13 @@ type leader struct {
 	metas    roster.Health
 	saves    latency.History
 
+	sightings map[uint32]sighting // Guarded by mu.
+
 	drivers       drivers
 	snapshotTerms *snapshotTerms
 	expiries      sync.WaitGroup // Deletions by schedules that wait for promises to run out.
 
 	shardLost      atomic.Bool            // Some shard has said that it needs a recovery.
-	witnessed      atomic.Uint64          // A position that a store knew and the timeline did not.
 	recoveryAwaits atomic.Pointer[string] // For people, while one is under way.
 
 	seedMu  sync.Mutex // May be taken around a View.
@@ -69,11 +70,11 @@ type leader struct {
 func (s *Service) lead(ctx context.Context, term uint64) {
 	l := &leader{
 		Service: s, ctx: ctx, snapshotTerms: newSnapshotTerms(term),
-		applied: map[uint32]uint64{}, advanced: make(chan struct{}),
+		applied: map[uint32]uint64{}, advanced: make(chan struct{}), sightings: map[uint32]sighting{},
 		silent: map[realm.Session]time.Duration{}, stuck: map[realm.Session]*stuckClient{},
 		flushes: map[[2]uint64]time.Time{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
 	}
-	for l.adoptRoster() != nil || l.adoptSecret() != nil || l.haltIfForced() != nil {
+	for l.beginReign() != nil || l.adoptRoster() != nil || l.adoptSecret() != nil || l.haltIfForced() != nil {
 		if wire.Sleep(ctx, tick) != nil {
 			return
 		}

@@ -26,6 +26,8 @@
 //	a shelf place        a deed's number
 //	w                    the cluster's secret (see package warrant)
 //	Q dir                pb.Quota
+//	r reign              the Raft index at which it ended (see wire.Includes)
+//	v shard              pb.ShardSighting
 //	R                    pb.Cluster: the roster of meta nodes
 package timeline
 
@@ -59,6 +61,8 @@ var (
 	shelfKeys    = prefix.Byte('a')
 	secretKey    = prefix.Byte('w')
 	quotaKeys    = prefix.Byte('Q')
+	reignKeys    = prefix.Byte('r')
+	sightingKeys = prefix.Byte('v')
 	rosterKey    = prefix.Byte('R')
 )
 
@@ -122,16 +126,22 @@ type update struct {
 }
 
 // Apply implements replica.Machine. It returns a reply or an error.
-func (m *Machine) Apply(state *kv.State, _ uint64, encoded []byte) any {
+func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	command := kv.Decode[pb.TimelineCommand](encoded)
 	u := update{m, state, command.Time, command.Caller}
 	defer kv.Put(state, totalsKey, m.totals)
+	if reign := command.GetReign(); reign != 0 {
+		u.crown(reign)
+	}
+	m.totals.Index = index
 	if !m.admits(command) {
 		return errRecovering
 	}
 	switch what := command.What.(type) {
 	case *pb.TimelineCommand_Recovery:
 		return u.stepRecovery(what.Recovery)
+	case *pb.TimelineCommand_Sighting:
+		u.recordSighting(what.Sighting)
 	case *pb.TimelineCommand_Open:
 		return u.open(what.Open)
 	case *pb.TimelineCommand_End:

@@ -48,7 +48,7 @@ func servedInRecovery(method uint16) bool {
 // admits reports whether a command may be applied at the present stage of a recovery.
 func (m *Machine) admits(command *pb.TimelineCommand) bool {
 	switch command.What.(type) {
-	case *pb.TimelineCommand_Recovery, *pb.TimelineCommand_Roster, *pb.TimelineCommand_Secret:
+	case *pb.TimelineCommand_Recovery, *pb.TimelineCommand_Roster, *pb.TimelineCommand_Secret, *pb.TimelineCommand_Reign:
 		return true
 	case *pb.TimelineCommand_RestoreStep, *pb.TimelineCommand_DiscardRestore:
 		return m.totals.Recovery.GetStage() != pb.Recovery_HALTED
@@ -83,10 +83,12 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 	recovery := proto.CloneOf(cmp.Or(u.totals.Recovery, &pb.Recovery{}))
 	switch what := step.What.(type) {
 	case *pb.RecoveryStep_Halt:
-		if !u.recovering() {
-			recovery = &pb.Recovery{Era: recovery.Era}
+		recovery, u.totals.Forced = halted(recovery), what.Halt
+	case *pb.RecoveryStep_Witness:
+		if u.includes(u.state, what.Witness) { // Another store's proof has begun an era meanwhile.
+			return recovery
 		}
-		recovery.Stage, recovery.Pending, u.totals.Forced = pb.Recovery_HALTED, true, what.Halt
+		recovery, u.totals.Witnessed = halted(recovery), max(u.totals.Witnessed, what.Witness.Position)
 	case *pb.RecoveryStep_Begin_:
 		recovery.Stage, recovery.Era, recovery.Time = pb.Recovery_MENDING, what.Begin.Era, u.time
 		recovery.Stopped = mergeTraces(recovery.Stopped, what.Begin.Stopped...)
@@ -116,8 +118,17 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 	return recovery
 }
 
+// halted keeps the counts of a recovery that has to begin again.
+func halted(recovery *pb.Recovery) *pb.Recovery {
+	if recovery.Stage == pb.Recovery_OVER {
+		recovery = &pb.Recovery{Era: recovery.Era}
+	}
+	recovery.Stage, recovery.Pending = pb.Recovery_HALTED, true
+	return recovery
+}
+
 func (u update) beginEra(begin *pb.RecoveryStep_Begin) {
-	for _, keys := range []kv.Key{eventKeys, sessionKeys, ticketKeys, joinKeys} {
+	for _, keys := range []kv.Key{eventKeys, sessionKeys, ticketKeys, joinKeys, sightingKeys} {
 		kv.DeleteUnder(u.state, keys)
 	}
 	clear(u.sessions)
@@ -168,42 +179,8 @@ func (l *leader) haltIfForced() error {
 	return l.halt("an operator has forced the timeline's crew to recover")
 }
 
-// checkWitness takes a position that a store has heard of. If the timeline has not reached
-// that, it has gone back without being forced, as when a whole crew gets old disks.
-//
-// A recovery stops the cluster and fences every client, which one stray message must not bring
-// about. So the leader calls the store back, and believes only that answer.
-func (l *leader) checkWitness(ctx context.Context, address string, position uint64) error {
-	reached := func() (yes bool) {
-		l.group.View(func(pebble.Reader) { yes = position <= l.machine.totals.Position })
-		return yes
-	}
-	if reached() {
-		return nil
-	}
-	if err := l.group.Barrier(ctx); err != nil || reached() { // This leader may have been deposed.
-		return err
-	}
-	if position > realm.MaxPosition {
-		return wire.Malformed("there can be no position %d", position)
-	}
-	call, cancel := context.WithTimeout(ctx, wire.LongPoll)
-	defer cancel()
-	heard, err := wire.Witness.Call(call, l.router.Node, address, &pb.Empty{})
-	if err != nil || heard.Position < position {
-		return wire.Unavailable("no store at %q confirms that it has heard of position %d", address, position)
-	}
-	l.witnessed.Store(position)
-	return errRecovering
-}
-
 // tendRecovery returns once no recovery is under way, or the leadership has ended.
 func (l *leader) tendRecovery() {
-	var position uint64
-	l.group.View(func(pebble.Reader) { position = l.machine.totals.Position })
-	if l.witnessed.Load() > position {
-		_ = l.halt("a store has heard of a position that the timeline has not reached") // The next tick tries again.
-	}
 	if !l.shardLost.Swap(false) && !l.machine.halted.Load() {
 		return
 	}
@@ -303,7 +280,7 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 	var stopped []*pb.RestoreTrace
 	l.group.View(func(state pebble.Reader) {
 		m := l.machine
-		used, restores, known = m.totals.Position, m.totals.Restores, []*pb.MapChange{m.cluster.Since(0)}
+		used, restores, known = max(m.totals.Position, m.totals.Witnessed), m.totals.Restores, []*pb.MapChange{m.cluster.Since(0)}
 		for i, shard := range standings {
 			follows := m.continues(state, shard.Position, shard.EventTime)
 			if follows && shard.Position < m.totals.Position || !follows && !shard.Lost {
@@ -323,7 +300,7 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 	for _, change := range known {
 		cluster = cluster.With(change)
 	}
-	era := realm.NextEra(time.Now(), max(used, l.witnessed.Load()))
+	era := realm.NextEra(time.Now(), used)
 	begin := &pb.RecoveryStep_Begin{Era: era, Restores: realm.RestoresInEra(era, restores), Map: cluster.Renewed(), Resumed: resumed, Stopped: stopped}
 	if _, err = l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Begin_{Begin: begin}}); err == nil {
 		l.log.Warn("a new era begins", "era", era)

@@ -57,6 +57,7 @@ func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	handle(s, wire.ConfirmSnapshot, (*leader).confirmSnapshot)
 	handle(s, wire.Join, (*leader).join)
 	handle(s, wire.Report, (*leader).report)
+	handle(s, wire.Vouch, (*leader).vouch)
 	handle(s, wire.TimelineStatus, (*leader).status)
 	handle(s, wire.Follow, (*leader).follow)
 	handle(s, wire.Decide, (*leader).decide)
@@ -216,8 +217,7 @@ func (l *leader) decide(ctx context.Context, decision *pb.Decision) (*pb.Milesto
 	return propose[pb.Milestone](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Decide{Decide: decision}})
 }
 
-// follow also tells how far a shard is. A shard never goes back, so the word of
-// a deposed leader is as good as any.
+// follow also tells how far a shard is. The word of a deposed leader is as good as any.
 func (l *leader) follow(ctx context.Context, request *pb.FollowRequest) (*pb.Events, error) {
 	var current *pb.Cluster
 	var position uint64
@@ -239,6 +239,9 @@ func (l *leader) follow(ctx context.Context, request *pb.FollowRequest) (*pb.Eve
 	}
 	if request.Lost {
 		l.shardLost.Store(true)
+	}
+	if doubt, err := l.sight(ctx, request); doubt != nil || err != nil {
+		return &pb.Events{Seen: doubt}, err
 	}
 	reply := l.awaitEvents(ctx, request)
 	if reply.Diverged { // A leader that has been deposed is merely behind the shard.
@@ -288,18 +291,25 @@ func (l *leader) noteApplied(shard uint32, position uint64) {
 }
 
 func (l *leader) reach(ctx context.Context, milestone *pb.Milestone) (*pb.Empty, error) {
+	if err := l.awaitShards(ctx, milestone); err != nil {
+		return nil, err
+	}
+	return &pb.Empty{}, l.checkEra(milestone)
+}
+
+func (l *leader) awaitShards(ctx context.Context, milestone *pb.Milestone) error {
 	for {
 		l.mu.Lock()
 		behind := slices.IndexFunc(milestone.GetShards(), func(shard uint32) bool { return l.applied[shard] < milestone.Position })
 		advanced := l.advanced
 		l.mu.Unlock()
 		if behind < 0 {
-			return &pb.Empty{}, l.checkEra(milestone)
+			return nil
 		}
 		select {
 		case <-advanced:
 		case <-ctx.Done():
-			return nil, wire.Unavailable("shard %d has not yet applied position %d", milestone.Shards[behind], milestone.Position)
+			return wire.Unavailable("shard %d has not yet applied position %d", milestone.Shards[behind], milestone.Position)
 		}
 	}
 }

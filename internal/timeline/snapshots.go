@@ -73,6 +73,7 @@ func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
 	snapshot.Sequence, snapshot.Shards = u.next(), dir.Shards
 	kv.Put(u.state, key, snapshot)
 	u.totals.Snapshots++
+	u.totals.LastSnapshot = snapshot.Sequence
 	u.emit(&pb.Event{What: &pb.Event_Created{Created: snapshot}})
 	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: &pb.Milestone{Position: snapshot.Sequence, Shards: dir.Shards}}
 }

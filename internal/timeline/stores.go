@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net"
@@ -55,7 +56,7 @@ func (u update) join(request *pb.JoinRequest) any {
 	}
 	return &pb.JoinReply{
 		Id: id, Incarnation: u.cluster.Store(id).Incarnation, Map: u.cluster.Since(0), Roster: u.roster,
-		Recovery: u.totals.Recovery, Restores: u.totals.Restores,
+		Recovery: u.totals.Recovery, Restores: u.totals.Restores, Point: u.point(),
 	}
 }
 
@@ -72,7 +73,7 @@ func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinRep
 	if _, _, err := net.SplitHostPort(request.Address); err != nil || request.Nonce == 0 || len(request.Address)+len(request.Domain) > maxLabel {
 		return nil, wire.Malformed("a store needs a nonce, and a HOST:PORT and domain of at most %d bytes", maxLabel)
 	}
-	if err := l.checkWitness(ctx, request.Address, request.Era); err != nil {
+	if err := l.checkWitness(ctx, request.Address, cmp.Or(request.Seen, &pb.LogPoint{Era: request.Era})); err != nil {
 		return nil, err
 	}
 	reply, err := propose[pb.JoinReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Join{Join: request}})
@@ -90,12 +91,12 @@ func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinRep
 func (l *leader) report(ctx context.Context, request *pb.ReportRequest) (reply *pb.ReportReply, _ error) {
 	var address string
 	l.group.View(func(pebble.Reader) { address = l.machine.cluster.Store(request.Status.GetId()).GetAddress() })
-	if err := l.checkWitness(ctx, address, max(request.MapPosition, request.FencedAfter)); err != nil {
+	if err := l.checkWitness(ctx, address, request.Seen); err != nil {
 		return nil, err
 	}
 	l.group.View(func(pebble.Reader) {
 		m := l.machine
-		reply = &pb.ReportReply{Position: m.totals.Position, Map: m.cluster.Since(realm.Position(request.MapPosition))}
+		reply = &pb.ReportReply{Position: m.totals.Position, Map: m.cluster.Since(realm.Position(request.MapPosition)), Point: m.point()}
 		reply.Roster, reply.Recovery, reply.Restores = m.rosterAfter(request.RosterVersion), m.totals.Recovery, m.totals.Restores
 		for _, event := range slices.Backward(m.fenced) {
 			if event.Position <= request.FencedAfter {

@@ -95,6 +95,8 @@ var (
 	Arrange    = Method[pb.ArrangeRequest, pb.Cluster]{ID: 68, Who: Administrators}
 	// AcceptRecovery lets the stores delete again after a recovery.
 	AcceptRecovery = Method[pb.AcceptRecoveryRequest, pb.Recovery]{ID: 140, Who: Administrators}
+	// Vouch is for a store that is about to act on the word of a shard's new leader.
+	Vouch = Method[pb.VouchRequest, pb.Empty]{ID: 147, Who: Servers}
 	// ArrangeStores drains or removes stores.
 	ArrangeStores = Method[pb.ArrangeStoresRequest, pb.MapChange]{ID: 69, Who: Administrators}
 )
@@ -144,8 +146,8 @@ var (
 	Read        = Method[pb.ReadRequest, pb.ReadReply]{ID: 81, Who: Everyone, Lane: Bulk, Pooled: true}
 	Notify      = Method[pb.Notices, pb.Empty]{ID: 82, Who: Servers}
 	StoreStatus = Method[pb.Empty, pb.StoreStatus]{ID: 83, Who: Everyone}
-	// Witness asks a store for the furthest position of the timeline that it has heard of.
-	Witness   = Method[pb.Empty, pb.Milestone]{ID: 85, Who: Servers}
+	// Witness asks a store for the latest that it has heard from the timeline.
+	Witness   = Method[pb.Empty, pb.LogPoint]{ID: 85, Who: Servers}
 	Inventory = Method[pb.InventoryRequest, pb.InventoryReply]{ID: 84, Who: Inspectors}
 	// Forward is how the other members of a group get the bytes that a client has sent to one.
 	Forward = Method[pb.ForwardRequest, pb.Empty]{ID: 220, Who: Servers, Lane: Bulk, Pooled: true}

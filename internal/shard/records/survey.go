@@ -10,6 +10,9 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
+// maxSurveyBytes ends a page early, since an inode comes with all its parents.
+const maxSurveyBytes = 1 << 20
+
 // Survey returns a page of the live records that a recovery has to compare with other
 // groups', from among so many of the kind that is asked for.
 //
@@ -22,12 +25,14 @@ func (r Reader) Survey(request *pb.SurveyRequest, limit int, thorough bool) *pb.
 		pb.SurveyRequest_TREE: byte(linkKind), pb.SurveyRequest_SNAPSHOTS: snapshotKeys,
 	}
 	keys, reply := r.prefix.Byte(kinds[request.Kind]), &pb.SurveyReply{}
+	size := 0
 	for key, v := range kv.Range(r.state, keys.Bytes(request.Resume), keys.End()) {
 		id := key[len(keys):]
-		if limit--; limit < 0 {
+		if limit--; limit < 0 || size >= maxSurveyBytes {
 			reply.Resume = bytes.Clone(id)
 			break
 		}
+		size += len(key) + len(v)
 		switch request.Kind {
 		case pb.SurveyRequest_ENTRIES:
 			dir, entry := id.UintAt(0), decode[pb.Entry](v)

@@ -429,8 +429,10 @@ type Chore struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Schedule      uint64                 `protobuf:"varint,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
-	Take          []byte                 `protobuf:"bytes,3,opt,name=take,proto3" json:"take,omitempty"`     // The name of a new snapshot, if any.
-	Expire        [][]byte               `protobuf:"bytes,4,rep,name=expire,proto3" json:"expire,omitempty"` // Those that are held, or not the schedule's, stay.
+	Take          []byte                 `protobuf:"bytes,3,opt,name=take,proto3" json:"take,omitempty"`                                        // The name of a new snapshot, if any.
+	Expire        [][]byte               `protobuf:"bytes,4,rep,name=expire,proto3" json:"expire,omitempty"`                                    // Those that are held, or not the schedule's, stay.
+	Successor     uint64                 `protobuf:"varint,5,opt,name=successor,proto3" json:"successor,omitempty"`                             // Nothing expires unless the snapshot with this sequence exists,
+	SuccessorName []byte                 `protobuf:"bytes,6,opt,name=successor_name,json=successorName,proto3" json:"successor_name,omitempty"` // under this name.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +491,20 @@ func (x *Chore) GetTake() []byte {
 func (x *Chore) GetExpire() [][]byte {
 	if x != nil {
 		return x.Expire
+	}
+	return nil
+}
+
+func (x *Chore) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
+}
+
+func (x *Chore) GetSuccessorName() []byte {
+	if x != nil {
+		return x.SuccessorName
 	}
 	return nil
 }
@@ -1292,12 +1308,14 @@ const file_keeping_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12-\n" +
 	"\bschedule\x18\x03 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"A\n" +
 	"\x0eSchedulesReply\x12/\n" +
-	"\tschedules\x18\x01 \x03(\v2\x11.realmfs.ScheduleR\tschedules\"a\n" +
+	"\tschedules\x18\x01 \x03(\v2\x11.realmfs.ScheduleR\tschedules\"\xa6\x01\n" +
 	"\x05Chore\x12\x1a\n" +
 	"\bschedule\x18\x01 \x01(\x04R\bschedule\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04take\x18\x03 \x01(\fR\x04take\x12\x16\n" +
-	"\x06expire\x18\x04 \x03(\fR\x06expire\"(\n" +
+	"\x06expire\x18\x04 \x03(\fR\x06expire\x12\x1c\n" +
+	"\tsuccessor\x18\x05 \x01(\x04R\tsuccessor\x12%\n" +
+	"\x0esuccessor_name\x18\x06 \x01(\fR\rsuccessorName\"(\n" +
 	"\x0eCatalogRequest\x12\x16\n" +
 	"\x06resume\x18\x01 \x01(\fR\x06resume\"\xa9\x01\n" +
 	"\fCatalogReply\x123\n" +

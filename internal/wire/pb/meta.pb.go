@@ -73,7 +73,7 @@ func (x SurveyRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SurveyRequest_Kind.Descriptor instead.
 func (SurveyRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27, 0}
+	return file_meta_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // Event is one entry of the timeline, which every shard applies in order.
@@ -832,6 +832,8 @@ type FollowRequest struct {
 	Seeded        *Seed_Mark             `protobuf:"bytes,3,opt,name=seeded,proto3" json:"seeded,omitempty"`                                 // How far a new shard is with its starting state.
 	AppliedTime   int64                  `protobuf:"varint,140,opt,name=applied_time,json=appliedTime,proto3" json:"applied_time,omitempty"` // Of that event, or 0. It tells two histories apart.
 	Lost          bool                   `protobuf:"varint,141,opt,name=lost,proto3" json:"lost,omitempty"`                                  // As in ShardStanding.
+	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
+	Vouched       *LogPoint              `protobuf:"bytes,148,opt,name=vouched,proto3" json:"vouched,omitempty"` // The last Events.seen, if the shard's log has it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -901,6 +903,20 @@ func (x *FollowRequest) GetLost() bool {
 	return false
 }
 
+func (x *FollowRequest) GetPoint() *LogPoint {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
+func (x *FollowRequest) GetVouched() *LogPoint {
+	if x != nil {
+		return x.Vouched
+	}
+	return nil
+}
+
 type Events struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -908,6 +924,7 @@ type Events struct {
 	Secret        []byte                 `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"`       // The cluster's, for a shard that has applied nothing.
 	Era           *EraStart              `protobuf:"bytes,140,opt,name=era,proto3" json:"era,omitempty"`            // For a shard that is still in an earlier one.
 	Diverged      bool                   `protobuf:"varint,141,opt,name=diverged,proto3" json:"diverged,omitempty"` // No event of the timeline follows what the shard has applied.
+	Seen          *LogPoint              `protobuf:"bytes,147,opt,name=seen,proto3" json:"seen,omitempty"`          // What the timeline has heard from the shard, which gets nothing else until it has vouched for that.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -975,6 +992,13 @@ func (x *Events) GetDiverged() bool {
 		return x.Diverged
 	}
 	return false
+}
+
+func (x *Events) GetSeen() *LogPoint {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
 }
 
 // Seed is a page of what a shard that is added starts from, in place of all
@@ -1202,6 +1226,8 @@ type TimelineCommand struct {
 	//	*TimelineCommand_Restore
 	//	*TimelineCommand_RestoreStep
 	//	*TimelineCommand_Keep
+	//	*TimelineCommand_Reign
+	//	*TimelineCommand_Sighting
 	//	*TimelineCommand_Chore
 	//	*TimelineCommand_Secret
 	//	*TimelineCommand_Quota
@@ -1364,6 +1390,24 @@ func (x *TimelineCommand) GetKeep() *KeepRequest {
 	return nil
 }
 
+func (x *TimelineCommand) GetReign() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_Reign); ok {
+			return x.Reign
+		}
+	}
+	return 0
+}
+
+func (x *TimelineCommand) GetSighting() *ShardSighting {
+	if x != nil {
+		if x, ok := x.What.(*TimelineCommand_Sighting); ok {
+			return x.Sighting
+		}
+	}
+	return nil
+}
+
 func (x *TimelineCommand) GetChore() *Chore {
 	if x != nil {
 		if x, ok := x.What.(*TimelineCommand_Chore); ok {
@@ -1475,6 +1519,14 @@ type TimelineCommand_Keep struct {
 	Keep *KeepRequest `protobuf:"bytes,50,opt,name=keep,proto3,oneof"`
 }
 
+type TimelineCommand_Reign struct {
+	Reign uint64 `protobuf:"fixed64,147,opt,name=reign,proto3,oneof"` // A new leader's first command.
+}
+
+type TimelineCommand_Sighting struct {
+	Sighting *ShardSighting `protobuf:"bytes,148,opt,name=sighting,proto3,oneof"`
+}
+
 type TimelineCommand_Chore struct {
 	Chore *Chore `protobuf:"bytes,51,opt,name=chore,proto3,oneof"`
 }
@@ -1525,6 +1577,10 @@ func (*TimelineCommand_RestoreStep) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Keep) isTimelineCommand_What() {}
 
+func (*TimelineCommand_Reign) isTimelineCommand_What() {}
+
+func (*TimelineCommand_Sighting) isTimelineCommand_What() {}
+
 func (*TimelineCommand_Chore) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Secret) isTimelineCommand_What() {}
@@ -1538,6 +1594,67 @@ func (*TimelineCommand_AbortRestore) isTimelineCommand_What() {}
 func (*TimelineCommand_DiscardRestore) isTimelineCommand_What() {}
 
 func (*TimelineCommand_Roster) isTimelineCommand_What() {}
+
+// ShardSighting is how far the timeline has seen a shard get.
+type ShardSighting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Applied       uint64                 `protobuf:"varint,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	Point         *LogPoint              `protobuf:"bytes,3,opt,name=point,proto3" json:"point,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardSighting) Reset() {
+	*x = ShardSighting{}
+	mi := &file_meta_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardSighting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardSighting) ProtoMessage() {}
+
+func (x *ShardSighting) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardSighting.ProtoReflect.Descriptor instead.
+func (*ShardSighting) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ShardSighting) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardSighting) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+func (x *ShardSighting) GetPoint() *LogPoint {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
 
 type TimelineTotals struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1553,13 +1670,17 @@ type TimelineTotals struct {
 	Quotas        uint64                 `protobuf:"varint,80,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Forced        uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"` // The crew's Era.number, as of the last recovery.
+	Reign         uint64                 `protobuf:"fixed64,146,opt,name=reign,proto3" json:"reign,omitempty"`  // These two are as in LogPoint.
+	Index         uint64                 `protobuf:"varint,147,opt,name=index,proto3" json:"index,omitempty"`
+	Witnessed     uint64                 `protobuf:"varint,148,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                           // The highest position that a store has shown to be of a lost history.
+	LastSnapshot  uint64                 `protobuf:"varint,149,opt,name=last_snapshot,json=lastSnapshot,proto3" json:"last_snapshot,omitempty"` // The sequence of the latest that was taken.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TimelineTotals) Reset() {
 	*x = TimelineTotals{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1692,7 @@ func (x *TimelineTotals) String() string {
 func (*TimelineTotals) ProtoMessage() {}
 
 func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1705,7 @@ func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineTotals.ProtoReflect.Descriptor instead.
 func (*TimelineTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TimelineTotals) GetPosition() uint64 {
@@ -1671,6 +1792,34 @@ func (x *TimelineTotals) GetForced() uint64 {
 	return 0
 }
 
+func (x *TimelineTotals) GetReign() uint64 {
+	if x != nil {
+		return x.Reign
+	}
+	return 0
+}
+
+func (x *TimelineTotals) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *TimelineTotals) GetWitnessed() uint64 {
+	if x != nil {
+		return x.Witnessed
+	}
+	return 0
+}
+
+func (x *TimelineTotals) GetLastSnapshot() uint64 {
+	if x != nil {
+		return x.LastSnapshot
+	}
+	return 0
+}
+
 type TimelineSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -1683,7 +1832,7 @@ type TimelineSession struct {
 
 func (x *TimelineSession) Reset() {
 	*x = TimelineSession{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1844,7 @@ func (x *TimelineSession) String() string {
 func (*TimelineSession) ProtoMessage() {}
 
 func (x *TimelineSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1857,7 @@ func (x *TimelineSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineSession.ProtoReflect.Descriptor instead.
 func (*TimelineSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TimelineSession) GetSession() *Session {
@@ -1751,7 +1900,7 @@ type TimelineDir struct {
 
 func (x *TimelineDir) Reset() {
 	*x = TimelineDir{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1912,7 @@ func (x *TimelineDir) String() string {
 func (*TimelineDir) ProtoMessage() {}
 
 func (x *TimelineDir) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1925,7 @@ func (x *TimelineDir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir.ProtoReflect.Descriptor instead.
 func (*TimelineDir) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TimelineDir) GetParent() uint64 {
@@ -1820,7 +1969,7 @@ type SnapshotOutcome struct {
 
 func (x *SnapshotOutcome) Reset() {
 	*x = SnapshotOutcome{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1981,7 @@ func (x *SnapshotOutcome) String() string {
 func (*SnapshotOutcome) ProtoMessage() {}
 
 func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1994,7 @@ func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOutcome.ProtoReflect.Descriptor instead.
 func (*SnapshotOutcome) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotOutcome) GetErrno() uint32 {
@@ -1891,6 +2040,8 @@ type ShardCommand struct {
 	//	*ShardCommand_Edits
 	//	*ShardCommand_Forced
 	//	*ShardCommand_Diverged
+	//	*ShardCommand_Reign
+	//	*ShardCommand_Witness
 	//	*ShardCommand_Discard
 	//	*ShardCommand_GiveUp
 	//	*ShardCommand_Found
@@ -1905,7 +2056,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1917,7 +2068,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1930,7 +2081,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardCommand) GetLimits() *Holder {
@@ -2037,6 +2188,24 @@ func (x *ShardCommand) GetDiverged() uint64 {
 	return 0
 }
 
+func (x *ShardCommand) GetReign() uint64 {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_Reign); ok {
+			return x.Reign
+		}
+	}
+	return 0
+}
+
+func (x *ShardCommand) GetWitness() *LogPoint {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_Witness); ok {
+			return x.Witness
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetDiscard() *DiscardRequest {
 	if x != nil {
 		if x, ok := x.What.(*ShardCommand_Discard); ok {
@@ -2140,6 +2309,14 @@ type ShardCommand_Diverged struct {
 	Diverged uint64 `protobuf:"varint,141,opt,name=diverged,proto3,oneof"` // Ignored unless the shard is still at this position.
 }
 
+type ShardCommand_Reign struct {
+	Reign uint64 `protobuf:"fixed64,147,opt,name=reign,proto3,oneof"` // A new leader's first command.
+}
+
+type ShardCommand_Witness struct {
+	Witness *LogPoint `protobuf:"bytes,148,opt,name=witness,proto3,oneof"` // Somebody has heard of it. If the log lacks it, the shard is lost.
+}
+
 type ShardCommand_Discard struct {
 	Discard *DiscardRequest `protobuf:"bytes,120,opt,name=discard,proto3,oneof"`
 }
@@ -2180,6 +2357,10 @@ func (*ShardCommand_Forced) isShardCommand_What() {}
 
 func (*ShardCommand_Diverged) isShardCommand_What() {}
 
+func (*ShardCommand_Reign) isShardCommand_What() {}
+
+func (*ShardCommand_Witness) isShardCommand_What() {}
+
 func (*ShardCommand_Discard) isShardCommand_What() {}
 
 func (*ShardCommand_GiveUp) isShardCommand_What() {}
@@ -2211,13 +2392,14 @@ type ShardTotals struct {
 	Intact         *uint64                `protobuf:"varint,145,opt,name=intact,proto3,oneof" json:"intact,omitempty"`                                 // As in ShardStanding.
 	LastRestore    uint64                 `protobuf:"varint,146,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`          // The highest number that it has heard of.
 	StoppedRestore bool                   `protobuf:"varint,147,opt,name=stopped_restore,json=stoppedRestore,proto3" json:"stopped_restore,omitempty"` // The recovery may have left half of a rollback or a clone here.
+	Reign          uint64                 `protobuf:"fixed64,148,opt,name=reign,proto3" json:"reign,omitempty"`                                        // As in LogPoint.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2411,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2424,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardTotals) GetPosition() uint64 {
@@ -2378,6 +2560,13 @@ func (x *ShardTotals) GetStoppedRestore() bool {
 	return false
 }
 
+func (x *ShardTotals) GetReign() uint64 {
+	if x != nil {
+		return x.Reign
+	}
+	return 0
+}
+
 type ShardSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`      // Of the last commit that this shard answered,
@@ -2393,7 +2582,7 @@ type ShardSession struct {
 
 func (x *ShardSession) Reset() {
 	*x = ShardSession{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2594,7 @@ func (x *ShardSession) String() string {
 func (*ShardSession) ProtoMessage() {}
 
 func (x *ShardSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2607,7 @@ func (x *ShardSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession.ProtoReflect.Descriptor instead.
 func (*ShardSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardSession) GetNumber() uint64 {
@@ -2481,6 +2670,7 @@ type RecoveryStep struct {
 	//	*RecoveryStep_Stop
 	//	*RecoveryStep_Finish
 	//	*RecoveryStep_Accept
+	//	*RecoveryStep_Witness
 	What          isRecoveryStep_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2488,7 +2678,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2690,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2703,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoveryStep) GetWhat() isRecoveryStep_What {
@@ -2577,6 +2767,15 @@ func (x *RecoveryStep) GetAccept() uint64 {
 	return 0
 }
 
+func (x *RecoveryStep) GetWitness() *LogPoint {
+	if x != nil {
+		if x, ok := x.What.(*RecoveryStep_Witness); ok {
+			return x.Witness
+		}
+	}
+	return nil
+}
+
 type isRecoveryStep_What interface {
 	isRecoveryStep_What()
 }
@@ -2605,6 +2804,10 @@ type RecoveryStep_Accept struct {
 	Accept uint64 `protobuf:"varint,5,opt,name=accept,proto3,oneof"` // With the era.
 }
 
+type RecoveryStep_Witness struct {
+	Witness *LogPoint `protobuf:"bytes,7,opt,name=witness,proto3,oneof"` // A store has heard of it. If the log lacks it, the timeline halts.
+}
+
 func (*RecoveryStep_Halt) isRecoveryStep_What() {}
 
 func (*RecoveryStep_Begin_) isRecoveryStep_What() {}
@@ -2616,6 +2819,8 @@ func (*RecoveryStep_Stop) isRecoveryStep_What() {}
 func (*RecoveryStep_Finish) isRecoveryStep_What() {}
 
 func (*RecoveryStep_Accept) isRecoveryStep_What() {}
+
+func (*RecoveryStep_Witness) isRecoveryStep_What() {}
 
 // EraStart takes a shard from any earlier position to the first of an era.
 type EraStart struct {
@@ -2631,7 +2836,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2848,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2861,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EraStart) GetEra() uint64 {
@@ -2708,7 +2913,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2925,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2938,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Mend) GetTree() []*TreeEdit {
@@ -2785,7 +2990,7 @@ type ShardMend struct {
 
 func (x *ShardMend) Reset() {
 	*x = ShardMend{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +3002,7 @@ func (x *ShardMend) String() string {
 func (*ShardMend) ProtoMessage() {}
 
 func (x *ShardMend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +3015,7 @@ func (x *ShardMend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMend.ProtoReflect.Descriptor instead.
 func (*ShardMend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardMend) GetShard() uint32 {
@@ -2857,7 +3062,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +3074,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +3087,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StandingRequest) GetHeader() *Header {
@@ -2912,7 +3117,7 @@ type ShardStanding struct {
 
 func (x *ShardStanding) Reset() {
 	*x = ShardStanding{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3129,7 @@ func (x *ShardStanding) String() string {
 func (*ShardStanding) ProtoMessage() {}
 
 func (x *ShardStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3142,7 @@ func (x *ShardStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStanding.ProtoReflect.Descriptor instead.
 func (*ShardStanding) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardStanding) GetPosition() uint64 {
@@ -3008,7 +3213,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3225,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3238,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SurveyRequest) GetHeader() *Header {
@@ -3070,7 +3275,7 @@ type SurveyReply struct {
 
 func (x *SurveyReply) Reset() {
 	*x = SurveyReply{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +3287,7 @@ func (x *SurveyReply) String() string {
 func (*SurveyReply) ProtoMessage() {}
 
 func (x *SurveyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +3300,7 @@ func (x *SurveyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyReply.ProtoReflect.Descriptor instead.
 func (*SurveyReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SurveyReply) GetEntries() []*Part_EntryEdit {
@@ -3145,7 +3350,7 @@ type TreeLink struct {
 
 func (x *TreeLink) Reset() {
 	*x = TreeLink{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3362,7 @@ func (x *TreeLink) String() string {
 func (*TreeLink) ProtoMessage() {}
 
 func (x *TreeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3375,7 @@ func (x *TreeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeLink.ProtoReflect.Descriptor instead.
 func (*TreeLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TreeLink) GetParent() uint64 {
@@ -3203,7 +3408,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3420,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3433,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -3249,7 +3454,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3261,7 +3466,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3274,7 +3479,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Remains) GetInode() *Inode {
@@ -3304,7 +3509,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3521,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3534,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Relayed) GetAddress() string {
@@ -3371,7 +3576,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3588,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3635,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3442,7 +3647,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3688,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3495,7 +3700,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3544,7 +3749,7 @@ type Part_LinkEdit struct {
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3761,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3610,7 +3815,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3827,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3662,7 +3867,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3674,7 +3879,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +3919,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3726,7 +3931,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3768,7 +3973,7 @@ type TimelineDir_Branches struct {
 
 func (x *TimelineDir_Branches) Reset() {
 	*x = TimelineDir_Branches{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3780,7 +3985,7 @@ func (x *TimelineDir_Branches) String() string {
 func (*TimelineDir_Branches) ProtoMessage() {}
 
 func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3793,7 +3998,7 @@ func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir_Branches.ProtoReflect.Descriptor instead.
 func (*TimelineDir_Branches) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16, 0}
+	return file_meta_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *TimelineDir_Branches) GetHeight() uint32 {
@@ -3822,7 +4027,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3834,7 +4039,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3847,7 +4052,7 @@ func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Acquire.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Acquire) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18, 0}
+	return file_meta_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *ShardCommand_Acquire) GetSession() uint64 {
@@ -3888,7 +4093,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3900,7 +4105,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3913,7 +4118,7 @@ func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Orphan.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Orphan) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18, 1}
+	return file_meta_proto_rawDescGZIP(), []int{19, 1}
 }
 
 func (x *ShardCommand_Orphan) GetSince() uint64 {
@@ -3939,7 +4144,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3951,7 +4156,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3964,7 +4169,7 @@ func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reap.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reap) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18, 2}
+	return file_meta_proto_rawDescGZIP(), []int{19, 2}
 }
 
 func (x *ShardCommand_Reap) GetOrphans() []*ShardCommand_Orphan {
@@ -3983,7 +4188,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3995,7 +4200,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4008,7 +4213,7 @@ func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18, 3}
+	return file_meta_proto_rawDescGZIP(), []int{19, 3}
 }
 
 func (x *ShardCommand_Delivered) GetStretches() []*ShardCommand_Delivered_Stretch {
@@ -4030,7 +4235,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4042,7 +4247,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4055,7 +4260,7 @@ func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered_Stretch.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered_Stretch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18, 3, 0}
+	return file_meta_proto_rawDescGZIP(), []int{19, 3, 0}
 }
 
 func (x *ShardCommand_Delivered_Stretch) GetStore() uint32 {
@@ -4099,7 +4304,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4316,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4329,7 @@ func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Begin.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Begin) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21, 0}
+	return file_meta_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *RecoveryStep_Begin) GetEra() uint64 {
@@ -4235,19 +4440,22 @@ const file_meta_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05retry\x18\x02 \x01(\bR\x05retry\x12\x14\n" +
 	"\x05errno\x18\x03 \x01(\rR\x05errno\x12\x1c\n" +
-	"\tovertaken\x18d \x03(\x04R\tovertaken\"\xa4\x01\n" +
+	"\tovertaken\x18d \x03(\x04R\tovertaken\"\xfc\x01\n" +
 	"\rFollowRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12*\n" +
 	"\x06seeded\x18\x03 \x01(\v2\x12.realmfs.Seed.MarkR\x06seeded\x12\"\n" +
 	"\fapplied_time\x18\x8c\x01 \x01(\x03R\vappliedTime\x12\x13\n" +
-	"\x04lost\x18\x8d\x01 \x01(\bR\x04lost\"\xae\x01\n" +
+	"\x04lost\x18\x8d\x01 \x01(\bR\x04lost\x12(\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x12,\n" +
+	"\avouched\x18\x94\x01 \x01(\v2\x11.realmfs.LogPointR\avouched\"\xd6\x01\n" +
 	"\x06Events\x12&\n" +
 	"\x06events\x18\x01 \x03(\v2\x0e.realmfs.EventR\x06events\x12!\n" +
 	"\x04seed\x18\x02 \x01(\v2\r.realmfs.SeedR\x04seed\x12\x16\n" +
 	"\x06secret\x18F \x01(\fR\x06secret\x12$\n" +
 	"\x03era\x18\x8c\x01 \x01(\v2\x11.realmfs.EraStartR\x03era\x12\x1b\n" +
-	"\bdiverged\x18\x8d\x01 \x01(\bR\bdiverged\"\xc0\x03\n" +
+	"\bdiverged\x18\x8d\x01 \x01(\bR\bdiverged\x12&\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xc0\x03\n" +
 	"\x04Seed\x12&\n" +
 	"\x04from\x18\x01 \x01(\v2\x12.realmfs.Seed.MarkR\x04from\x12\"\n" +
 	"\x02to\x18\x02 \x01(\v2\x12.realmfs.Seed.MarkR\x02to\x12*\n" +
@@ -4268,7 +4476,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\"I\n" +
 	"\fFlushRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xe9\a\n" +
+	"\x03dir\x18\x02 \x01(\x04R\x03dir\"\xb9\b\n" +
 	"\x0fTimelineCommand\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12'\n" +
 	"\x06caller\x18F \x01(\v2\x0f.realmfs.HolderR\x06caller\x121\n" +
@@ -4282,7 +4490,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x06forget\x18\t \x01(\x04H\x00R\x06forget\x123\n" +
 	"\arestore\x18( \x01(\v2\x17.realmfs.RestoreRequestH\x00R\arestore\x129\n" +
 	"\frestore_step\x18) \x01(\v2\x14.realmfs.RestoreStepH\x00R\vrestoreStep\x12*\n" +
-	"\x04keep\x182 \x01(\v2\x14.realmfs.KeepRequestH\x00R\x04keep\x12&\n" +
+	"\x04keep\x182 \x01(\v2\x14.realmfs.KeepRequestH\x00R\x04keep\x12\x17\n" +
+	"\x05reign\x18\x93\x01 \x01(\x06H\x00R\x05reign\x125\n" +
+	"\bsighting\x18\x94\x01 \x01(\v2\x16.realmfs.ShardSightingH\x00R\bsighting\x12&\n" +
 	"\x05chore\x183 \x01(\v2\x0e.realmfs.ChoreH\x00R\x05chore\x12\x18\n" +
 	"\x06secret\x18G \x01(\fH\x00R\x06secret\x120\n" +
 	"\x05quota\x18P \x01(\v2\x18.realmfs.SetQuotaRequestH\x00R\x05quota\x124\n" +
@@ -4293,7 +4503,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
 	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06changeB\x06\n" +
-	"\x04what\"\xe9\x02\n" +
+	"\x04what\"h\n" +
+	"\rShardSighting\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
+	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12'\n" +
+	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xdc\x03\n" +
 	"\x0eTimelineTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
@@ -4308,7 +4522,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x06frozen\x18) \x01(\x04R\x06frozen\x12\x16\n" +
 	"\x06quotas\x18P \x01(\x04R\x06quotas\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x17\n" +
-	"\x06forced\x18\x8d\x01 \x01(\x04R\x06forced\"\xa4\x01\n" +
+	"\x06forced\x18\x8d\x01 \x01(\x04R\x06forced\x12\x15\n" +
+	"\x05reign\x18\x92\x01 \x01(\x06R\x05reign\x12\x15\n" +
+	"\x05index\x18\x93\x01 \x01(\x04R\x05index\x12\x1d\n" +
+	"\twitnessed\x18\x94\x01 \x01(\x04R\twitnessed\x12$\n" +
+	"\rlast_snapshot\x18\x95\x01 \x01(\x04R\flastSnapshot\"\xa4\x01\n" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
@@ -4327,7 +4545,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
-	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xbe\t\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\x87\n" +
+	"\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -4339,7 +4558,9 @@ const file_meta_proto_rawDesc = "" +
 	"\tdelivered\x18\a \x01(\v2\x1f.realmfs.ShardCommand.DeliveredH\x00R\tdelivered\x12-\n" +
 	"\x05edits\x18( \x01(\v2\x15.realmfs.EditsRequestH\x00R\x05edits\x12\x19\n" +
 	"\x06forced\x18\x8c\x01 \x01(\x04H\x00R\x06forced\x12\x1d\n" +
-	"\bdiverged\x18\x8d\x01 \x01(\x04H\x00R\bdiverged\x123\n" +
+	"\bdiverged\x18\x8d\x01 \x01(\x04H\x00R\bdiverged\x12\x17\n" +
+	"\x05reign\x18\x93\x01 \x01(\x06H\x00R\x05reign\x12.\n" +
+	"\awitness\x18\x94\x01 \x01(\v2\x11.realmfs.LogPointH\x00R\awitness\x123\n" +
 	"\adiscard\x18x \x01(\v2\x17.realmfs.DiscardRequestH\x00R\adiscard\x120\n" +
 	"\agive_up\x18\x96\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x06giveUp\x12-\n" +
 	"\x05found\x18\x97\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x05found\x12 \n" +
@@ -4365,7 +4586,7 @@ const file_meta_proto_rawDesc = "" +
 	"\breleases\x18\x02 \x01(\bR\breleases\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x04R\athroughB\x06\n" +
-	"\x04what\"\xda\x04\n" +
+	"\x04what\"\xf1\x04\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -4387,7 +4608,8 @@ const file_meta_proto_rawDesc = "" +
 	"\amending\x18\x90\x01 \x01(\bR\amending\x12\x1c\n" +
 	"\x06intact\x18\x91\x01 \x01(\x04H\x00R\x06intact\x88\x01\x01\x12\"\n" +
 	"\flast_restore\x18\x92\x01 \x01(\x04R\vlastRestore\x12(\n" +
-	"\x0fstopped_restore\x18\x93\x01 \x01(\bR\x0estoppedRestoreB\t\n" +
+	"\x0fstopped_restore\x18\x93\x01 \x01(\bR\x0estoppedRestore\x12\x15\n" +
+	"\x05reign\x18\x94\x01 \x01(\x06R\x05reignB\t\n" +
 	"\a_intact\"\x98\x02\n" +
 	"\fShardSession\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
@@ -4396,14 +4618,15 @@ const file_meta_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
 	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
 	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\x12!\n" +
-	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\x8a\x03\n" +
+	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\xb9\x03\n" +
 	"\fRecoveryStep\x12\x14\n" +
 	"\x04halt\x18\x01 \x01(\x04H\x00R\x04halt\x123\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1b.realmfs.RecoveryStep.BeginH\x00R\x05begin\x12#\n" +
 	"\x04mend\x18\x03 \x01(\v2\r.realmfs.MendH\x00R\x04mend\x12\x14\n" +
 	"\x04stop\x18\x06 \x01(\x04H\x00R\x04stop\x12(\n" +
 	"\x06finish\x18\x04 \x01(\v2\x0e.realmfs.EmptyH\x00R\x06finish\x12\x18\n" +
-	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x1a\xa7\x01\n" +
+	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x12-\n" +
+	"\awitness\x18\a \x01(\v2\x11.realmfs.LogPointH\x00R\awitness\x1a\xa7\x01\n" +
 	"\x05Begin\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brestores\x18\x02 \x01(\x04R\brestores\x12$\n" +
@@ -4487,7 +4710,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -4504,183 +4727,192 @@ var file_meta_proto_goTypes = []any{
 	(*Milestone)(nil),                      // 12: realmfs.Milestone
 	(*FlushRequest)(nil),                   // 13: realmfs.FlushRequest
 	(*TimelineCommand)(nil),                // 14: realmfs.TimelineCommand
-	(*TimelineTotals)(nil),                 // 15: realmfs.TimelineTotals
-	(*TimelineSession)(nil),                // 16: realmfs.TimelineSession
-	(*TimelineDir)(nil),                    // 17: realmfs.TimelineDir
-	(*SnapshotOutcome)(nil),                // 18: realmfs.SnapshotOutcome
-	(*ShardCommand)(nil),                   // 19: realmfs.ShardCommand
-	(*ShardTotals)(nil),                    // 20: realmfs.ShardTotals
-	(*ShardSession)(nil),                   // 21: realmfs.ShardSession
-	(*RecoveryStep)(nil),                   // 22: realmfs.RecoveryStep
-	(*EraStart)(nil),                       // 23: realmfs.EraStart
-	(*Mend)(nil),                           // 24: realmfs.Mend
-	(*ShardMend)(nil),                      // 25: realmfs.ShardMend
-	(*StandingRequest)(nil),                // 26: realmfs.StandingRequest
-	(*ShardStanding)(nil),                  // 27: realmfs.ShardStanding
-	(*SurveyRequest)(nil),                  // 28: realmfs.SurveyRequest
-	(*SurveyReply)(nil),                    // 29: realmfs.SurveyReply
-	(*TreeLink)(nil),                       // 30: realmfs.TreeLink
-	(*Locks)(nil),                          // 31: realmfs.Locks
-	(*Remains)(nil),                        // 32: realmfs.Remains
-	(*Relayed)(nil),                        // 33: realmfs.Relayed
-	(*Decision_Move)(nil),                  // 34: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 35: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 36: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 37: realmfs.Part.LinkEdit
-	(*Seed_Mark)(nil),                      // 38: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 39: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 40: realmfs.TimelineCommand.Replan
-	(*TimelineDir_Branches)(nil),           // 41: realmfs.TimelineDir.Branches
-	(*ShardCommand_Acquire)(nil),           // 42: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 43: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 44: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 45: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Delivered_Stretch)(nil), // 46: realmfs.ShardCommand.Delivered.Stretch
-	(*RecoveryStep_Begin)(nil),             // 47: realmfs.RecoveryStep.Begin
-	(*Snapshot)(nil),                       // 48: realmfs.Snapshot
-	(*Empty)(nil),                          // 49: realmfs.Empty
-	(*MapChange)(nil),                      // 50: realmfs.MapChange
-	(*Quota)(nil),                          // 51: realmfs.Quota
-	(*Restore)(nil),                        // 52: realmfs.Restore
-	(*Inode)(nil),                          // 53: realmfs.Inode
-	(*Changes)(nil),                        // 54: realmfs.Changes
-	(*Header)(nil),                         // 55: realmfs.Header
-	(*Holder)(nil),                         // 56: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 57: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 58: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 59: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 60: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 61: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 62: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 63: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 64: realmfs.KeepRequest
-	(*Chore)(nil),                          // 65: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 66: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 67: realmfs.Cluster
-	(*Recovery)(nil),                       // 68: realmfs.Recovery
-	(*Session)(nil),                        // 69: realmfs.Session
-	(*Schedule)(nil),                       // 70: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 71: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 72: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 73: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 74: realmfs.LossRequest
-	(*Mark)(nil),                           // 75: realmfs.Mark
-	(*Outcome)(nil),                        // 76: realmfs.Outcome
-	(*Claims)(nil),                         // 77: realmfs.Claims
-	(*TreeEdit)(nil),                       // 78: realmfs.TreeEdit
-	(*RestoreTrace)(nil),                   // 79: realmfs.RestoreTrace
-	(*Lock)(nil),                           // 80: realmfs.Lock
-	(*Entry)(nil),                          // 81: realmfs.Entry
+	(*ShardSighting)(nil),                  // 15: realmfs.ShardSighting
+	(*TimelineTotals)(nil),                 // 16: realmfs.TimelineTotals
+	(*TimelineSession)(nil),                // 17: realmfs.TimelineSession
+	(*TimelineDir)(nil),                    // 18: realmfs.TimelineDir
+	(*SnapshotOutcome)(nil),                // 19: realmfs.SnapshotOutcome
+	(*ShardCommand)(nil),                   // 20: realmfs.ShardCommand
+	(*ShardTotals)(nil),                    // 21: realmfs.ShardTotals
+	(*ShardSession)(nil),                   // 22: realmfs.ShardSession
+	(*RecoveryStep)(nil),                   // 23: realmfs.RecoveryStep
+	(*EraStart)(nil),                       // 24: realmfs.EraStart
+	(*Mend)(nil),                           // 25: realmfs.Mend
+	(*ShardMend)(nil),                      // 26: realmfs.ShardMend
+	(*StandingRequest)(nil),                // 27: realmfs.StandingRequest
+	(*ShardStanding)(nil),                  // 28: realmfs.ShardStanding
+	(*SurveyRequest)(nil),                  // 29: realmfs.SurveyRequest
+	(*SurveyReply)(nil),                    // 30: realmfs.SurveyReply
+	(*TreeLink)(nil),                       // 31: realmfs.TreeLink
+	(*Locks)(nil),                          // 32: realmfs.Locks
+	(*Remains)(nil),                        // 33: realmfs.Remains
+	(*Relayed)(nil),                        // 34: realmfs.Relayed
+	(*Decision_Move)(nil),                  // 35: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 36: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 37: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 38: realmfs.Part.LinkEdit
+	(*Seed_Mark)(nil),                      // 39: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 40: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 41: realmfs.TimelineCommand.Replan
+	(*TimelineDir_Branches)(nil),           // 42: realmfs.TimelineDir.Branches
+	(*ShardCommand_Acquire)(nil),           // 43: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 44: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 45: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 46: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Delivered_Stretch)(nil), // 47: realmfs.ShardCommand.Delivered.Stretch
+	(*RecoveryStep_Begin)(nil),             // 48: realmfs.RecoveryStep.Begin
+	(*Snapshot)(nil),                       // 49: realmfs.Snapshot
+	(*Empty)(nil),                          // 50: realmfs.Empty
+	(*MapChange)(nil),                      // 51: realmfs.MapChange
+	(*Quota)(nil),                          // 52: realmfs.Quota
+	(*Restore)(nil),                        // 53: realmfs.Restore
+	(*Inode)(nil),                          // 54: realmfs.Inode
+	(*Changes)(nil),                        // 55: realmfs.Changes
+	(*Header)(nil),                         // 56: realmfs.Header
+	(*LogPoint)(nil),                       // 57: realmfs.LogPoint
+	(*Holder)(nil),                         // 58: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 59: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 60: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 61: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 62: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 63: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 64: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 65: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 66: realmfs.KeepRequest
+	(*Chore)(nil),                          // 67: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 68: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 69: realmfs.Cluster
+	(*Recovery)(nil),                       // 70: realmfs.Recovery
+	(*Session)(nil),                        // 71: realmfs.Session
+	(*Schedule)(nil),                       // 72: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 73: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 74: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 75: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 76: realmfs.LossRequest
+	(*Mark)(nil),                           // 77: realmfs.Mark
+	(*Outcome)(nil),                        // 78: realmfs.Outcome
+	(*Claims)(nil),                         // 79: realmfs.Claims
+	(*TreeEdit)(nil),                       // 80: realmfs.TreeEdit
+	(*RestoreTrace)(nil),                   // 81: realmfs.RestoreTrace
+	(*Lock)(nil),                           // 82: realmfs.Lock
+	(*Entry)(nil),                          // 83: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	48,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	49,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	49,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	50,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
 	4,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	50,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	51,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	2,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	51,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
-	25,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
-	49,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
-	48,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	52,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	34,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	52,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	26,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
+	50,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
+	49,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	53,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	35,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
 	3,   // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	34,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	53,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
-	35,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	36,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	37,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	54,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
+	35,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	54,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
+	36,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	37,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	38,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	55,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
 	3,   // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	5,   // 19: realmfs.Prepared.part:type_name -> realmfs.Part
-	55,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	56,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	6,   // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	38,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	1,   // 23: realmfs.Events.events:type_name -> realmfs.Event
-	11,  // 24: realmfs.Events.seed:type_name -> realmfs.Seed
-	23,  // 25: realmfs.Events.era:type_name -> realmfs.EraStart
-	38,  // 26: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	38,  // 27: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	34,  // 28: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	48,  // 29: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	39,  // 30: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	50,  // 31: realmfs.Seed.map:type_name -> realmfs.MapChange
-	51,  // 32: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	55,  // 33: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	56,  // 34: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	57,  // 35: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	58,  // 36: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	59,  // 37: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	60,  // 38: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	4,   // 39: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	61,  // 40: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	40,  // 41: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	62,  // 42: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	63,  // 43: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	64,  // 44: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	65,  // 45: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	66,  // 46: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	22,  // 47: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	67,  // 48: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	68,  // 49: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	69,  // 50: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	3,   // 51: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	41,  // 52: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	48,  // 53: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	12,  // 54: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	70,  // 55: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	56,  // 56: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	10,  // 57: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	71,  // 58: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	6,   // 59: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	42,  // 60: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	44,  // 61: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	45,  // 62: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	72,  // 63: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	73,  // 64: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	74,  // 65: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	74,  // 66: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	75,  // 67: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	38,  // 68: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	76,  // 69: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	12,  // 70: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	3,   // 71: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	77,  // 72: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	47,  // 73: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	24,  // 74: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	49,  // 75: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	50,  // 76: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	51,  // 77: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	78,  // 78: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	48,  // 79: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	25,  // 80: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	34,  // 81: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	5,   // 82: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	48,  // 83: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	55,  // 84: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	50,  // 85: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	79,  // 86: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	55,  // 87: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 88: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	36,  // 89: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	53,  // 90: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	34,  // 91: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	48,  // 92: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	80,  // 93: realmfs.Locks.locks:type_name -> realmfs.Lock
-	53,  // 94: realmfs.Remains.inode:type_name -> realmfs.Inode
-	56,  // 95: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	81,  // 96: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	3,   // 97: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	50,  // 98: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	43,  // 99: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	46,  // 100: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	50,  // 101: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	79,  // 102: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
-	103, // [103:103] is the sub-list for method output_type
-	103, // [103:103] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	39,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	57,  // 23: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	57,  // 24: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	1,   // 25: realmfs.Events.events:type_name -> realmfs.Event
+	11,  // 26: realmfs.Events.seed:type_name -> realmfs.Seed
+	24,  // 27: realmfs.Events.era:type_name -> realmfs.EraStart
+	57,  // 28: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	39,  // 29: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	39,  // 30: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	35,  // 31: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	49,  // 32: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	40,  // 33: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	51,  // 34: realmfs.Seed.map:type_name -> realmfs.MapChange
+	52,  // 35: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	56,  // 36: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	58,  // 37: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	59,  // 38: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	60,  // 39: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	61,  // 40: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	62,  // 41: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	4,   // 42: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	63,  // 43: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	41,  // 44: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	64,  // 45: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	65,  // 46: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	66,  // 47: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	15,  // 48: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
+	67,  // 49: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	68,  // 50: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	23,  // 51: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	69,  // 52: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	57,  // 53: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	70,  // 54: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	71,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	3,   // 56: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	42,  // 57: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	49,  // 58: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	12,  // 59: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	72,  // 60: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	58,  // 61: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	10,  // 62: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	73,  // 63: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	6,   // 64: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	43,  // 65: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	45,  // 66: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	46,  // 67: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	74,  // 68: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	57,  // 69: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	75,  // 70: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	76,  // 71: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	76,  // 72: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	77,  // 73: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	39,  // 74: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	78,  // 75: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	12,  // 76: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	3,   // 77: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	79,  // 78: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	48,  // 79: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	25,  // 80: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	50,  // 81: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	57,  // 82: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	51,  // 83: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	52,  // 84: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	80,  // 85: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	49,  // 86: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	26,  // 87: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	35,  // 88: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	5,   // 89: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	49,  // 90: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	56,  // 91: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	51,  // 92: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	81,  // 93: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	56,  // 94: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 95: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	37,  // 96: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	54,  // 97: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	35,  // 98: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	49,  // 99: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	82,  // 100: realmfs.Locks.locks:type_name -> realmfs.Lock
+	54,  // 101: realmfs.Remains.inode:type_name -> realmfs.Inode
+	58,  // 102: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	83,  // 103: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	3,   // 104: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	51,  // 105: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	44,  // 106: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	47,  // 107: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	51,  // 108: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	81,  // 109: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -4719,6 +4951,8 @@ func file_meta_proto_init() {
 		(*TimelineCommand_Restore)(nil),
 		(*TimelineCommand_RestoreStep)(nil),
 		(*TimelineCommand_Keep)(nil),
+		(*TimelineCommand_Reign)(nil),
+		(*TimelineCommand_Sighting)(nil),
 		(*TimelineCommand_Chore)(nil),
 		(*TimelineCommand_Secret)(nil),
 		(*TimelineCommand_Quota)(nil),
@@ -4727,7 +4961,7 @@ func file_meta_proto_init() {
 		(*TimelineCommand_DiscardRestore)(nil),
 		(*TimelineCommand_Roster)(nil),
 	}
-	file_meta_proto_msgTypes[18].OneofWrappers = []any{
+	file_meta_proto_msgTypes[19].OneofWrappers = []any{
 		(*ShardCommand_Advance)(nil),
 		(*ShardCommand_Commit)(nil),
 		(*ShardCommand_Prepare)(nil),
@@ -4738,29 +4972,32 @@ func file_meta_proto_init() {
 		(*ShardCommand_Edits)(nil),
 		(*ShardCommand_Forced)(nil),
 		(*ShardCommand_Diverged)(nil),
+		(*ShardCommand_Reign)(nil),
+		(*ShardCommand_Witness)(nil),
 		(*ShardCommand_Discard)(nil),
 		(*ShardCommand_GiveUp)(nil),
 		(*ShardCommand_Found)(nil),
 		(*ShardCommand_SweepFile)(nil),
 		(*ShardCommand_SweepSession)(nil),
 	}
-	file_meta_proto_msgTypes[19].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[21].OneofWrappers = []any{
+	file_meta_proto_msgTypes[20].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[22].OneofWrappers = []any{
 		(*RecoveryStep_Halt)(nil),
 		(*RecoveryStep_Begin_)(nil),
 		(*RecoveryStep_Mend)(nil),
 		(*RecoveryStep_Stop)(nil),
 		(*RecoveryStep_Finish)(nil),
 		(*RecoveryStep_Accept)(nil),
+		(*RecoveryStep_Witness)(nil),
 	}
-	file_meta_proto_msgTypes[26].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

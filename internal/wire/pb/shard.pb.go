@@ -140,7 +140,8 @@ type Header struct {
 	Era    uint64      `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`    // That the session's client knows of. In any other the answer is FENCED.
 	Leases *LeaseClaim `protobuf:"bytes,6,opt,name=leases,proto3" json:"leases,omitempty"` // Set in a read or a poll of a session that uses read leases. A change has only the tick.
 	// In a change: the read leases that the session has stopped using until it is answered.
-	Surrendered   []uint64 `protobuf:"varint,7,rep,packed,name=surrendered,proto3" json:"surrendered,omitempty"`
+	Surrendered   []uint64  `protobuf:"varint,7,rep,packed,name=surrendered,proto3" json:"surrendered,omitempty"`
+	Seen          *LogPoint `protobuf:"bytes,147,opt,name=seen,proto3" json:"seen,omitempty"` // The latest in the shard's replies to this caller.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +228,13 @@ func (x *Header) GetLeases() *LeaseClaim {
 func (x *Header) GetSurrendered() []uint64 {
 	if x != nil {
 		return x.Surrendered
+	}
+	return nil
+}
+
+func (x *Header) GetSeen() *LogPoint {
+	if x != nil {
+		return x.Seen
 	}
 	return nil
 }
@@ -578,6 +586,7 @@ type LookupReply struct {
 	// The whole listings of small directories that a walk is likely to need next, if a cache
 	// may keep them. Their leases are among those of this reply.
 	Listings      []*ListReply `protobuf:"bytes,180,rep,name=listings,proto3" json:"listings,omitempty"`
+	Point         *LogPoint    `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,6 +684,13 @@ func (x *LookupReply) GetListings() []*ListReply {
 	return nil
 }
 
+func (x *LookupReply) GetPoint() *LogPoint {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
 // An inode that is gone is refused with ESTALE.
 type StatRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -768,6 +784,7 @@ type StatReply struct {
 	Crowded       bool                   `protobuf:"varint,4,opt,name=crowded,proto3" json:"crowded,omitempty"` // As in LookupReply.
 	Leases        *Leases                `protobuf:"bytes,5,opt,name=leases,proto3" json:"leases,omitempty"`
 	Listings      []*ListReply           `protobuf:"bytes,180,rep,name=listings,proto3" json:"listings,omitempty"` // As in LookupReply.
+	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -840,6 +857,13 @@ func (x *StatReply) GetLeases() *Leases {
 func (x *StatReply) GetListings() []*ListReply {
 	if x != nil {
 		return x.Listings
+	}
+	return nil
+}
+
+func (x *StatReply) GetPoint() *LogPoint {
+	if x != nil {
+		return x.Point
 	}
 	return nil
 }
@@ -937,6 +961,7 @@ type ListReply struct {
 	Dir           *Inode                 `protobuf:"bytes,5,opt,name=dir,proto3" json:"dir,omitempty"`
 	Leases        *Leases                `protobuf:"bytes,6,opt,name=leases,proto3" json:"leases,omitempty"`
 	Maps          []*ListReply_Map       `protobuf:"bytes,7,rep,name=maps,proto3" json:"maps,omitempty"`
+	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,6 +1041,13 @@ func (x *ListReply) GetLeases() *Leases {
 func (x *ListReply) GetMaps() []*ListReply_Map {
 	if x != nil {
 		return x.Maps
+	}
+	return nil
+}
+
+func (x *ListReply) GetPoint() *LogPoint {
+	if x != nil {
+		return x.Point
 	}
 	return nil
 }
@@ -1277,6 +1309,7 @@ type AcquireReply struct {
 	Context       *Context               `protobuf:"bytes,4,opt,name=context,proto3" json:"context,omitempty"`
 	Wanted        bool                   `protobuf:"varint,5,opt,name=wanted,proto3" json:"wanted,omitempty"` // Another session waits: write, then release.
 	Quotas        []*Quota               `protobuf:"bytes,80,rep,name=quotas,proto3" json:"quotas,omitempty"` // Those that limit its bytes.
+	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1349,6 +1382,13 @@ func (x *AcquireReply) GetWanted() bool {
 func (x *AcquireReply) GetQuotas() []*Quota {
 	if x != nil {
 		return x.Quotas
+	}
+	return nil
+}
+
+func (x *AcquireReply) GetPoint() *LogPoint {
+	if x != nil {
+		return x.Point
 	}
 	return nil
 }
@@ -1753,6 +1793,7 @@ type CommitReply struct {
 	// If the cluster has any quota: those that limit the bytes of the outcomes' files.
 	Limited       bool                  `protobuf:"varint,80,opt,name=limited,proto3" json:"limited,omitempty"`
 	Limits        []*CommitReply_Limits `protobuf:"bytes,81,rep,name=limits,proto3" json:"limits,omitempty"`
+	Point         *LogPoint             `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1811,6 +1852,13 @@ func (x *CommitReply) GetLimited() bool {
 func (x *CommitReply) GetLimits() []*CommitReply_Limits {
 	if x != nil {
 		return x.Limits
+	}
+	return nil
+}
+
+func (x *CommitReply) GetPoint() *LogPoint {
+	if x != nil {
+		return x.Point
 	}
 	return nil
 }
@@ -3020,6 +3068,7 @@ type JudgeReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Verdicts      []JudgeReply_Verdict   `protobuf:"varint,2,rep,packed,name=verdicts,proto3,enum=realmfs.JudgeReply_Verdict" json:"verdicts,omitempty"`
+	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3064,6 +3113,13 @@ func (x *JudgeReply) GetPosition() uint64 {
 func (x *JudgeReply) GetVerdicts() []JudgeReply_Verdict {
 	if x != nil {
 		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *JudgeReply) GetPoint() *LogPoint {
+	if x != nil {
+		return x.Point
 	}
 	return nil
 }
@@ -4160,7 +4216,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\arealmfs\x1a\vtypes.proto\"\xdc\x01\n" +
+	"\vshard.proto\x12\arealmfs\x1a\vtypes.proto\"\x84\x02\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
@@ -4169,7 +4225,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x04pass\x18\x05 \x01(\fR\x04pass\x12\x11\n" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12+\n" +
 	"\x06leases\x18\x06 \x01(\v2\x13.realmfs.LeaseClaimR\x06leases\x12 \n" +
-	"\vsurrendered\x18\a \x03(\x04R\vsurrendered\"b\n" +
+	"\vsurrendered\x18\a \x03(\x04R\vsurrendered\x12&\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"b\n" +
 	"\n" +
 	"LeaseClaim\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
@@ -4194,7 +4251,7 @@ const file_shard_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12$\n" +
 	"\x05place\x18\x03 \x01(\v2\x0e.realmfs.PlaceR\x05place\x12\x18\n" +
 	"\aobjects\x18\x04 \x01(\rR\aobjects\x12\x1b\n" +
-	"\blistings\x18\xb4\x01 \x01(\bR\blistings\"\xce\x02\n" +
+	"\blistings\x18\xb4\x01 \x01(\bR\blistings\"\xf8\x02\n" +
 	"\vLookupReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x05entry\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x05entry\x12$\n" +
@@ -4204,28 +4261,30 @@ const file_shard_proto_rawDesc = "" +
 	"\x06leases\x18\x06 \x01(\v2\x0f.realmfs.LeasesR\x06leases\x12 \n" +
 	"\x03dir\x18\a \x01(\v2\x0e.realmfs.InodeR\x03dir\x12\x16\n" +
 	"\x06mapped\x18\b \x01(\bR\x06mapped\x12/\n" +
-	"\blistings\x18\xb4\x01 \x03(\v2\x12.realmfs.ListReplyR\blistings\"\xbe\x01\n" +
+	"\blistings\x18\xb4\x01 \x03(\v2\x12.realmfs.ListReplyR\blistings\x12(\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xbe\x01\n" +
 	"\vStatRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03ino\x18\x03 \x01(\x04R\x03ino\x12!\n" +
 	"\ffirst_object\x18\x04 \x01(\x04R\vfirstObject\x12\x18\n" +
 	"\aobjects\x18\x05 \x01(\rR\aobjects\x12\x1b\n" +
-	"\blistings\x18\xb4\x01 \x01(\bR\blistings\"\xec\x01\n" +
+	"\blistings\x18\xb4\x01 \x01(\bR\blistings\"\x96\x02\n" +
 	"\tStatReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12)\n" +
 	"\aobjects\x18\x03 \x03(\v2\x0f.realmfs.ObjectR\aobjects\x12\x18\n" +
 	"\acrowded\x18\x04 \x01(\bR\acrowded\x12'\n" +
 	"\x06leases\x18\x05 \x01(\v2\x0f.realmfs.LeasesR\x06leases\x12/\n" +
-	"\blistings\x18\xb4\x01 \x03(\v2\x12.realmfs.ListReplyR\blistings\"\xa8\x01\n" +
+	"\blistings\x18\xb4\x01 \x03(\v2\x12.realmfs.ListReplyR\blistings\x12(\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xa8\x01\n" +
 	"\vListRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03dir\x18\x03 \x01(\x04R\x03dir\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06inodes\x18\x06 \x01(\bR\x06inodes\"\xc8\x02\n" +
+	"\x06inodes\x18\x06 \x01(\bR\x06inodes\"\xf2\x02\n" +
 	"\tListReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12(\n" +
 	"\aentries\x18\x02 \x03(\v2\x0e.realmfs.EntryR\aentries\x12&\n" +
@@ -4233,7 +4292,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12 \n" +
 	"\x03dir\x18\x05 \x01(\v2\x0e.realmfs.InodeR\x03dir\x12'\n" +
 	"\x06leases\x18\x06 \x01(\v2\x0f.realmfs.LeasesR\x06leases\x12*\n" +
-	"\x04maps\x18\a \x03(\v2\x16.realmfs.ListReply.MapR\x04maps\x1aB\n" +
+	"\x04maps\x18\a \x03(\v2\x16.realmfs.ListReply.MapR\x04maps\x12(\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x03Map\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12)\n" +
 	"\aobjects\x18\x02 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\x84\x01\n" +
@@ -4252,14 +4312,15 @@ const file_shard_proto_rawDesc = "" +
 	"\x05claim\x18\x04 \x01(\x04R\x05claim\"6\n" +
 	"\x06Claims\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x18\n" +
-	"\apending\x18\x02 \x03(\x04R\apending\"\xe7\x01\n" +
+	"\apending\x18\x02 \x03(\x04R\apending\"\x91\x02\n" +
 	"\fAcquireReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x05inode\x18\x02 \x01(\v2\x0e.realmfs.InodeR\x05inode\x12)\n" +
 	"\aobjects\x18\x03 \x03(\v2\x0f.realmfs.ObjectR\aobjects\x12*\n" +
 	"\acontext\x18\x04 \x01(\v2\x10.realmfs.ContextR\acontext\x12\x16\n" +
 	"\x06wanted\x18\x05 \x01(\bR\x06wanted\x12&\n" +
-	"\x06quotas\x18P \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xf1\x01\n" +
+	"\x06quotas\x18P \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12(\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xf1\x01\n" +
 	"\rAttendRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x12\n" +
 	"\x04open\x18\x02 \x03(\x04R\x04open\x12\x1f\n" +
@@ -4295,12 +4356,13 @@ const file_shard_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12#\n" +
 	"\x05steps\x18\x03 \x03(\v2\r.realmfs.StepR\x05steps\x12\x14\n" +
-	"\x05local\x18\x04 \x01(\bR\x05local\"\xea\x01\n" +
+	"\x05local\x18\x04 \x01(\bR\x05local\"\x94\x02\n" +
 	"\vCommitReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12,\n" +
 	"\boutcomes\x18\x02 \x03(\v2\x10.realmfs.OutcomeR\boutcomes\x12\x18\n" +
 	"\alimited\x18P \x01(\bR\alimited\x123\n" +
-	"\x06limits\x18Q \x03(\v2\x1b.realmfs.CommitReply.LimitsR\x06limits\x1aB\n" +
+	"\x06limits\x18Q \x03(\v2\x1b.realmfs.CommitReply.LimitsR\x06limits\x12(\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x06Limits\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12&\n" +
 	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\x9d\x03\n" +
@@ -4410,11 +4472,12 @@ const file_shard_proto_rawDesc = "" +
 	"\x04test\x18\x03 \x01(\bR\x04test\"e\n" +
 	"\fJudgeRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
-	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"\x9f\x01\n" +
+	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"\xc9\x01\n" +
 	"\n" +
 	"JudgeReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x127\n" +
-	"\bverdicts\x18\x02 \x03(\x0e2\x1b.realmfs.JudgeReply.VerdictR\bverdicts\"<\n" +
+	"\bverdicts\x18\x02 \x03(\x0e2\x1b.realmfs.JudgeReply.VerdictR\bverdicts\x12(\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"<\n" +
 	"\aVerdict\x12\n" +
 	"\n" +
 	"\x06STAGED\x10\x00\x12\t\n" +
@@ -4563,106 +4626,114 @@ var file_shard_proto_goTypes = []any{
 	(*Staged_Holder)(nil),           // 54: realmfs.Staged.Holder
 	(*LocateReply_Use)(nil),         // 55: realmfs.LocateReply.Use
 	(*CrossingsReply_Crossing)(nil), // 56: realmfs.CrossingsReply.Crossing
-	(*Place)(nil),                   // 57: realmfs.Place
-	(*Entry)(nil),                   // 58: realmfs.Entry
-	(*Inode)(nil),                   // 59: realmfs.Inode
-	(*Object)(nil),                  // 60: realmfs.Object
-	(*Holder)(nil),                  // 61: realmfs.Holder
-	(*Snapshot)(nil),                // 62: realmfs.Snapshot
-	(*Context)(nil),                 // 63: realmfs.Context
-	(*Quota)(nil),                   // 64: realmfs.Quota
-	(*Xattr)(nil),                   // 65: realmfs.Xattr
-	(*Version)(nil),                 // 66: realmfs.Version
+	(*LogPoint)(nil),                // 57: realmfs.LogPoint
+	(*Place)(nil),                   // 58: realmfs.Place
+	(*Entry)(nil),                   // 59: realmfs.Entry
+	(*Inode)(nil),                   // 60: realmfs.Inode
+	(*Object)(nil),                  // 61: realmfs.Object
+	(*Holder)(nil),                  // 62: realmfs.Holder
+	(*Snapshot)(nil),                // 63: realmfs.Snapshot
+	(*Context)(nil),                 // 64: realmfs.Context
+	(*Quota)(nil),                   // 65: realmfs.Quota
+	(*Xattr)(nil),                   // 66: realmfs.Xattr
+	(*Version)(nil),                 // 67: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	3,  // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
-	2,  // 1: realmfs.RenewRequest.header:type_name -> realmfs.Header
-	4,  // 2: realmfs.RenewReply.leases:type_name -> realmfs.Leases
-	2,  // 3: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	57, // 4: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	58, // 5: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	59, // 6: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	60, // 7: realmfs.LookupReply.objects:type_name -> realmfs.Object
-	4,  // 8: realmfs.LookupReply.leases:type_name -> realmfs.Leases
-	59, // 9: realmfs.LookupReply.dir:type_name -> realmfs.Inode
-	12, // 10: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
-	2,  // 11: realmfs.StatRequest.header:type_name -> realmfs.Header
-	59, // 12: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	60, // 13: realmfs.StatReply.objects:type_name -> realmfs.Object
-	4,  // 14: realmfs.StatReply.leases:type_name -> realmfs.Leases
-	12, // 15: realmfs.StatReply.listings:type_name -> realmfs.ListReply
-	2,  // 16: realmfs.ListRequest.header:type_name -> realmfs.Header
-	58, // 17: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	59, // 18: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	59, // 19: realmfs.ListReply.dir:type_name -> realmfs.Inode
-	4,  // 20: realmfs.ListReply.leases:type_name -> realmfs.Leases
-	51, // 21: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
-	2,  // 22: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	61, // 23: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	62, // 24: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
-	2,  // 25: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	59, // 26: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	60, // 27: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	63, // 28: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	64, // 29: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	2,  // 30: realmfs.AttendRequest.header:type_name -> realmfs.Header
-	2,  // 31: realmfs.FinishedRequest.header:type_name -> realmfs.Header
-	19, // 32: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
-	4,  // 33: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	52, // 34: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
-	2,  // 35: realmfs.CommitRequest.header:type_name -> realmfs.Header
-	24, // 36: realmfs.CommitRequest.steps:type_name -> realmfs.Step
-	25, // 37: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	53, // 38: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	26, // 39: realmfs.Step.changes:type_name -> realmfs.Changes
-	30, // 40: realmfs.Step.make:type_name -> realmfs.Make
-	31, // 41: realmfs.Step.link:type_name -> realmfs.Link
-	32, // 42: realmfs.Step.remove:type_name -> realmfs.Remove
-	33, // 43: realmfs.Step.rename:type_name -> realmfs.Rename
-	34, // 44: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	35, // 45: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	37, // 46: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	59, // 47: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	36, // 48: realmfs.Outcome.conflict:type_name -> realmfs.Lock
-	27, // 49: realmfs.Changes.files:type_name -> realmfs.FileChange
-	16, // 50: realmfs.Changes.claims:type_name -> realmfs.Claims
-	29, // 51: realmfs.FileChange.objects:type_name -> realmfs.Staged
-	28, // 52: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	60, // 53: realmfs.Staged.object:type_name -> realmfs.Object
-	54, // 54: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	57, // 55: realmfs.Make.place:type_name -> realmfs.Place
-	57, // 56: realmfs.Link.place:type_name -> realmfs.Place
-	57, // 57: realmfs.Remove.place:type_name -> realmfs.Place
-	57, // 58: realmfs.Rename.from:type_name -> realmfs.Place
-	57, // 59: realmfs.Rename.to:type_name -> realmfs.Place
-	28, // 60: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	65, // 61: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,  // 62: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	36, // 63: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,  // 64: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	66, // 65: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,  // 66: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	2,  // 67: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	66, // 68: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	66, // 69: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 70: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 71: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,  // 72: realmfs.LossRequest.header:type_name -> realmfs.Header
-	66, // 73: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,  // 74: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	66, // 75: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	55, // 76: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,  // 77: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	56, // 78: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	60, // 79: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	63, // 80: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	64, // 81: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	58, // 82: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	57, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
+	2,  // 2: realmfs.RenewRequest.header:type_name -> realmfs.Header
+	4,  // 3: realmfs.RenewReply.leases:type_name -> realmfs.Leases
+	2,  // 4: realmfs.LookupRequest.header:type_name -> realmfs.Header
+	58, // 5: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	59, // 6: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	60, // 7: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	61, // 8: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	4,  // 9: realmfs.LookupReply.leases:type_name -> realmfs.Leases
+	60, // 10: realmfs.LookupReply.dir:type_name -> realmfs.Inode
+	12, // 11: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
+	57, // 12: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
+	2,  // 13: realmfs.StatRequest.header:type_name -> realmfs.Header
+	60, // 14: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	61, // 15: realmfs.StatReply.objects:type_name -> realmfs.Object
+	4,  // 16: realmfs.StatReply.leases:type_name -> realmfs.Leases
+	12, // 17: realmfs.StatReply.listings:type_name -> realmfs.ListReply
+	57, // 18: realmfs.StatReply.point:type_name -> realmfs.LogPoint
+	2,  // 19: realmfs.ListRequest.header:type_name -> realmfs.Header
+	59, // 20: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	60, // 21: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	60, // 22: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	4,  // 23: realmfs.ListReply.leases:type_name -> realmfs.Leases
+	51, // 24: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
+	57, // 25: realmfs.ListReply.point:type_name -> realmfs.LogPoint
+	2,  // 26: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
+	62, // 27: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	63, // 28: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	2,  // 29: realmfs.AcquireRequest.header:type_name -> realmfs.Header
+	60, // 30: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	61, // 31: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	64, // 32: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	65, // 33: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	57, // 34: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
+	2,  // 35: realmfs.AttendRequest.header:type_name -> realmfs.Header
+	2,  // 36: realmfs.FinishedRequest.header:type_name -> realmfs.Header
+	19, // 37: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
+	4,  // 38: realmfs.AttendReply.leases:type_name -> realmfs.Leases
+	52, // 39: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	2,  // 40: realmfs.CommitRequest.header:type_name -> realmfs.Header
+	24, // 41: realmfs.CommitRequest.steps:type_name -> realmfs.Step
+	25, // 42: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
+	53, // 43: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	57, // 44: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
+	26, // 45: realmfs.Step.changes:type_name -> realmfs.Changes
+	30, // 46: realmfs.Step.make:type_name -> realmfs.Make
+	31, // 47: realmfs.Step.link:type_name -> realmfs.Link
+	32, // 48: realmfs.Step.remove:type_name -> realmfs.Remove
+	33, // 49: realmfs.Step.rename:type_name -> realmfs.Rename
+	34, // 50: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	35, // 51: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	37, // 52: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	60, // 53: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	36, // 54: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	27, // 55: realmfs.Changes.files:type_name -> realmfs.FileChange
+	16, // 56: realmfs.Changes.claims:type_name -> realmfs.Claims
+	29, // 57: realmfs.FileChange.objects:type_name -> realmfs.Staged
+	28, // 58: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
+	61, // 59: realmfs.Staged.object:type_name -> realmfs.Object
+	54, // 60: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	58, // 61: realmfs.Make.place:type_name -> realmfs.Place
+	58, // 62: realmfs.Link.place:type_name -> realmfs.Place
+	58, // 63: realmfs.Remove.place:type_name -> realmfs.Place
+	58, // 64: realmfs.Rename.from:type_name -> realmfs.Place
+	58, // 65: realmfs.Rename.to:type_name -> realmfs.Place
+	28, // 66: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
+	66, // 67: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,  // 68: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	36, // 69: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,  // 70: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	67, // 71: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,  // 72: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	57, // 73: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
+	2,  // 74: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	67, // 75: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	67, // 76: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	2,  // 77: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 78: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,  // 79: realmfs.LossRequest.header:type_name -> realmfs.Header
+	67, // 80: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,  // 81: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	67, // 82: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	55, // 83: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,  // 84: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	56, // 85: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	61, // 86: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	64, // 87: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	65, // 88: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	59, // 89: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }

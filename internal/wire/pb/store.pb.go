@@ -498,6 +498,8 @@ type Notices struct {
 	// No record names these, but their session could commit them again. They are staged once more.
 	Unsettled     []*Version   `protobuf:"bytes,6,rep,name=unsettled,proto3" json:"unsettled,omitempty"`
 	Overwrites    []*Overwrite `protobuf:"bytes,160,rep,name=overwrites,proto3" json:"overwrites,omitempty"`
+	Point         *LogPoint    `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`  // Of the shard,
+	Shard         uint32       `protobuf:"varint,148,opt,name=shard,proto3" json:"shard,omitempty"` // which is this one.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +581,20 @@ func (x *Notices) GetOverwrites() []*Overwrite {
 		return x.Overwrites
 	}
 	return nil
+}
+
+func (x *Notices) GetPoint() *LogPoint {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
+func (x *Notices) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
 }
 
 // Overwrite says that a commit has put a version in the place of its base, within
@@ -1210,7 +1226,7 @@ const file_store_proto_rawDesc = "" +
 	"\x06length\x18\x02 \x01(\rR\x06length\x12*\n" +
 	"\acontext\x18\x03 \x01(\v2\x10.realmfs.ContextR\acontext\x12(\n" +
 	"\x06family\x18\x04 \x01(\v2\x10.realmfs.VersionR\x06family\x12\x11\n" +
-	"\x03hot\x18\xc8\x01 \x01(\bR\x03hot\"\xa1\x02\n" +
+	"\x03hot\x18\xc8\x01 \x01(\bR\x03hot\"\xe2\x02\n" +
 	"\aNotices\x12$\n" +
 	"\x04keep\x18\x01 \x03(\v2\x10.realmfs.VersionR\x04keep\x12&\n" +
 	"\x05clone\x18\x02 \x03(\v2\x10.realmfs.VersionR\x05clone\x12*\n" +
@@ -1220,7 +1236,9 @@ const file_store_proto_rawDesc = "" +
 	"\tunsettled\x18\x06 \x03(\v2\x10.realmfs.VersionR\tunsettled\x123\n" +
 	"\n" +
 	"overwrites\x18\xa0\x01 \x03(\v2\x12.realmfs.OverwriteR\n" +
-	"overwrites\"\x9e\x01\n" +
+	"overwrites\x12(\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x12\x15\n" +
+	"\x05shard\x18\x94\x01 \x01(\rR\x05shard\"\x9e\x01\n" +
 	"\tOverwrite\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x1a\n" +
@@ -1307,6 +1325,7 @@ var file_store_proto_goTypes = []any{
 	(*WriteRequest_Extent)(nil), // 12: realmfs.WriteRequest.Extent
 	(*Version)(nil),             // 13: realmfs.Version
 	(*Context)(nil),             // 14: realmfs.Context
+	(*LogPoint)(nil),            // 15: realmfs.LogPoint
 }
 var file_store_proto_depIdxs = []int32{
 	13, // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
@@ -1324,18 +1343,19 @@ var file_store_proto_depIdxs = []int32{
 	13, // 12: realmfs.Notices.release:type_name -> realmfs.Version
 	13, // 13: realmfs.Notices.unsettled:type_name -> realmfs.Version
 	7,  // 14: realmfs.Notices.overwrites:type_name -> realmfs.Overwrite
-	13, // 15: realmfs.Overwrite.version:type_name -> realmfs.Version
-	13, // 16: realmfs.Overwrite.base:type_name -> realmfs.Version
-	9,  // 17: realmfs.StoreStatus.groups:type_name -> realmfs.GroupStatus
-	13, // 18: realmfs.InventoryRequest.after:type_name -> realmfs.Version
-	13, // 19: realmfs.InventoryReply.versions:type_name -> realmfs.Version
-	13, // 20: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
-	13, // 21: realmfs.InventoryReply.resume:type_name -> realmfs.Version
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 15: realmfs.Notices.point:type_name -> realmfs.LogPoint
+	13, // 16: realmfs.Overwrite.version:type_name -> realmfs.Version
+	13, // 17: realmfs.Overwrite.base:type_name -> realmfs.Version
+	9,  // 18: realmfs.StoreStatus.groups:type_name -> realmfs.GroupStatus
+	13, // 19: realmfs.InventoryRequest.after:type_name -> realmfs.Version
+	13, // 20: realmfs.InventoryReply.versions:type_name -> realmfs.Version
+	13, // 21: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
+	13, // 22: realmfs.InventoryReply.resume:type_name -> realmfs.Version
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }

@@ -69,7 +69,7 @@ func (x ArrangeStoresRequest_What) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ArrangeStoresRequest_What.Descriptor instead.
 func (ArrangeStoresRequest_What) EnumDescriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{21, 0}
+	return file_timeline_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type OpenSessionRequest struct {
@@ -875,6 +875,7 @@ type JoinRequest struct {
 	Era           uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`           // In which it last joined.
 	Held          []uint32               `protobuf:"varint,141,rep,packed,name=held,proto3" json:"held,omitempty"`  // The groups of which it has versions.
 	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // About the highest number of a rollback or a clone that it has heard of.
+	Seen          *LogPoint              `protobuf:"bytes,147,opt,name=seen,proto3" json:"seen,omitempty"`          // The latest in the timeline's replies to this store.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,6 +966,13 @@ func (x *JoinRequest) GetRestores() uint64 {
 	return 0
 }
 
+func (x *JoinRequest) GetSeen() *LogPoint {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 type JoinReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -974,6 +982,7 @@ type JoinReply struct {
 	Secret        []byte                 `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"` // The cluster's: see package warrant.
 	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // The highest number that a rollback or a clone has had.
+	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,6 +1066,13 @@ func (x *JoinReply) GetRestores() uint64 {
 	return 0
 }
 
+func (x *JoinReply) GetPoint() *LogPoint {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
 // A store reports every wire.HeartbeatEvery, and at once when it has caught up,
 // has filled up, or wants a newer map. If the map shows an incarnation other
 // than its own, it joins again.
@@ -1066,6 +1082,7 @@ type ReportRequest struct {
 	MapPosition   uint64                 `protobuf:"varint,2,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	FencedAfter   uint64                 `protobuf:"varint,3,opt,name=fenced_after,json=fencedAfter,proto3" json:"fenced_after,omitempty"` // The last ReportReply.position.
 	RosterVersion uint64                 `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	Seen          *LogPoint              `protobuf:"bytes,147,opt,name=seen,proto3" json:"seen,omitempty"` // As in JoinRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1128,6 +1145,13 @@ func (x *ReportRequest) GetRosterVersion() uint64 {
 	return 0
 }
 
+func (x *ReportRequest) GetSeen() *LogPoint {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 type ReportReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1136,6 +1160,7 @@ type ReportReply struct {
 	Roster        *Cluster               `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"`        // If it is newer. It has every shard that `position` has.
 	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // As in JoinReply.
+	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1212,6 +1237,66 @@ func (x *ReportReply) GetRestores() uint64 {
 	return 0
 }
 
+func (x *ReportReply) GetPoint() *LogPoint {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
+// VouchRequest is answered only if the timeline still has all that a store has heard from it.
+type VouchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Seen          *LogPoint              `protobuf:"bytes,2,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
+	mi := &file_timeline_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchRequest) ProtoMessage() {}
+
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *VouchRequest) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *VouchRequest) GetSeen() *LogPoint {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 type TimelineStatus struct {
 	state          protoimpl.MessageState    `protogen:"open.v1"`
 	Position       uint64                    `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1229,7 +1314,7 @@ type TimelineStatus struct {
 
 func (x *TimelineStatus) Reset() {
 	*x = TimelineStatus{}
-	mi := &file_timeline_proto_msgTypes[16]
+	mi := &file_timeline_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1326,7 @@ func (x *TimelineStatus) String() string {
 func (*TimelineStatus) ProtoMessage() {}
 
 func (x *TimelineStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[16]
+	mi := &file_timeline_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1339,7 @@ func (x *TimelineStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineStatus.ProtoReflect.Descriptor instead.
 func (*TimelineStatus) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{16}
+	return file_timeline_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TimelineStatus) GetPosition() uint64 {
@@ -1330,7 +1415,7 @@ type AcceptRecoveryRequest struct {
 
 func (x *AcceptRecoveryRequest) Reset() {
 	*x = AcceptRecoveryRequest{}
-	mi := &file_timeline_proto_msgTypes[17]
+	mi := &file_timeline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1427,7 @@ func (x *AcceptRecoveryRequest) String() string {
 func (*AcceptRecoveryRequest) ProtoMessage() {}
 
 func (x *AcceptRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[17]
+	mi := &file_timeline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1440,7 @@ func (x *AcceptRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{17}
+	return file_timeline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcceptRecoveryRequest) GetEra() uint64 {
@@ -1380,7 +1465,7 @@ type MetaReport struct {
 
 func (x *MetaReport) Reset() {
 	*x = MetaReport{}
-	mi := &file_timeline_proto_msgTypes[18]
+	mi := &file_timeline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1477,7 @@ func (x *MetaReport) String() string {
 func (*MetaReport) ProtoMessage() {}
 
 func (x *MetaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[18]
+	mi := &file_timeline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1490,7 @@ func (x *MetaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReport.ProtoReflect.Descriptor instead.
 func (*MetaReport) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{18}
+	return file_timeline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MetaReport) GetAddress() string {
@@ -1460,7 +1545,7 @@ type MetaReportReply struct {
 
 func (x *MetaReportReply) Reset() {
 	*x = MetaReportReply{}
-	mi := &file_timeline_proto_msgTypes[19]
+	mi := &file_timeline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1557,7 @@ func (x *MetaReportReply) String() string {
 func (*MetaReportReply) ProtoMessage() {}
 
 func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[19]
+	mi := &file_timeline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1570,7 @@ func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReportReply.ProtoReflect.Descriptor instead.
 func (*MetaReportReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{19}
+	return file_timeline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MetaReportReply) GetRoster() *Cluster {
@@ -1519,7 +1604,7 @@ type ArrangeRequest struct {
 
 func (x *ArrangeRequest) Reset() {
 	*x = ArrangeRequest{}
-	mi := &file_timeline_proto_msgTypes[20]
+	mi := &file_timeline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1616,7 @@ func (x *ArrangeRequest) String() string {
 func (*ArrangeRequest) ProtoMessage() {}
 
 func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[20]
+	mi := &file_timeline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1629,7 @@ func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{20}
+	return file_timeline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArrangeRequest) GetVersion() uint64 {
@@ -1640,7 +1725,7 @@ type ArrangeStoresRequest struct {
 
 func (x *ArrangeStoresRequest) Reset() {
 	*x = ArrangeStoresRequest{}
-	mi := &file_timeline_proto_msgTypes[21]
+	mi := &file_timeline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1737,7 @@ func (x *ArrangeStoresRequest) String() string {
 func (*ArrangeStoresRequest) ProtoMessage() {}
 
 func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[21]
+	mi := &file_timeline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1750,7 @@ func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeStoresRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeStoresRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{21}
+	return file_timeline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ArrangeStoresRequest) GetWhat() ArrangeStoresRequest_What {
@@ -1709,7 +1794,7 @@ type ConfirmSnapshotRequest struct {
 
 func (x *ConfirmSnapshotRequest) Reset() {
 	*x = ConfirmSnapshotRequest{}
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1806,7 @@ func (x *ConfirmSnapshotRequest) String() string {
 func (*ConfirmSnapshotRequest) ProtoMessage() {}
 
 func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1819,7 @@ func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{22}
+	return file_timeline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ConfirmSnapshotRequest) GetSequence() uint64 {
@@ -1774,7 +1859,7 @@ type ConfirmSnapshotReply struct {
 
 func (x *ConfirmSnapshotReply) Reset() {
 	*x = ConfirmSnapshotReply{}
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1871,7 @@ func (x *ConfirmSnapshotReply) String() string {
 func (*ConfirmSnapshotReply) ProtoMessage() {}
 
 func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1884,7 @@ func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotReply.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{23}
+	return file_timeline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConfirmSnapshotReply) GetPromised() bool {
@@ -1820,7 +1905,7 @@ type SessionsReply_State struct {
 
 func (x *SessionsReply_State) Reset() {
 	*x = SessionsReply_State{}
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1917,7 @@ func (x *SessionsReply_State) String() string {
 func (*SessionsReply_State) ProtoMessage() {}
 
 func (x *SessionsReply_State) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1969,7 @@ type TimelineStatus_Restore struct {
 
 func (x *TimelineStatus_Restore) Reset() {
 	*x = TimelineStatus_Restore{}
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1981,7 @@ func (x *TimelineStatus_Restore) String() string {
 func (*TimelineStatus_Restore) ProtoMessage() {}
 
 func (x *TimelineStatus_Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +1994,7 @@ func (x *TimelineStatus_Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineStatus_Restore.ProtoReflect.Descriptor instead.
 func (*TimelineStatus_Restore) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{16, 0}
+	return file_timeline_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *TimelineStatus_Restore) GetNumber() uint64 {
@@ -2029,7 +2114,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12\x18\n" +
 	"\apending\x18( \x01(\bR\apending\x12\x1a\n" +
-	"\brestored\x18) \x01(\x04R\brestored\"\xc6\x01\n" +
+	"\brestored\x18) \x01(\x04R\brestored\"\xee\x01\n" +
 	"\vJoinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2038,7 +2123,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\bcapacity\x18\x14 \x01(\x04R\bcapacity\x12\x11\n" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12\x13\n" +
 	"\x04held\x18\x8d\x01 \x03(\rR\x04held\x12\x1b\n" +
-	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\"\xf2\x01\n" +
+	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\x12&\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x9c\x02\n" +
 	"\tJoinReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12$\n" +
@@ -2046,13 +2132,15 @@ const file_timeline_proto_rawDesc = "" +
 	"\x06roster\x18\x04 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
 	"\x06secret\x18F \x01(\fR\x06secret\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x1b\n" +
-	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\"\xaa\x01\n" +
+	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\x12(\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xd2\x01\n" +
 	"\rReportRequest\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.realmfs.StoreStatusR\x06status\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12!\n" +
 	"\ffenced_after\x18\x03 \x01(\x04R\vfencedAfter\x12%\n" +
 	"\x0eroster_version\x18\n" +
-	" \x01(\x04R\rrosterVersion\"\xde\x01\n" +
+	" \x01(\x04R\rrosterVersion\x12&\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x88\x02\n" +
 	"\vReportReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x16\n" +
@@ -2060,7 +2148,11 @@ const file_timeline_proto_rawDesc = "" +
 	"\x06roster\x18\n" +
 	" \x01(\v2\x10.realmfs.ClusterR\x06roster\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x1b\n" +
-	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\"\xaf\x04\n" +
+	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\x12(\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"K\n" +
+	"\fVouchRequest\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\rR\x05store\x12%\n" +
+	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xaf\x04\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
@@ -2132,7 +2224,7 @@ func file_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_timeline_proto_goTypes = []any{
 	(ArrangeStoresRequest_What)(0), // 0: realmfs.ArrangeStoresRequest.What
 	(*OpenSessionRequest)(nil),     // 1: realmfs.OpenSessionRequest
@@ -2151,50 +2243,57 @@ var file_timeline_proto_goTypes = []any{
 	(*JoinReply)(nil),              // 14: realmfs.JoinReply
 	(*ReportRequest)(nil),          // 15: realmfs.ReportRequest
 	(*ReportReply)(nil),            // 16: realmfs.ReportReply
-	(*TimelineStatus)(nil),         // 17: realmfs.TimelineStatus
-	(*AcceptRecoveryRequest)(nil),  // 18: realmfs.AcceptRecoveryRequest
-	(*MetaReport)(nil),             // 19: realmfs.MetaReport
-	(*MetaReportReply)(nil),        // 20: realmfs.MetaReportReply
-	(*ArrangeRequest)(nil),         // 21: realmfs.ArrangeRequest
-	(*ArrangeStoresRequest)(nil),   // 22: realmfs.ArrangeStoresRequest
-	(*ConfirmSnapshotRequest)(nil), // 23: realmfs.ConfirmSnapshotRequest
-	(*ConfirmSnapshotReply)(nil),   // 24: realmfs.ConfirmSnapshotReply
-	(*SessionsReply_State)(nil),    // 25: realmfs.SessionsReply.State
-	(*TimelineStatus_Restore)(nil), // 26: realmfs.TimelineStatus.Restore
-	(*MapChange)(nil),              // 27: realmfs.MapChange
-	(*Cluster)(nil),                // 28: realmfs.Cluster
-	(*Snapshot)(nil),               // 29: realmfs.Snapshot
-	(*Recovery)(nil),               // 30: realmfs.Recovery
-	(*StoreStatus)(nil),            // 31: realmfs.StoreStatus
-	(*Session)(nil),                // 32: realmfs.Session
+	(*VouchRequest)(nil),           // 17: realmfs.VouchRequest
+	(*TimelineStatus)(nil),         // 18: realmfs.TimelineStatus
+	(*AcceptRecoveryRequest)(nil),  // 19: realmfs.AcceptRecoveryRequest
+	(*MetaReport)(nil),             // 20: realmfs.MetaReport
+	(*MetaReportReply)(nil),        // 21: realmfs.MetaReportReply
+	(*ArrangeRequest)(nil),         // 22: realmfs.ArrangeRequest
+	(*ArrangeStoresRequest)(nil),   // 23: realmfs.ArrangeStoresRequest
+	(*ConfirmSnapshotRequest)(nil), // 24: realmfs.ConfirmSnapshotRequest
+	(*ConfirmSnapshotReply)(nil),   // 25: realmfs.ConfirmSnapshotReply
+	(*SessionsReply_State)(nil),    // 26: realmfs.SessionsReply.State
+	(*TimelineStatus_Restore)(nil), // 27: realmfs.TimelineStatus.Restore
+	(*MapChange)(nil),              // 28: realmfs.MapChange
+	(*Cluster)(nil),                // 29: realmfs.Cluster
+	(*Snapshot)(nil),               // 30: realmfs.Snapshot
+	(*LogPoint)(nil),               // 31: realmfs.LogPoint
+	(*Recovery)(nil),               // 32: realmfs.Recovery
+	(*StoreStatus)(nil),            // 33: realmfs.StoreStatus
+	(*Session)(nil),                // 34: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	27, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	28, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	25, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	28, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	29, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	26, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
 	9,  // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	29, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	30, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
 	9,  // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	29, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	27, // 7: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	28, // 8: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	30, // 9: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	31, // 10: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	27, // 11: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	28, // 12: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	30, // 13: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	27, // 14: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	26, // 15: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	30, // 16: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	26, // 17: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	28, // 18: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	0,  // 19: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	32, // 20: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	30, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	31, // 7: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
+	28, // 8: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	29, // 9: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	32, // 10: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	31, // 11: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	33, // 12: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	31, // 13: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	28, // 14: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	29, // 15: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	32, // 16: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	31, // 17: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	31, // 18: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	28, // 19: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	27, // 20: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	32, // 21: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	27, // 22: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	29, // 23: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	0,  // 24: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	34, // 25: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }
@@ -2205,7 +2304,7 @@ func file_timeline_proto_init() {
 	file_store_proto_init()
 	file_types_proto_init()
 	file_timeline_proto_msgTypes[8].OneofWrappers = []any{}
-	file_timeline_proto_msgTypes[20].OneofWrappers = []any{
+	file_timeline_proto_msgTypes[21].OneofWrappers = []any{
 		(*ArrangeRequest_Shard)(nil),
 		(*ArrangeRequest_Drain)(nil),
 		(*ArrangeRequest_Forget)(nil),
@@ -2217,7 +2316,7 @@ func file_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timeline_proto_rawDesc), len(file_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

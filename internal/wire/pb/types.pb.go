@@ -1651,6 +1651,129 @@ func (x *Recovery) GetStopped() []*RestoreTrace {
 	return nil
 }
 
+// LogPoint names a command that a group has applied. Whoever has heard of one can show
+// that the group has gone back to before it: see wire.Includes.
+type LogPoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	Reign         uint64                 `protobuf:"fixed64,2,opt,name=reign,proto3" json:"reign,omitempty"`      // Drawn at random by the leader of the time.
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`       // In the Raft log.
+	Position      uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"` // Only the timeline's has it.
+	Seal          []byte                 `protobuf:"bytes,5,opt,name=seal,proto3" json:"seal,omitempty"`          // Only a shard's has it: see package warrant.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPoint) Reset() {
+	*x = LogPoint{}
+	mi := &file_types_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPoint) ProtoMessage() {}
+
+func (x *LogPoint) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPoint.ProtoReflect.Descriptor instead.
+func (*LogPoint) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LogPoint) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *LogPoint) GetReign() uint64 {
+	if x != nil {
+		return x.Reign
+	}
+	return 0
+}
+
+func (x *LogPoint) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LogPoint) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *LogPoint) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+// LogPoints has one for each of some groups.
+type LogPoints struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Groups        map[uint32]*LogPoint   `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPoints) Reset() {
+	*x = LogPoints{}
+	mi := &file_types_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPoints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPoints) ProtoMessage() {}
+
+func (x *LogPoints) ProtoReflect() protoreflect.Message {
+	mi := &file_types_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPoints.ProtoReflect.Descriptor instead.
+func (*LogPoints) Descriptor() ([]byte, []int) {
+	return file_types_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LogPoints) GetGroups() map[uint32]*LogPoint {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // Crew is the meta nodes that host the same groups.
 type Crew struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1663,7 +1786,7 @@ type Crew struct {
 
 func (x *Crew) Reset() {
 	*x = Crew{}
-	mi := &file_types_proto_msgTypes[18]
+	mi := &file_types_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1798,7 @@ func (x *Crew) String() string {
 func (*Crew) ProtoMessage() {}
 
 func (x *Crew) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[18]
+	mi := &file_types_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1811,7 @@ func (x *Crew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Crew.ProtoReflect.Descriptor instead.
 func (*Crew) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{18}
+	return file_types_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Crew) GetSeats() []*Seat {
@@ -1722,7 +1845,7 @@ type Seat struct {
 
 func (x *Seat) Reset() {
 	*x = Seat{}
-	mi := &file_types_proto_msgTypes[19]
+	mi := &file_types_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1857,7 @@ func (x *Seat) String() string {
 func (*Seat) ProtoMessage() {}
 
 func (x *Seat) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[19]
+	mi := &file_types_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1870,7 @@ func (x *Seat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seat.ProtoReflect.Descriptor instead.
 func (*Seat) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{19}
+	return file_types_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Seat) GetAddress() string {
@@ -1780,7 +1903,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_types_proto_msgTypes[20]
+	mi := &file_types_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1915,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[20]
+	mi := &file_types_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1928,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{20}
+	return file_types_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Quota) GetDir() uint64 {
@@ -1865,7 +1988,7 @@ type RestoreTrace struct {
 
 func (x *RestoreTrace) Reset() {
 	*x = RestoreTrace{}
-	mi := &file_types_proto_msgTypes[21]
+	mi := &file_types_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2000,7 @@ func (x *RestoreTrace) String() string {
 func (*RestoreTrace) ProtoMessage() {}
 
 func (x *RestoreTrace) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[21]
+	mi := &file_types_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2013,7 @@ func (x *RestoreTrace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrace.ProtoReflect.Descriptor instead.
 func (*RestoreTrace) Descriptor() ([]byte, []int) {
-	return file_types_proto_rawDescGZIP(), []int{21}
+	return file_types_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RestoreTrace) GetNumber() uint64 {
@@ -1941,7 +2064,7 @@ type Inode_Cut struct {
 
 func (x *Inode_Cut) Reset() {
 	*x = Inode_Cut{}
-	mi := &file_types_proto_msgTypes[22]
+	mi := &file_types_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2076,7 @@ func (x *Inode_Cut) String() string {
 func (*Inode_Cut) ProtoMessage() {}
 
 func (x *Inode_Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_types_proto_msgTypes[22]
+	mi := &file_types_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2271,18 @@ const file_types_proto_rawDesc = "" +
 	"\x04OVER\x10\x00\x12\n" +
 	"\n" +
 	"\x06HALTED\x10\x01\x12\v\n" +
-	"\aMENDING\x10\x02J\x04\b\b\x10\t\"]\n" +
+	"\aMENDING\x10\x02J\x04\b\b\x10\t\"x\n" +
+	"\bLogPoint\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x14\n" +
+	"\x05reign\x18\x02 \x01(\x06R\x05reign\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
+	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04seal\x18\x05 \x01(\fR\x04seal\"\x91\x01\n" +
+	"\tLogPoints\x126\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1e.realmfs.LogPoints.GroupsEntryR\x06groups\x1aL\n" +
+	"\vGroupsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12'\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x05value:\x028\x01\"]\n" +
 	"\x04Crew\x12#\n" +
 	"\x05seats\x18\x01 \x03(\v2\r.realmfs.SeatR\x05seats\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x18\n" +
@@ -2185,7 +2319,7 @@ func file_types_proto_rawDescGZIP() []byte {
 }
 
 var file_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_types_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_types_proto_goTypes = []any{
 	(Failure_Code)(0),    // 0: realmfs.Failure.Code
 	(Recovery_Stage)(0),  // 1: realmfs.Recovery.Stage
@@ -2207,32 +2341,37 @@ var file_types_proto_goTypes = []any{
 	(*MapChange)(nil),    // 17: realmfs.MapChange
 	(*Cluster)(nil),      // 18: realmfs.Cluster
 	(*Recovery)(nil),     // 19: realmfs.Recovery
-	(*Crew)(nil),         // 20: realmfs.Crew
-	(*Seat)(nil),         // 21: realmfs.Seat
-	(*Quota)(nil),        // 22: realmfs.Quota
-	(*RestoreTrace)(nil), // 23: realmfs.RestoreTrace
-	(*Inode_Cut)(nil),    // 24: realmfs.Inode.Cut
+	(*LogPoint)(nil),     // 20: realmfs.LogPoint
+	(*LogPoints)(nil),    // 21: realmfs.LogPoints
+	(*Crew)(nil),         // 22: realmfs.Crew
+	(*Seat)(nil),         // 23: realmfs.Seat
+	(*Quota)(nil),        // 24: realmfs.Quota
+	(*RestoreTrace)(nil), // 25: realmfs.RestoreTrace
+	(*Inode_Cut)(nil),    // 26: realmfs.Inode.Cut
+	nil,                  // 27: realmfs.LogPoints.GroupsEntry
 }
 var file_types_proto_depIdxs = []int32{
 	0,  // 0: realmfs.Failure.code:type_name -> realmfs.Failure.Code
 	5,  // 1: realmfs.Object.version:type_name -> realmfs.Version
 	7,  // 2: realmfs.Inode.xattrs:type_name -> realmfs.Xattr
 	4,  // 3: realmfs.Inode.context:type_name -> realmfs.Context
-	24, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
+	26, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
 	12, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
 	13, // 6: realmfs.Session.holder:type_name -> realmfs.Holder
 	15, // 7: realmfs.MapChange.stores:type_name -> realmfs.Store
 	16, // 8: realmfs.MapChange.groups:type_name -> realmfs.Group
-	20, // 9: realmfs.Cluster.crews:type_name -> realmfs.Crew
+	22, // 9: realmfs.Cluster.crews:type_name -> realmfs.Crew
 	1,  // 10: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
-	23, // 11: realmfs.Recovery.stopped:type_name -> realmfs.RestoreTrace
-	21, // 12: realmfs.Crew.seats:type_name -> realmfs.Seat
-	10, // 13: realmfs.RestoreTrace.target:type_name -> realmfs.Place
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	25, // 11: realmfs.Recovery.stopped:type_name -> realmfs.RestoreTrace
+	27, // 12: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
+	23, // 13: realmfs.Crew.seats:type_name -> realmfs.Seat
+	10, // 14: realmfs.RestoreTrace.target:type_name -> realmfs.Place
+	20, // 15: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
@@ -2246,7 +2385,7 @@ func file_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_types_proto_rawDesc), len(file_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,7 @@
 //	pass     timeline -> all    this credential opened this session
 //	permit   shard -> store     this credential may read this version
 //	receipt  store -> shard     this store holds this version, of this length
+//	seal     shard -> itself    this shard has applied this command
 //
 // Each is an HMAC-SHA-256 of a kind and some numbers, cut to 16 bytes, under a secret
 // that the timeline draws once and gives to servers only. None expires: a version
@@ -37,6 +38,7 @@ const (
 	receiptKind
 	digestKind
 	hashKind
+	sealKind
 )
 
 // NewSecret draws a cluster's secret.
@@ -115,6 +117,16 @@ func (k *Key) Receipt(store uint32, incarnation uint64, object *pb.Object) []byt
 // Confirms checks a holder's receipt.
 func (k *Key) Confirms(holder *pb.Staged_Holder, object *pb.Object) bool {
 	return hmac.Equal(holder.Receipt, k.Receipt(holder.Store, holder.Incarnation, object))
+}
+
+// Seal lets a shard believe anybody who tells it of a point of its own log.
+func (k *Key) Seal(shard realm.Shard, point *pb.LogPoint) []byte {
+	return k.sign(begin(sealKind).numbers(uint64(shard), point.Era, point.Reign, point.Index))
+}
+
+// Sealed checks a point's seal.
+func (k *Key) Sealed(shard realm.Shard, point *pb.LogPoint) bool {
+	return hmac.Equal(point.Seal, k.Seal(shard, point))
 }
 
 // Digest covers all that decides a new version's contents, its base's digest

@@ -1,0 +1,24 @@
+# After a crew started on old disks under running mounts, a write landed in another client's file, and a snapshot changed
+
+**State** Fixed.
+
+**Seen** In the simulation. A new file got a lost file's inode number, and a write through an old descriptor succeeded in it. When only a shard's crew
+went back, it applied a snapshot again, which had held 4 frames and now held none.
+
+**Cause** The only evidence of a lost history was the timeline's position, which a shard's commits do not move. And the timeline took a shard that asked
+for earlier events again for a slow one.
+
+**Fix** A shard's replies carry a point of its log (see [the stores' side](bug-raft-old-disks-make-stores-delete.md)), and a client shows the latest in every
+request. A shard that lacks it is lost, and a recovery begins. Ending only that client's session would have left it with inode numbers that mean other
+files. A client's word must not halt the cluster, so the shard seals each point with the cluster's secret, and believes only its own seal.
+
+The timeline is a witness too. It gives a shard's new leader no event until that has vouched for the last point that the timeline saw. It commits that
+point before a snapshot counts as applied, and otherwise once a second, so a change of its own leader forgets nothing that a snapshot depends on.
+
+**Test** `TestAWriteToALostFileReachesNoOther` and `TestAShardOnOldDisksAppliesNoSnapshotAgain` in `internal/lab/sim/old_disks_test.go` fail without the fix.
+`TestAForgedPointBeginsNoRecovery` covers the seal. The reproducer passes.
+
+**Cost** About 40 bytes in each request to a shard and in most replies, and at most one HMAC for each command. A snapshot waits for one more commit of the timeline,
+which gets one such command from each shard. A shard's new leader needs one more round trip before its first event. None of this has been timed.
+
+**Attack** Not yet.
