@@ -238,3 +238,9 @@ is still open. The script runs with its old limit in the ordinary suite.
 
 `p5-snapshot-waits-for-writers` follows the new signature of the timeline's `flush`. It still makes every snapshot wait the
 longest time for its writers, and the independent check caught it. The refresh itself has had no second reader.
+
+## What a recovery finds lies one level deeper
+
+`TestShardThatIsForcedBackPastForgottenEventsServesAgain` looked for the found directory in the top one. It now looks in `/lost+found.ERA`, makes
+the same checks there, and also requires that only root may enter. `TestWhatBecomesOfNamesThatDisagree` expects the same edits as before, with that
+directory in place of the top one, after one that names it.

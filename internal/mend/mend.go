@@ -4,7 +4,7 @@
 //
 // The names in directories decide, because they are what people saw:
 //   - A name whose inode is lost is removed.
-//   - An inode whose names are all lost gets one in the top directory.
+//   - An inode whose names are all lost gets one in a new directory that is closed to all but root.
 //   - The directory tree, in the timeline and in each shard, is made to follow the names.
 //   - A snapshot stays only if every shard that holds a part of it still has that part.
 //
@@ -28,6 +28,7 @@ const batch = 128
 
 // Timeline is what the timeline holds.
 type Timeline struct {
+	Era       uint64
 	Position  uint64
 	Dirs      map[uint64]*pb.TimelineDir
 	Snapshots []*pb.Snapshot
@@ -60,7 +61,7 @@ func (j *Job) Run(ctx context.Context) error {
 			}
 		}
 	}
-	plan := found.plan()
+	plan := found.plan(j.Timeline.Era)
 	if err := j.mendSnapshots(ctx, plan, held); err != nil {
 		return err
 	}

@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// FoundPrefix begins the name of an inode that has lost all its own.
+// FoundPrefix begins the name of an inode that has lost all its own, and that of the
+// directory in which a recovery puts those.
 const FoundPrefix = "lost+found."
 
 const root = uint64(realm.Root)
@@ -44,6 +46,7 @@ type reach struct {
 // edits leaves a namespace from which the same can be reached.
 type plan struct {
 	*namespace
+	era     uint64
 	tree    []*pb.Decision_Move // Every directory but the root, each after its parent.
 	reaches []reach
 	edits   []*pb.Mend
@@ -54,8 +57,8 @@ type plan struct {
 
 func (p *plan) hasDir(dir uint64) bool { return p.placed[dir] }
 
-func (n *namespace) plan() *plan {
-	p := &plan{namespace: n, placed: map[uint64]bool{root: true}, matched: map[uint64][]uint64{}}
+func (n *namespace) plan(era uint64) *plan {
+	p := &plan{namespace: n, era: era, placed: map[uint64]bool{root: true}, matched: map[uint64][]uint64{}}
 	p.walk(root)
 	inodes := slices.Sorted(maps.Keys(n.inodes))
 	p.findDirs(inodes)
@@ -125,7 +128,7 @@ func (p *plan) findDirs(inodes []uint64) {
 	for _, inLoop := range []bool{false, true} {
 		for _, ino := range inodes {
 			if realm.Ino(ino).IsDir() && !p.placed[ino] && named[ino] == inLoop {
-				p.place(p.inodes[ino], root, p.addFoundName(p.inodes[ino]))
+				p.place(p.inodes[ino], p.foundDir(), p.addFoundName(p.inodes[ino]))
 				p.walk(ino)
 			}
 		}
@@ -147,25 +150,43 @@ func (p *plan) mendLinks(file *pb.Inode) {
 	if len(nameless) == len(file.Parents) {
 		// The new link comes first, or the file would be an orphan for a moment, and be reaped.
 		name = p.addFoundName(file)
-		p.editLink(&pb.Part_LinkEdit{Ino: file.Ino, To: root, Name: name})
-		p.reaches = append(p.reaches, reach{root, realm.Ino(file.Ino).Shard()})
+		p.editLink(&pb.Part_LinkEdit{Ino: file.Ino, To: p.foundDir(), Name: name})
+		p.reaches = append(p.reaches, reach{p.foundDir(), realm.Ino(file.Ino).Shard()})
 	}
 	for _, parent := range nameless {
 		p.editLink(&pb.Part_LinkEdit{Ino: file.Ino, From: parent, Name: name})
 	}
 }
 
-// addFoundName gives an inode a free name in the top directory.
-func (p *plan) addFoundName(inode *pb.Inode) []byte {
-	var name []byte
-	taken := func(entry *pb.Entry) bool { return string(entry.Name) == string(name) }
-	for suffix := ""; name == nil || slices.ContainsFunc(p.entries[root], taken); suffix += "~" {
-		name = fmt.Appendf(nil, "%s%d%s.%s", FoundPrefix, inode.Ino, suffix, inode.Name)
-		name = name[:min(len(name), realm.MaxName)]
+// foundDir returns the directory for nameless inodes, and makes it if need be. Only root may
+// enter it, since their lost ancestors may have been all that kept others out. Its number is
+// that of the era's first position, which no event has, so a second try finds it again.
+func (p *plan) foundDir() uint64 {
+	ino := uint64(realm.DirIno(realm.Root.Shard(), realm.Position(p.era)))
+	if p.placed[ino] {
+		return ino
 	}
-	entry := &pb.Entry{Name: name, Ino: inode.Ino, Type: inode.Mode}
-	p.edit(root, &pb.Part{Entries: []*pb.Part_EntryEdit{{Dir: root, Entry: entry}}}).FoundInodes++
+	name := fmt.Appendf(nil, "%s%d", FoundPrefix, p.era)
+	for slices.ContainsFunc(p.entries[root], func(entry *pb.Entry) bool { return string(entry.Name) == string(name) }) {
+		name = append(name, '~')
+	}
+	dir := &pb.Inode{Ino: ino, Mode: syscall.S_IFDIR | 0o700, Links: 2, Name: name, Parents: []uint64{root}}
+	p.addName(root, name, dir).Shard.Made = dir
+	p.place(dir, root, name)
+	return ino
+}
+
+// addFoundName gives an inode a name there, which its number makes unique.
+func (p *plan) addFoundName(inode *pb.Inode) []byte {
+	name := fmt.Appendf(nil, "%s%d.%s", FoundPrefix, inode.Ino, inode.Name)
+	name = name[:min(len(name), realm.MaxName)]
+	p.addName(p.foundDir(), name, inode).FoundInodes++
 	return name
+}
+
+func (p *plan) addName(dir uint64, name []byte, inode *pb.Inode) *pb.Mend {
+	entry := &pb.Entry{Name: name, Ino: inode.Ino, Type: inode.Mode & syscall.S_IFMT}
+	return p.edit(dir, &pb.Part{Entries: []*pb.Part_EntryEdit{{Dir: dir, Entry: entry}}})
 }
 
 func (p *plan) removeName(dir uint64, entry *pb.Entry) {

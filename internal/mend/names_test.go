@@ -11,7 +11,8 @@ import (
 
 func TestWhatBecomesOfNamesThatDisagree(t *testing.T) {
 	a, b, file := uint64(realm.DirIno(1, 2)), uint64(realm.DirIno(2, 3)), uint64(realm.FileIno(3, 1))
-	called := map[uint64]string{0: "nothing", root: "root", a: "a", b: "b", file: "file"}
+	const era = 100
+	called := map[uint64]string{uint64(realm.DirIno(1, era)): "found", 0: "nothing", root: "root", a: "a", b: "b", file: "file"}
 	type link struct{ dir, ino uint64 }
 	for name, test := range map[string]struct {
 		names   []link
@@ -32,12 +33,12 @@ func TestWhatBecomesOfNamesThatDisagree(t *testing.T) {
 		"two directories are in each other": {
 			[]link{{a, b}, {b, a}},
 			map[uint64][]uint64{a: {b}, b: {a}},
-			[]string{"root names a", "a leaves nothing for root", "a leaves b for nothing", "b drops its name for a"},
+			[]string{"root names found", "found names a", "a leaves nothing for found", "a leaves b for nothing", "b drops its name for a"},
 		},
 		"a file's only name is lost": {
 			[]link{{root, a}},
 			map[uint64][]uint64{a: {root}, file: {a}},
-			[]string{"root names file", "file leaves nothing for root", "file leaves a for nothing"},
+			[]string{"root names found", "found names file", "file leaves nothing for found", "file leaves a for nothing"},
 		},
 		"a file keeps a name on its own shard": {
 			nil, map[uint64][]uint64{file: {0, a}}, []string{"file leaves a for nothing"},
@@ -56,7 +57,7 @@ func TestWhatBecomesOfNamesThatDisagree(t *testing.T) {
 		found := newNamespace()
 		found.add(page)
 		var got []string
-		for _, batch := range found.plan().edits {
+		for _, batch := range found.plan(era).edits {
 			for _, part := range batch.Shard.Parts {
 				switch {
 				case len(part.Links) > 0:

@@ -160,6 +160,11 @@ func (u *update) mend(mend *pb.ShardMend, time int64) {
 	for _, move := range mend.Moves {
 		u.moveDir(move, true)
 	}
+	if dir := mend.Made; dir != nil && u.Inode(realm.Ino(dir.Ino), realm.Live) == nil {
+		dir.Atime, dir.Mtime, dir.Ctime = time, time, time
+		u.putInode(dir)
+		u.totals.Inodes++
+	}
 	for _, part := range mend.Parts {
 		if part.Time = time; u.hasInodesOf(part) {
 			u.carryOut(0, part, nil)

@@ -387,7 +387,7 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 	l.recoveryAwaits.Store(new("the comparison of the shards' directories"))
 	job := &mend.Job{Router: l.router, Standings: standings, Commit: l.commitMend}
 	l.group.View(func(state pebble.Reader) {
-		job.Timeline = mend.Timeline{Position: l.machine.totals.Position, Dirs: map[uint64]*pb.TimelineDir{}}
+		job.Timeline = mend.Timeline{Era: l.machine.era(), Position: l.machine.totals.Position, Dirs: map[uint64]*pb.TimelineDir{}}
 		for key, value := range kv.Under(state, dirKeys) {
 			job.Timeline.Dirs[key.LastUint()] = kv.Decode[pb.TimelineDir](value)
 		}

@@ -253,7 +253,13 @@ func TestShardThatIsForcedBackPastForgottenEventsServesAgain(t *testing.T) {
 		}
 		top, err := fs.ReadDir(ctx, "/")
 		must(err)
-		found := "/" + top[1].Name
+		closed := "/" + top[1].Name
+		if attr, err := fs.Stat(ctx, closed); err != nil || attr.Mode&0o7777 != 0o700 || attr.UID != 0 {
+			t.Errorf("what was found is in %+v, and not only root's to see (%v)", attr, err)
+		}
+		below, err := fs.ReadDir(ctx, closed)
+		must(err)
+		found := closed + "/" + below[0].Name
 		if !strings.HasPrefix(found, "/lost+found.") || !strings.HasSuffix(found, ".nameless") {
 			t.Fatalf("the top directory has %v", top)
 		}

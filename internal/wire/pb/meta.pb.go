@@ -2984,6 +2984,7 @@ type ShardMend struct {
 	Parts         []*Part                `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
 	Deleted       []uint64               `protobuf:"varint,4,rep,packed,name=deleted,proto3" json:"deleted,omitempty"` // Snapshots.
 	Snapshots     []*Snapshot            `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`     // New to the shard, or with another hold.
+	Made          *Inode                 `protobuf:"bytes,6,opt,name=made,proto3" json:"made,omitempty"`               // A directory that a part names. It is made first.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3049,6 +3050,13 @@ func (x *ShardMend) GetDeleted() []uint64 {
 func (x *ShardMend) GetSnapshots() []*Snapshot {
 	if x != nil {
 		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *ShardMend) GetMade() *Inode {
+	if x != nil {
+		return x.Made
 	}
 	return nil
 }
@@ -4645,13 +4653,14 @@ const file_meta_proto_rawDesc = "" +
 	"\adeleted\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\adeleted\x12(\n" +
 	"\x05shard\x18\x03 \x01(\v2\x12.realmfs.ShardMendR\x05shard\x12#\n" +
 	"\rremoved_names\x18\x04 \x01(\x04R\fremovedNames\x12!\n" +
-	"\ffound_inodes\x18\x05 \x01(\x04R\vfoundInodes\"\xbf\x01\n" +
+	"\ffound_inodes\x18\x05 \x01(\x04R\vfoundInodes\"\xe3\x01\n" +
 	"\tShardMend\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\x12#\n" +
 	"\x05parts\x18\x03 \x03(\v2\r.realmfs.PartR\x05parts\x12\x18\n" +
 	"\adeleted\x18\x04 \x03(\x04R\adeleted\x12/\n" +
-	"\tsnapshots\x18\x05 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\":\n" +
+	"\tsnapshots\x18\x05 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\"\n" +
+	"\x04made\x18\x06 \x01(\v2\x0e.realmfs.InodeR\x04made\":\n" +
 	"\x0fStandingRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\x97\x02\n" +
 	"\rShardStanding\x12\x1a\n" +
@@ -4889,30 +4898,31 @@ var file_meta_proto_depIdxs = []int32{
 	35,  // 88: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
 	5,   // 89: realmfs.ShardMend.parts:type_name -> realmfs.Part
 	49,  // 90: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	56,  // 91: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	51,  // 92: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	81,  // 93: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	56,  // 94: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 95: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	37,  // 96: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	54,  // 97: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	35,  // 98: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	49,  // 99: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	82,  // 100: realmfs.Locks.locks:type_name -> realmfs.Lock
-	54,  // 101: realmfs.Remains.inode:type_name -> realmfs.Inode
-	58,  // 102: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	83,  // 103: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	3,   // 104: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	51,  // 105: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	44,  // 106: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	47,  // 107: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	51,  // 108: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	81,  // 109: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
-	110, // [110:110] is the sub-list for method output_type
-	110, // [110:110] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	54,  // 91: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	56,  // 92: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	51,  // 93: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	81,  // 94: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	56,  // 95: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 96: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	37,  // 97: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	54,  // 98: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	35,  // 99: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	49,  // 100: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	82,  // 101: realmfs.Locks.locks:type_name -> realmfs.Lock
+	54,  // 102: realmfs.Remains.inode:type_name -> realmfs.Inode
+	58,  // 103: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	83,  // 104: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	3,   // 105: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	51,  // 106: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	44,  // 107: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	47,  // 108: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	51,  // 109: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	81,  // 110: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	111, // [111:111] is the sub-list for method output_type
+	111, // [111:111] is the sub-list for method input_type
+	111, // [111:111] is the sub-list for extension type_name
+	111, // [111:111] is the sub-list for extension extendee
+	0,   // [0:111] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

@@ -1558,7 +1558,7 @@ type Recovery struct {
 	Time             int64                  `protobuf:"varint,3,opt,name=time,proto3" json:"time,omitempty"`                                                 // When the era began.
 	Pending          bool                   `protobuf:"varint,4,opt,name=pending,proto3" json:"pending,omitempty"`                                           // No operator has accepted the outcome yet, so stores delete nothing.
 	RemovedNames     uint64                 `protobuf:"varint,5,opt,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`             // Their inodes were lost.
-	FoundInodes      uint64                 `protobuf:"varint,6,opt,name=found_inodes,json=foundInodes,proto3" json:"found_inodes,omitempty"`                // Their names were lost, so they got new ones in the top directory.
+	FoundInodes      uint64                 `protobuf:"varint,6,opt,name=found_inodes,json=foundInodes,proto3" json:"found_inodes,omitempty"`                // Their names were lost, so they got new ones in /lost+found.ERA.
 	DeletedSnapshots uint64                 `protobuf:"varint,7,opt,name=deleted_snapshots,json=deletedSnapshots,proto3" json:"deleted_snapshots,omitempty"` // Some shard had lost its part of them.
 	Stopped          []*RestoreTrace        `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                          // Rollbacks and clones that may be half done, by number.
 	unknownFields    protoimpl.UnknownFields
