@@ -337,3 +337,18 @@ func TestR17AScheduleWaitsForNoReaderOfWhatExpires(t *testing.T) {
 		w.misses(w.a, "shot/.snap/"+old.Name)
 	})
 }
+
+func TestR17AnExpiryWaitsForNoReaderInAnotherDirectory(t *testing.T) {
+	run(t, func(w *world) {
+		const every = 10 * time.Second
+		w.assets("shot1", 1)
+		w.assets("shot2", 1)
+		w.ok(second(w.b.AddSchedule(w.ctx, client.Root, client.Schedule{Pattern: "shot*", Every: every, Last: 1})))
+		time.Sleep(time.Until(time.Now().Truncate(every).Add(every + every/2)))
+		read, unread := w.snapshotsOf("shot1")[0], w.snapshotsOf("shot2")[0]
+		for due := time.Now().Add(every/2 + 300*time.Millisecond); time.Now().Before(due); time.Sleep(10 * time.Millisecond) {
+			w.stat(w.a, "shot1/.snap/"+read.Name)
+		}
+		w.misses(w.a, "shot2/.snap/"+unread.Name)
+	})
+}

@@ -244,3 +244,9 @@ longest time for its writers, and the independent check caught it. The refresh i
 `TestShardThatIsForcedBackPastForgottenEventsServesAgain` looked for the found directory in the top one. It now looks in `/lost+found.ERA`, makes
 the same checks there, and also requires that only root may enter. `TestWhatBecomesOfNamesThatDisagree` expects the same edits as before, with that
 directory in place of the top one, after one that names it.
+
+## The planted bug in which a schedule waits for readers
+
+A schedule now takes a snapshot before it expires the old one, in a command of its own. So with the same patch the new snapshot no longer waits, and
+`TestR17AScheduleWaitsForNoReaderOfWhatExpires`, which is unchanged, passes. What the patch still holds up is the rest of the round. It now names a new
+test, `TestR17AnExpiryWaitsForNoReaderInAnotherDirectory`, which fails with it.

@@ -182,7 +182,7 @@ func (k keeper) Applied(ctx context.Context, snapshot *pb.Snapshot) bool {
 }
 
 // Do leaves an expiry that must wait for readers to the background. A round takes one directory
-// at a time, so this snapshot and all the later ones would wait too.
+// at a time, so all the later ones would wait too.
 func (k keeper) Do(ctx context.Context, chore *pb.Chore) error {
 	commandOf := func(chore *pb.Chore) *pb.TimelineCommand {
 		return &pb.TimelineCommand{What: &pb.TimelineCommand_Chore{Chore: chore}}
@@ -191,10 +191,12 @@ func (k keeper) Do(ctx context.Context, chore *pb.Chore) error {
 		_, err := propose[pb.Empty](ctx, k.leader, commandOf(chore))
 		return err
 	}
-	_, err := propose[pb.Empty](ctx, k.leader, commandOf(&pb.Chore{Schedule: chore.Schedule, Dir: chore.Dir, Take: chore.Take}))
-	if err == nil {
-		expiry := commandOf(&pb.Chore{Schedule: chore.Schedule, Dir: chore.Dir, Expire: chore.Expire, Successor: chore.Successor, SuccessorName: chore.SuccessorName})
-		k.expiries.Go(func() { _, _ = propose[pb.Empty](ctx, k.leader, expiry) }) // After a failure the next round tries again.
+	expiry := proto.CloneOf(chore)
+	expiry.Take = nil
+	k.expiries.Go(func() { _, _ = propose[pb.Empty](ctx, k.leader, commandOf(expiry)) }) // After a failure the next round tries again.
+	if len(chore.Take) == 0 {
+		return nil
 	}
+	_, err := propose[pb.Empty](ctx, k.leader, commandOf(&pb.Chore{Schedule: chore.Schedule, Dir: chore.Dir, Take: chore.Take}))
 	return err
 }
