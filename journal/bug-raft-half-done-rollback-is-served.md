@@ -1,22 +1,23 @@
-# After a forced recovery, half of a rollback is served as the live tree
+# After a forced recovery, half of a rollback was served as the live tree
 
-**State** Open.
+**State** Partly fixed.
 
-**Kind** Wrong answer; a broken promise that docs/operations.md admits.
+**Seen** In the simulation, for either of two crews that was forced back to before a rollback. One frame had the snapshot's contents, and another the later ones.
 
-**Promise** docs/semantics.md: a rollback "is atomic", and "is finished by the cluster once it has begun, whatever crashes".
+**Cause** A recovery resumed only a rollback that was still under way and had a whole undo snapshot. It merely listed the rest.
 
-**Needs** Two crews, a shot with parts on both, and a forced recovery that puts one crew back to before a rollback of it. That takes the loss of two disks of one crew.
+**Fix** A shard's trace of a rollback that has begun to switch now has the request. After the mend, and before anybody is served, the timeline looks at the
+shards on which the target lies. If some have a part and not all have the whole, it makes a new rollback to the same snapshot, and `status` names its undo snapshot.
+One that is whole, or wholly lost, is left alone, since a repeat also takes back later work.
 
-**Seen** In the simulation, for either crew. One frame has the snapshot's contents and the other the later ones. Mounts are served that at once, and can snapshot it.
-The undo snapshot has been deleted. The snapshot that was rolled back to is whole, and only `status` mentions the matter.
+**Test** `TestNoRecoveryLeavesHalfOfARollback` in `internal/lab/sim/half_rollback_test.go`, whose first form was expected to fail until this fix.
+`TestARecoveryRepeatsNoRollbackThatIsWhole` covers the other side. The reproducer passes.
 
-**Cause** internal/timeline/recovery.go:338 and :354. Only a restore that the timeline still has under way, with a whole undo snapshot, is resumed. `halfDone` merely lists the rest. (Line numbers are those of 34e1abb.)
+**Cost** What was saved under the target after the rollback, on the crew that survived, moves from the live tree to the snapshot `before-recovery-ERA-N`. That also
+happens if the shard that went back holds part of the target, but had nothing to change. The recovery compares the groups once more for each repeat. No store has
+joined by then, so only the era's own gap keeps the numbers of its copies apart from those of a lost era (see [eras](eras.md)).
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Put the source snapshot into the trace. If that is whole, run the rollback again as the last step of the mend, with a new undo snapshot. It needs nothing of the first
-attempt, as the advice to repeat it by hand shows. If the source is not whole, keep the target closed until an operator accepts the recovery.
-The trap: repeating it also undoes what was saved there after the rollback on the crew that survived, so the new undo snapshot must be kept and named.
+**Known issue** A forced recovery can still leave half of a rollback if the snapshot that it went back to is lost too, or if the repeat is refused, and half of a clone. `status` names each.
+`TestNoRecoveryLeavesHalfOfARollbackToALostSnapshot` shows it.
 
-**Test** `TestNoRecoveryLeavesHalfOfARollback` in `internal/lab/sim/half_rollback_test.go`. It is expected to fail.
-
-**Known issue** After a forced recovery, half of a rollback can be served. `status` names it; repeat that rollback.
+**Attack** Not yet.

@@ -250,3 +250,8 @@ directory in place of the top one, after one that names it.
 A schedule now takes a snapshot before it expires the old one, in a command of its own. So with the same patch the new snapshot no longer waits, and
 `TestR17AScheduleWaitsForNoReaderOfWhatExpires`, which is unchanged, passes. What the patch still holds up is the rest of the round. It now names a new
 test, `TestR17AnExpiryWaitsForNoReaderInAnotherDirectory`, which fails with it.
+
+## Half of a rollback
+
+`TestNoRecoveryLeavesHalfOfARollback` was expected to fail, and allowed a refusal or any two frames that agree. It now requires the snapshot's contents in both,
+also for a rollback by name, and that the later work is in the undo snapshot which `status` names, or among what the recovery has found.

@@ -43,7 +43,7 @@ type RecoveryReport struct {
 	FoundInodes      uint64 `json:"found_inodes"`
 	DeletedSnapshots uint64 `json:"deleted_snapshots"`
 	StoppedRestores  uint64 `json:"stopped_restores"`
-	// Stopped lists those rollbacks and clones. Each may be half done.
+	// Stopped lists those rollbacks and clones. Each may be half done, unless it has been repeated.
 	Stopped []RestoreReport `json:"stopped,omitempty"`
 }
 
@@ -85,12 +85,24 @@ func (s *survey) noteRecovery(status *pb.TimelineStatus) {
 			Advice:   "run 'realmfs fsck' and look at the latest work; then run 'realmfs accept-recovery'",
 		})
 		for _, job := range s.Recovery.Stopped {
-			s.Ill(Trouble{
-				What:     fmt.Sprintf("the %s of %q, begun at %s, may be half done", job.Kind, job.Path, job.Began.UTC().Format(time.RFC3339)),
-				Response: "the recovery could not finish it, so that place may have both old and new files",
-				Advice:   "repeat it, after removing what there is of a clone",
-			})
+			s.Ill(stoppedTrouble(job))
 		}
+	}
+}
+
+func stoppedTrouble(job RestoreReport) Trouble {
+	which := fmt.Sprintf("the %s of %q, begun at %s,", job.Kind, job.Path, job.Began.UTC().Format(time.RFC3339))
+	if job.Undo != "" {
+		return Trouble{
+			What:     which + " was half done, and the recovery has repeated it",
+			Response: fmt.Sprintf("what had been saved there since is now only in the snapshot %q", job.Undo),
+			Advice:   "copy from that snapshot whatever is still wanted",
+		}
+	}
+	return Trouble{
+		What:     which + " may be half done",
+		Response: "the recovery could not finish it, so that place may have both old and new files",
+		Advice:   "repeat it, after removing what there is of a clone",
 	}
 }
 

@@ -19,11 +19,14 @@ type RestoreReport struct {
 	// Switching means that it has begun to change names, and cannot be aborted any more.
 	Switching bool   `json:"switching"`
 	Failure   string `json:"failure,omitempty"` // Why the last try to finish it failed.
+	// Undo is set if a recovery has repeated it. It names the snapshot of what was there before.
+	Undo string `json:"undo,omitempty"`
 }
 
 func reportRestore(job *pb.TimelineStatus_Restore) RestoreReport {
 	report := RestoreReport{
 		Number: job.Number, Kind: "rollback", Path: string(job.Path), Began: time.Unix(0, job.Began), Switching: job.Switching, Failure: job.Failure,
+		Undo: string(job.Undo),
 	}
 	if job.Aborted {
 		report.Kind = "aborted"

@@ -55,6 +55,9 @@ func (j *Job) mendSnapshots(ctx context.Context, plan *plan, held []map[uint64]*
 
 // isWhole reports whether one of the timeline's snapshots still shows what it always did (P3).
 func (j *Job) isWhole(snapshot *pb.Snapshot, held []map[uint64]*pb.Snapshot) bool {
+	if snapshot.Sequence > j.Timeline.Era { // The recovery itself has taken it.
+		return true
+	}
 	for i, standing := range j.Standings {
 		switch theirs := held[i][snapshot.Sequence]; {
 		case theirs == nil && !missed(standing, snapshot):

@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/placement/saved"
@@ -29,6 +30,9 @@ const surveyStride = 4096
 
 // maxTraces is how many of the latest rollbacks and clones a shard remembers.
 const maxTraces = 1024
+
+// maxTracedRollback keeps that many traces within one reply.
+const maxTracedRollback = 4 << 10
 
 func (m *Machine) publishEra() {
 	m.era.Store(m.totals.Era)
@@ -81,6 +85,9 @@ func (l *leader) noteDiverged(request *pb.FollowRequest) {
 // ends before it has switched any name has changed nothing, and is forgotten.
 func (u *update) trace(job *pb.Restore) {
 	key, trace := u.keys.traces.Uint(job.Number), wire.TraceOf(job)
+	if job.Undo != nil && job.Stage != pb.Restore_BUILDING && proto.Size(job) <= maxTracedRollback {
+		trace.Rollback = kv.Encode(nil, job)
+	}
 	switch over := job.Stage == pb.Restore_OVER; {
 	case job.Aborted, over && u.restores[job.Number].GetStage() != pb.Restore_SWITCHING:
 		kv.Delete(u.state, key)

@@ -60,7 +60,7 @@ func (u update) record(deed *pb.Deed, ticket *pb.Ticket) uint64 {
 	}
 	if ticket != nil {
 		deed.Credential = &pb.Holder{Name: u.caller.GetName(), Serial: u.caller.GetSerial(), Role: u.caller.GetRole()}
-		deed.User, deed.Client = ticket.User, u.sessionOf(ticket).Client
+		deed.User, deed.Client = ticket.User, u.sessionOf(ticket).GetClient()
 	}
 	kv.Put(u.state, deedKeys.Uint(deed.Number), deed)
 

@@ -30,7 +30,8 @@ import (
 //  2. Begin. Positions jump above all that were used (see realm.NextEra). That ends every
 //     session and every store's incarnation. Each shard jumps too.
 //  3. Mend. Rollbacks and clones that were under way are finished, if all that they need is
-//     left. Then the groups are made to agree (see package mend).
+//     left. Then the groups are made to agree (see package mend), and rollbacks that
+//     are half done are repeated (see repeat.go).
 //  4. Finish. Everybody is served again, but the stores delete nothing.
 //  5. Accept. An operator lets the stores delete.
 //
@@ -96,9 +97,10 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 	case *pb.RecoveryStep_Stop:
 		job := u.restores[what.Stop]
 		if recovery.Stage == pb.Recovery_MENDING && job != nil {
-			recovery.Stopped = mergeTraces(recovery.Stopped, wire.TraceOf(job))
-			u.stepRestore(&pb.RestoreStep{Restore: what.Stop, Stage: pb.Restore_OVER})
+			u.stop(recovery, job)
 		}
+	case *pb.RecoveryStep_Repeat:
+		u.repeat(recovery, what.Repeat)
 	case *pb.RecoveryStep_Mend:
 		recovery.RemovedNames += what.Mend.RemovedNames
 		recovery.FoundInodes += what.Mend.FoundInodes
@@ -116,6 +118,19 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 	u.totals.Recovery = recovery
 	u.halted.Store(u.recovering())
 	return recovery
+}
+
+// stop gives up a rollback or a clone for good. If it was a repeat, the original stays half done.
+func (u update) stop(recovery *pb.Recovery, job *pb.Restore) {
+	for _, original := range recovery.Stopped {
+		if original.Undo.GetSequence() == job.Undo.GetSequence() {
+			original.Undo = nil
+		}
+	}
+	trace := wire.TraceOf(job)
+	trace.Tried = true
+	recovery.Stopped = mergeTraces(recovery.Stopped, trace)
+	u.stepRestore(&pb.RestoreStep{Restore: job.Number, Stage: pb.Restore_OVER})
 }
 
 // halted keeps the counts of a recovery that has to begin again.
@@ -334,7 +349,10 @@ func (m *Machine) halfDone(standings []*pb.ShardStanding, resumed []uint64) (tra
 		if shard.Intact != nil {
 			intact = min(intact, *shard.Intact)
 		}
-		traces = append(traces, shard.Traces...)
+		for _, trace := range shard.Traces {
+			trace.Rollback = nil // Every report to a store has the recovery, which must stay small.
+			traces = append(traces, trace)
+		}
 	}
 	for _, job := range m.restores {
 		if !job.Aborted {
@@ -369,6 +387,9 @@ func (m *Machine) describeRecovery(state pebble.Reader, caller credential.Holder
 		if inside(state, caller, trace.Target.GetDir()) {
 			described.Path = shortPath(state, trace.Target.GetDir(), trace.Target.GetName())
 		}
+		if trace.Undo != nil && described.Path != nil && storedSnapshot(state, trace.Undo) != nil {
+			described.Undo = trace.Undo.Name
+		}
 		status.Stopped = append(status.Stopped, described)
 	}
 	status.Recovery.Stopped = nil
@@ -396,6 +417,9 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 		}
 	})
 	if err := job.Run(l.ctx); err != nil {
+		return err
+	}
+	if found, err := l.repeatRollback(standings); found || err != nil {
 		return err
 	}
 	recovery, err := l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Finish{Finish: &pb.Empty{}}})

@@ -91,7 +91,7 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 		return refusal(syscall.ENOENT)
 	case u.totals.Restores >= realm.MaxRestores:
 		return refusal(syscall.ENOSPC)
-	case u.era() != 0 && !kv.Any(u.state, joinKeys):
+	case u.era() != 0 && !u.recovering() && !kv.Any(u.state, joinKeys):
 		return refusal(syscall.EAGAIN) // A store may know of higher numbers: see realm.RestoresInEra.
 	case u.isUnfinished(job.Target.Dir) || len(u.restores) >= maxRunning:
 		return refusal(syscall.EAGAIN)

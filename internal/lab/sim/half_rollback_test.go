@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package sim
 
 import (
@@ -7,46 +5,77 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/lab/known"
 )
 
 // A shot lies on two crews. One is forced back to just before a rollback of it.
 func TestNoRecoveryLeavesHalfOfARollback(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "raft-half-done-rollback-is-served", func(t *testing.T) {
-		for crew := range 2 {
-			t.Run(fmt.Sprint("crew=", crew), func(t *testing.T) {
-				directed(t, Options{Metas: 6, Shards: 2}, func(ctx context.Context, c *Cluster, must func(error)) {
-					render := c.Connect("render")
-					fs := render.FS()
-					both := func(text string) error {
-						return errors.Join(fs.WriteFile(ctx, "/shot/frame", []byte(text)), fs.WriteFile(ctx, "/shot/take/frame", []byte(text)))
-					}
-					must(errors.Join(fs.MkdirAll(ctx, "/shot/take", 0o755), both("good")))
-					shot, err := fs.Resolve(ctx, "/shot")
-					must(err)
-					good, err := render.CreateSnapshot(ctx, shot, "good", client.SnapshotOptions{})
-					must(errors.Join(err, both("bad")))
-					saved := c.backUp(crew)
-					_, err = render.Rollback(ctx, client.Place{Dir: shot}, good, client.RestoreOptions{})
-					must(errors.Join(err, saved.restore(ctx)))
-					time.Sleep(20 * time.Second)
+	for variant := range 4 {
+		crew, byName := variant%2, variant >= 2
+		t.Run(fmt.Sprint("crew=", crew, ",byName=", byName), func(t *testing.T) {
+			directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+				render := c.Connect("render")
+				fs := render.FS()
+				both := func(name, text string) error {
+					return errors.Join(fs.WriteFile(ctx, "/shot/"+name, []byte(text)), fs.WriteFile(ctx, "/shot/take/"+name, []byte(text)))
+				}
+				must(errors.Join(fs.MkdirAll(ctx, "/shot/take", 0o755), both("frame", "good")))
+				shot, err := fs.Resolve(ctx, "/shot")
+				must(err)
+				good, err := render.CreateSnapshot(ctx, client.Root, "good", client.SnapshotOptions{})
+				must(errors.Join(err, both("frame", "bad")))
+				saved, place := c.backUp(crew), client.Place{Dir: shot}
+				if byName {
+					place = client.Place{Dir: client.Root, Name: "shot"}
+				}
+				_, err = render.Rollback(ctx, place, good, client.RestoreOptions{})
+				must(errors.Join(err, both("later", "later"), saved.restore(ctx)))
+				recovery, err := c.awaitRecovery(ctx)
+				must(err)
 
-					// To refuse or to wait would be right too.
-					limited, cancel := context.WithTimeout(ctx, 20*time.Second)
-					defer cancel()
-					viewer := c.Connect("viewer").FS()
-					one, err1 := viewer.ReadFile(limited, "/shot/frame")
-					other, err2 := viewer.ReadFile(limited, "/shot/take/frame")
-					if err1 == nil && err2 == nil && string(one) != string(other) {
-						snapshots, _ := viewer.ReadDir(ctx, "/shot/.snap")
-						t.Errorf("one frame is %q and the other %q; snapshots left: %d", one, other, len(snapshots))
-					}
-				})
+				viewer := c.Connect("viewer").FS()
+				must(errors.Join(holds(ctx, viewer, "/shot/frame", "good"), holds(ctx, viewer, "/shot/take/frame", "good")))
+				// One of the later files was on the crew that survived. A rollback by name
+				// had made new directories, so its directory has lost its name.
+				kept := "/.snap/" + recovery.Stopped[0].Undo + "/shot"
+				if byName {
+					kept = fmt.Sprint("/lost+found.", recovery.Era)
+				}
+				if !hasBelow(ctx, viewer, kept, "later") {
+					t.Errorf("what was saved after the rollback is not in %s", kept)
+				}
+				must(c.acceptRecovery(ctx))
+				must(Await(ctx, c.Tidy))
 			})
-		}
+		})
+	}
+}
+
+func TestARecoveryRepeatsNoRollbackThatIsWhole(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		render := c.Connect("render")
+		fs := render.FS()
+		must(errors.Join(fs.Mkdir(ctx, "/far", 0o755), fs.WriteFile(ctx, "/far/frame", []byte("good")))) // On the first crew.
+		far, err := fs.Resolve(ctx, "/far")
+		must(err)
+		good, err := render.CreateSnapshot(ctx, client.Root, "good", client.SnapshotOptions{})
+		must(errors.Join(err, fs.WriteFile(ctx, "/far/frame", []byte("bad"))))
+		saved := c.backUp(1)
+		_, err = render.Rollback(ctx, client.Place{Dir: far}, good, client.RestoreOptions{})
+		must(errors.Join(err, fs.WriteFile(ctx, "/far/frame", []byte("later")), saved.restore(ctx)))
+		_, err = c.awaitRecovery(ctx)
+		must(errors.Join(err, holds(ctx, fs, "/far/frame", "later")))
 	})
+}
+
+// hasBelow reports whether some file under a directory has its own name for its contents.
+func hasBelow(ctx context.Context, fs *client.FS, dir, name string) bool {
+	entries, _ := fs.ReadDir(ctx, dir)
+	for _, entry := range entries {
+		if hasBelow(ctx, fs, dir+"/"+entry.Name, name) {
+			return true
+		}
+	}
+	return holds(ctx, fs, dir+"/"+name, name) == nil
 }

@@ -2670,6 +2670,7 @@ type RecoveryStep struct {
 	//	*RecoveryStep_Stop
 	//	*RecoveryStep_Finish
 	//	*RecoveryStep_Accept
+	//	*RecoveryStep_Repeat
 	//	*RecoveryStep_Witness
 	What          isRecoveryStep_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
@@ -2767,6 +2768,15 @@ func (x *RecoveryStep) GetAccept() uint64 {
 	return 0
 }
 
+func (x *RecoveryStep) GetRepeat() *Restore {
+	if x != nil {
+		if x, ok := x.What.(*RecoveryStep_Repeat); ok {
+			return x.Repeat
+		}
+	}
+	return nil
+}
+
 func (x *RecoveryStep) GetWitness() *LogPoint {
 	if x != nil {
 		if x, ok := x.What.(*RecoveryStep_Witness); ok {
@@ -2804,6 +2814,10 @@ type RecoveryStep_Accept struct {
 	Accept uint64 `protobuf:"varint,5,opt,name=accept,proto3,oneof"` // With the era.
 }
 
+type RecoveryStep_Repeat struct {
+	Repeat *Restore `protobuf:"bytes,8,opt,name=repeat,proto3,oneof"` // A rollback that is half done, with its present occupant.
+}
+
 type RecoveryStep_Witness struct {
 	Witness *LogPoint `protobuf:"bytes,7,opt,name=witness,proto3,oneof"` // A store has heard of it. If the log lacks it, the timeline halts.
 }
@@ -2819,6 +2833,8 @@ func (*RecoveryStep_Stop) isRecoveryStep_What() {}
 func (*RecoveryStep_Finish) isRecoveryStep_What() {}
 
 func (*RecoveryStep_Accept) isRecoveryStep_What() {}
+
+func (*RecoveryStep_Repeat) isRecoveryStep_What() {}
 
 func (*RecoveryStep_Witness) isRecoveryStep_What() {}
 
@@ -4626,14 +4642,15 @@ const file_meta_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
 	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
 	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\x12!\n" +
-	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\xb9\x03\n" +
+	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\xe5\x03\n" +
 	"\fRecoveryStep\x12\x14\n" +
 	"\x04halt\x18\x01 \x01(\x04H\x00R\x04halt\x123\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1b.realmfs.RecoveryStep.BeginH\x00R\x05begin\x12#\n" +
 	"\x04mend\x18\x03 \x01(\v2\r.realmfs.MendH\x00R\x04mend\x12\x14\n" +
 	"\x04stop\x18\x06 \x01(\x04H\x00R\x04stop\x12(\n" +
 	"\x06finish\x18\x04 \x01(\v2\x0e.realmfs.EmptyH\x00R\x06finish\x12\x18\n" +
-	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x12-\n" +
+	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x12*\n" +
+	"\x06repeat\x18\b \x01(\v2\x10.realmfs.RestoreH\x00R\x06repeat\x12-\n" +
 	"\awitness\x18\a \x01(\v2\x11.realmfs.LogPointH\x00R\awitness\x1a\xa7\x01\n" +
 	"\x05Begin\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
@@ -4889,40 +4906,41 @@ var file_meta_proto_depIdxs = []int32{
 	48,  // 79: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
 	25,  // 80: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
 	50,  // 81: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	57,  // 82: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	51,  // 83: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	52,  // 84: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	80,  // 85: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	49,  // 86: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	26,  // 87: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	35,  // 88: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	5,   // 89: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	49,  // 90: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	54,  // 91: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	56,  // 92: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	51,  // 93: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	81,  // 94: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	56,  // 95: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 96: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	37,  // 97: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	54,  // 98: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	35,  // 99: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	49,  // 100: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	82,  // 101: realmfs.Locks.locks:type_name -> realmfs.Lock
-	54,  // 102: realmfs.Remains.inode:type_name -> realmfs.Inode
-	58,  // 103: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	83,  // 104: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	3,   // 105: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	51,  // 106: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	44,  // 107: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	47,  // 108: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	51,  // 109: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	81,  // 110: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
-	111, // [111:111] is the sub-list for method output_type
-	111, // [111:111] is the sub-list for method input_type
-	111, // [111:111] is the sub-list for extension type_name
-	111, // [111:111] is the sub-list for extension extendee
-	0,   // [0:111] is the sub-list for field type_name
+	53,  // 82: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	57,  // 83: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	51,  // 84: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	52,  // 85: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	80,  // 86: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	49,  // 87: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	26,  // 88: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	35,  // 89: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	5,   // 90: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	49,  // 91: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	54,  // 92: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	56,  // 93: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	51,  // 94: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	81,  // 95: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	56,  // 96: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 97: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	37,  // 98: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	54,  // 99: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	35,  // 100: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	49,  // 101: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	82,  // 102: realmfs.Locks.locks:type_name -> realmfs.Lock
+	54,  // 103: realmfs.Remains.inode:type_name -> realmfs.Inode
+	58,  // 104: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	83,  // 105: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	3,   // 106: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	51,  // 107: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	44,  // 108: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	47,  // 109: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	51,  // 110: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	81,  // 111: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	112, // [112:112] is the sub-list for method output_type
+	112, // [112:112] is the sub-list for method input_type
+	112, // [112:112] is the sub-list for extension type_name
+	112, // [112:112] is the sub-list for extension extendee
+	0,   // [0:112] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -4998,6 +5016,7 @@ func file_meta_proto_init() {
 		(*RecoveryStep_Stop)(nil),
 		(*RecoveryStep_Finish)(nil),
 		(*RecoveryStep_Accept)(nil),
+		(*RecoveryStep_Repeat)(nil),
 		(*RecoveryStep_Witness)(nil),
 	}
 	file_meta_proto_msgTypes[27].OneofWrappers = []any{}

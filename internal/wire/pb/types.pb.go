@@ -1981,7 +1981,10 @@ type RestoreTrace struct {
 	Clone         bool                   `protobuf:"varint,2,opt,name=clone,proto3" json:"clone,omitempty"`
 	Target        *Place                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
 	Began         int64                  `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
-	Ended         uint64                 `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"` // The position at which it was over, or 0.
+	Ended         uint64                 `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`        // The position at which it was over, or 0.
+	Tried         bool                   `protobuf:"varint,147,opt,name=tried,proto3" json:"tried,omitempty"`      // The recovery has tried to finish or to repeat it.
+	Undo          *Snapshot              `protobuf:"bytes,148,opt,name=undo,proto3" json:"undo,omitempty"`         // Of the rollback with which the recovery has repeated it.
+	Rollback      []byte                 `protobuf:"bytes,149,opt,name=rollback,proto3" json:"rollback,omitempty"` // Only a shard's: the Restore, if it is a rollback that has begun to switch names.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2049,6 +2052,27 @@ func (x *RestoreTrace) GetEnded() uint64 {
 		return x.Ended
 	}
 	return 0
+}
+
+func (x *RestoreTrace) GetTried() bool {
+	if x != nil {
+		return x.Tried
+	}
+	return false
+}
+
+func (x *RestoreTrace) GetUndo() *Snapshot {
+	if x != nil {
+		return x.Undo
+	}
+	return nil
+}
+
+func (x *RestoreTrace) GetRollback() []byte {
+	if x != nil {
+		return x.Rollback
+	}
+	return nil
 }
 
 // A cut hides the objects from its index on that are older than its generation. A
@@ -2298,13 +2322,16 @@ const file_types_proto_rawDesc = "" +
 	"used_bytes\x18\x04 \x01(\x04R\tusedBytes\x12\x1d\n" +
 	"\n" +
 	"used_files\x18\x05 \x01(\x04R\tusedFiles\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\fR\x04path\"\x90\x01\n" +
+	"\x04path\x18\x06 \x01(\fR\x04path\"\xec\x01\n" +
 	"\fRestoreTrace\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12&\n" +
 	"\x06target\x18\x03 \x01(\v2\x0e.realmfs.PlaceR\x06target\x12\x14\n" +
 	"\x05began\x18\x04 \x01(\x03R\x05began\x12\x14\n" +
-	"\x05ended\x18\x05 \x01(\x04R\x05endedB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x05ended\x18\x05 \x01(\x04R\x05ended\x12\x15\n" +
+	"\x05tried\x18\x93\x01 \x01(\bR\x05tried\x12&\n" +
+	"\x04undo\x18\x94\x01 \x01(\v2\x11.realmfs.SnapshotR\x04undo\x12\x1b\n" +
+	"\brollback\x18\x95\x01 \x01(\fR\brollbackB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_types_proto_rawDescOnce sync.Once
@@ -2366,12 +2393,13 @@ var file_types_proto_depIdxs = []int32{
 	27, // 12: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
 	23, // 13: realmfs.Crew.seats:type_name -> realmfs.Seat
 	10, // 14: realmfs.RestoreTrace.target:type_name -> realmfs.Place
-	20, // 15: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 15: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
+	20, // 16: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }

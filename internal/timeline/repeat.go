@@ -1,0 +1,109 @@
+package timeline
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/realmfs/realmfs/internal/compare"
+	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A rollback of which some shards have lost their part cannot be resumed, since its undo
+// snapshot is lost too. So once the groups agree, and before anybody is served, the recovery
+// makes a new rollback to the same snapshot. That also takes back what was saved there since,
+// which its own undo snapshot keeps.
+
+// repeatRollback begins the oldest such rollback, and reports whether there was one.
+func (l *leader) repeatRollback(standings []*pb.ShardStanding) (found bool, err error) {
+	var stopped []*pb.RestoreTrace
+	l.group.View(func(pebble.Reader) { stopped = l.machine.totals.Recovery.Stopped })
+	for _, trace := range stopped {
+		job := switchedRollback(trace.Number, standings)
+		if trace.Tried || job == nil {
+			continue
+		}
+		shards, err := l.occupy(job)
+		if err != nil {
+			return false, err
+		}
+		if isTorn(job, shards, standings) {
+			_, err = l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Repeat{Repeat: job}})
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+func traceAt(shard *pb.ShardStanding, number uint64) *pb.RestoreTrace {
+	if i := slices.IndexFunc(shard.Traces, func(trace *pb.RestoreTrace) bool { return trace.Number == number }); i >= 0 {
+		return shard.Traces[i]
+	}
+	return nil
+}
+
+// switchedRollback returns a rollback that some shard has seen switch names, or nil.
+// Any other has changed nothing, and may have been refused in the lost time.
+func switchedRollback(number uint64, standings []*pb.ShardStanding) *pb.Restore {
+	for _, shard := range standings {
+		if job := traceAt(shard, number).GetRollback(); len(job) > 0 {
+			return kv.Decode[pb.Restore](job)
+		}
+	}
+	return nil
+}
+
+// occupy gives a job the inode that its target is now, and returns the shards on which the
+// target lies, or lay.
+func (l *leader) occupy(job *pb.Restore) ([]uint32, error) {
+	before := job.Occupant
+	if name := job.Target.Name; len(name) > 0 {
+		occupant, err := compare.NewTree(l.router, restorer{l}.Position(), 0).Find(l.ctx, job.Target.Dir, name)
+		if err != nil && !wire.Is(err, pb.Failure_REFUSED) { // Its directory may have gone.
+			return nil, fmt.Errorf("looking at the target of a rollback: %w", err)
+		}
+		job.Occupant = occupant.Ino
+	}
+	shards := []uint32{uint32(realm.Ino(job.Target.Dir).Shard())}
+	l.group.View(func(state pebble.Reader) {
+		for _, ino := range []uint64{before, job.Occupant} {
+			shards = append(union(shards, readDir(state, ino).GetShards()), uint32(realm.Ino(ino).Shard()))
+		}
+	})
+	return shards, nil
+}
+
+// isTorn reports whether the target's shards may have some of a rollback, and not all.
+func isTorn(job *pb.Restore, shards []uint32, standings []*pb.ShardStanding) bool {
+	some, all := false, true
+	for i, shard := range standings {
+		if id := uint32(i + 1); !slices.Contains(shards, id) || !slices.Contains(job.Undo.Shards, id) {
+			continue
+		}
+		trace, intact := traceAt(shard, job.Number), uint64(realm.Forever)
+		if shard.Intact != nil {
+			intact = *shard.Intact
+		}
+		some = some || trace != nil && job.Undo.Sequence <= intact
+		all = all && trace.GetEnded() != 0 && trace.Ended <= intact
+	}
+	return some && !all
+}
+
+// repeat tries each rollback once. One that is refused, as when its snapshot is lost, stays half done.
+func (u update) repeat(recovery *pb.Recovery, job *pb.Restore) {
+	i := slices.IndexFunc(recovery.Stopped, func(trace *pb.RestoreTrace) bool { return trace.Number == job.Number })
+	if recovery.Stage != pb.Recovery_MENDING || i < 0 || recovery.Stopped[i].Tried {
+		return
+	}
+	name := fmt.Appendf(nil, "before-recovery-%d-%d", recovery.Era, job.Number)
+	job.Undo, job.Wide, job.Levels = &pb.Snapshot{Name: name, Created: u.time, Uid: job.Undo.Uid}, false, 0
+	recovery.Stopped[i].Tried = true
+	if u.beginRestore(&pb.RestoreRequest{Ticket: &pb.Ticket{}, Restore: job}).Errno == 0 {
+		recovery.Stopped[i].Undo = job.Undo
+	}
+}
