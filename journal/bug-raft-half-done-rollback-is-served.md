@@ -10,7 +10,7 @@
 shards on which the target lies. If some have a part and not all have the whole, it makes a new rollback to the same snapshot, and `status` names its undo snapshot.
 One that is whole, or wholly lost, is left alone, since a repeat also takes back later work.
 
-**Test** `TestNoRecoveryLeavesHalfOfARollback` in `internal/lab/sim/half_rollback_test.go`, whose first form was expected to fail until this fix.
+**Test** `TestARecoveryRepeatsAHalfDoneRollback` in `internal/lab/sim/half_rollback_test.go`, whose first form was expected to fail until this fix.
 `TestARecoveryRepeatsNoRollbackThatIsWhole` covers the other side. The reproducer passes.
 
 **Cost** What was saved under the target after the rollback, on the crew that survived, moves from the live tree to the snapshot `before-recovery-ERA-N`. That also

@@ -11,7 +11,7 @@ snapshots for ones that the waiting shard had not applied, and the recovery dele
 applied snapshot displaces, and takes no second one meanwhile. The expiry names that successor, and is void if it has gone. A round first gives
 every directory its turn, and only then waits for shards, until the next slot at most. So one crew's outage holds up no other directory.
 
-**Test** `TestARecoveryThatLosesNothingKeepsTheScheduledSnapshots` in `internal/lab/sim/old_disks_test.go` fails without the fix. The reproducer passes.
+**Test** `TestAScheduleTradesNoSnapshotForOneThatARecoveryDeletes` in `internal/lab/sim/old_disks_test.go` fails without the fix. The reproducer passes.
 
 **Cost** Two commands of the timeline for each scheduled snapshot, where there was one. A directory has one snapshot more than it keeps until the
 round ends. The periods of an outage get one snapshot between them.

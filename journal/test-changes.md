@@ -253,5 +253,6 @@ test, `TestR17AnExpiryWaitsForNoReaderInAnotherDirectory`, which fails with it.
 
 ## Half of a rollback
 
-`TestNoRecoveryLeavesHalfOfARollback` was expected to fail, and allowed a refusal or any two frames that agree. It now requires the snapshot's contents in both,
+`TestNoRecoveryLeavesHalfOfARollback` was expected to fail, and allowed a refusal or any two frames that agree. Its successor,
+`TestARecoveryRepeatsAHalfDoneRollback`, requires the snapshot's contents in both,
 also for a rollback by name, and that the later work is in the undo snapshot which `status` names, or among what the recovery has found.

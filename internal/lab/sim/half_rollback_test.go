@@ -10,7 +10,7 @@ import (
 )
 
 // A shot lies on two crews. One is forced back to just before a rollback of it.
-func TestNoRecoveryLeavesHalfOfARollback(t *testing.T) {
+func TestARecoveryRepeatsAHalfDoneRollback(t *testing.T) {
 	for variant := range 4 {
 		crew, byName := variant%2, variant >= 2
 		t.Run(fmt.Sprint("crew=", crew, ",byName=", byName), func(t *testing.T) {

@@ -143,7 +143,7 @@ func TestAShardOnOldDisksAppliesNoSnapshotAgain(t *testing.T) {
 	})
 }
 
-func TestARecoveryThatLosesNothingKeepsTheScheduledSnapshots(t *testing.T) {
+func TestAScheduleTradesNoSnapshotForOneThatARecoveryDeletes(t *testing.T) {
 	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
 		supervisor := c.Connect("supervisor")
 		fs := supervisor.FS()
