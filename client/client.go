@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -58,8 +59,10 @@ type Config struct {
 	// ForwardAbove is the size above which a write leaves the client once, and the stores pass
 	// it on. A smaller one is sent to all three of its stores. It is 0 for 256 KiB.
 	ForwardAbove int
-	// NoReadLeases makes every call by path ask the shards. It is for a virtual machine whose
-	// clocks stand still while it is paused, and which could not tell that its leases have ended.
+	// ReadLeases is the operator's word that this machine's clocks run on while it is paused.
+	// Without it the client takes read leases only if it finds that it is on no hypervisor.
+	ReadLeases bool
+	// NoReadLeases makes every call by path ask the shards, whatever ReadLeases says.
 	NoReadLeases bool
 	// ClockRate is for simulations, whose nodes all share one clock. The client times its
 	// read leases as if its own ran at this rate. 0 means 1.
@@ -119,6 +122,9 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, DefaultCacheBytes)
 	config.DirtyBytes = cmp.Or(config.DirtyBytes, defaultDirtyBytes)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	if config.NoReadLeases = !config.takesReadLeases(os.DirFS("/")); config.NoReadLeases {
+		config.Log.Info("taking no read leases, so every call by path asks a server; see --read-leases")
+	}
 	c := &Client{
 		config: config, cache: cache.New[rangeKey, []byte](config.CacheBytes),
 		poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),

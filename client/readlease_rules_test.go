@@ -219,35 +219,17 @@ func TestR17ANewLeaderWaitsOutTheOldLeases(t *testing.T) {
 	})
 }
 
-// No lease covers a file that is being written, so only the leader's trust in its majority could answer for it.
-func TestR17ACutOffLeaderSoonStopsAnsweringReads(t *testing.T) {
-	const trusted = 100 * time.Millisecond
+// No lease covers a file that is being written. The leader heard from its majority a moment ago by
+// its own clock, which is all that one on a paused virtual machine knows.
+func TestR17ACutOffLeaderAnswersNoRead(t *testing.T) {
 	runWith(t, sim.Options{Shards: 1}, func(w *world) {
 		w.write(w.open(w.b, "log", create), 0, []byte("one"))
 		leader := w.leaderOf(1)
 		w.stat(w.a, "log")
 		w.Net.Partition([]string{leader.Name}, slices.DeleteFunc(sim.Names(w.Metas), func(name string) bool { return name == leader.Name }))
-		time.Sleep(trusted)
-		ctx, cancel := context.WithTimeout(w.ctx, trusted)
+		ctx, cancel := context.WithTimeout(w.ctx, 200*time.Millisecond)
 		defer cancel()
 		w.fails(second(w.a.FS().Stat(ctx, "log")), syscall.EINTR)
-	})
-}
-
-// The old leader may not know of its successor, and answers reads for 100 ms without asking a majority.
-func TestR17ANewLeaderServesNothingWhileTheOldOneMay(t *testing.T) {
-	runWith(t, sim.Options{Shards: 1, HandOverLimit: time.Second}, func(w *world) {
-		leader, request := w.leaderOf(1), &pb.StatRequest{Header: &pb.Header{Shard: 1}, Ino: client.Root.Ino}
-		began := time.Now()
-		leader.Stop()
-		for ; time.Since(began) < 110*time.Millisecond; time.Sleep(time.Millisecond) {
-			for _, meta := range w.Metas {
-				if _, err := wire.Stat.Call(w.ctx, w.Router.Node, meta.Name, request); err == nil {
-					t.Fatalf("%s answered after %v", meta.Name, time.Since(began))
-				}
-			}
-		}
-		w.within(100*time.Millisecond, func() { w.ok(second(wire.Stat.Ask(w.ctx, w.Router, 1, request))) })
 	})
 }
 

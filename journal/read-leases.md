@@ -41,7 +41,7 @@ proposes deletions, so it can wait before them. It recalls nothing and only lets
 
 **The third miss fetches a page.** A save looks up two names, and must not pay for a listing of the shot.
 
-**A leader trusts its majority for 0.1 s.** A read that no lease answers used to cost two round trips: one to the leader, and one from there to
+**A leader trusted its majority for 0.1 s**, until [that gave wrong answers](bug-reads-paused-vm-meta.md). A read that no lease answers used to cost two round trips: one to the leader, and one from there to
 a follower, to make sure that it still leads. Each lookup of a save in a busy shot is such a read. Now any barrier or commit of the last 0.1 s
 stands in for the second trip, and a successor waits 0.125 s before it serves. That wait is the price, at every change of leader. Both sides
 were built: `9c564e6` always asks, and `f52451c` trusts.

@@ -238,3 +238,11 @@ is still open. The script runs with its old limit in the ordinary suite.
 
 `p5-snapshot-waits-for-writers` follows the new signature of the timeline's `flush`. It still makes every snapshot wait the
 longest time for its writers, and the independent check caught it. The refresh itself has had no second reader.
+
+## Leases by the operator's word, and no trust in a majority
+
+| Change | Why it is as strict |
+|---|---|
+| The simulation, `labtest.Main`, `realmfs torture`, the benchmarks and their scripts turn read leases on. | They had them before, and would have lost them on a virtual machine. `TestPromisesHoldWithoutReadLeases` is added. |
+| `TestR17ACutOffLeaderAnswersNoRead` replaces `TestR17ACutOffLeaderSoonStopsAnsweringReads` and `TestR17ANewLeaderServesNothingWhileTheOldOneMay`. | The first allowed a cut-off leader 0.1 s of answers, and the second demanded that its successor wait those out. The new test allows none. |
+| The planted bugs `quorum-is-trusted-for-ever` and `new-leader-serves-at-once` are gone, and three others follow the code. | The lines that the two changed no longer exist. |

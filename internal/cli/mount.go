@@ -66,7 +66,9 @@ and /etc/fstab, see 'mount.realmfs --help'.`,
 	flags.StringVar(&connect.CacheDir, "cache-dir", "", "also keep file data that was read in `DIR`, on a local disk, where it outlasts the mount")
 	flags.Var((*byteCount)(&connect.CacheDirBytes), "cache-dir-size", "the most that --cache-dir may hold (default 10G)")
 	flags.Var((*byteCount)(&connect.DirtyBytes), "dirty", "memory for writes that are not yet committed (default 64M)")
-	flags.BoolVar(&connect.NoReadLeases, "no-read-leases", false, "ask the servers at every step of a path; for a virtual machine whose clock stops while it is paused")
+	flags.BoolVar(&connect.ReadLeases, "read-leases", false,
+		"answer from the cache even on a virtual machine; only if its clocks run on while it is paused (or $"+client.ReadLeasesVariable+"=1)")
+	flags.BoolVar(&connect.NoReadLeases, "no-read-leases", false, "ask the servers at every step of a path, as is the default on a virtual machine")
 	flags.StringSliceVarP(&config.Options, "options", "o", nil, "mount `OPTIONS`, such as suid and dev, which are off by default")
 	flags.DurationVar(&m.patience, "connect-timeout", time.Minute, "give up if the cluster has not answered after this long")
 	flags.BoolVar(&m.keepTrying, "keep-trying", false, "mount after that time all the same, and let calls wait for the cluster")

@@ -47,6 +47,9 @@ are kept. The subcommands are its parts, for a cluster that you run yourself.`,
 			}
 			config.Progress = cmd.ErrOrStderr()
 			run := fmt.Sprintf("Commit %s, %s from seed %d, %v each, in %s", builtFrom(), count(clusters, "cluster"), config.Seed, config.Duration, config.Dir)
+			if config.NoReadLeases {
+				run += ", without read leases"
+			}
 			if config.TLS {
 				run += ", with TLS"
 			}
@@ -85,6 +88,7 @@ func registerTorture(cmd *cobra.Command, config *faults.Config) {
 	cmd.Flags().Uint64Var(&config.Seed, "seed", 1, "of the load and the faults")
 	cmd.Flags().DurationVar(&config.Duration, "duration", 2*time.Minute, "how long to inject faults")
 	cmd.Flags().StringSliceVar(&config.Rounds, "rounds", nil, "only these kinds of round: "+strings.Join(faults.Rounds(), ", "))
+	cmd.Flags().BoolVar(&config.NoReadLeases, "no-read-leases", false, "have the mounts take no read leases")
 	cmd.Flags().BoolVar(&config.TLS, "tls", false, "have the nodes use TLS")
 	cmd.Flags().BoolVar(&config.Operator, "operator", false, "also use quotas, drain and restart servers, and with --tls limit and revoke credentials")
 	cmd.Flags().BoolVar(&config.Crowds, "crowds", false, crowdsHelp)

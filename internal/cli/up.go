@@ -59,6 +59,7 @@ No other user may be able to change DIR, or the path to it. A new directory in
 	flags.IntVar(&options.Mounts, "mounts", local.DefaultMounts, "mounts, each a separate client")
 	flags.Var((*byteCount)(&options.StoreCapacity), "store-capacity", "let each store use only this much of the disk, such as 500M")
 	flags.BoolVar(&options.TLS, "tls", false, "have the nodes use TLS, with an authority in DIR/tls; remembered like the counts")
+	flags.BoolVar(&options.ReadLeases, "read-leases", false, "give the mounts that option of 'realmfs mount'; remembered like the counts")
 	flags.BoolVar(&detach, "detach", false, "return once every mount works, and leave the cluster running")
 	return cmd
 }

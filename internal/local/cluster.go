@@ -75,6 +75,7 @@ type Options struct {
 	Mounts                int   // 0 means none.
 	StoreCapacity         int64 // In bytes; 0 means the disk's.
 	TLS                   bool
+	ReadLeases            bool // For the mounts. Unless it is remembered, it counts for those that start now.
 
 	Binary string // The realmfs program; by default, the running one.
 	// Prepare may change a node's command, to give it more flags or another
@@ -91,6 +92,7 @@ type Layout struct {
 	Seats         int      `json:"seats,omitempty"`
 	TLS           bool     `json:"tls,omitempty"`
 	Mounts        int      `json:"mounts"`
+	ReadLeases    bool     `json:"read_leases,omitempty"`
 	StoreCapacity int64    `json:"store_capacity,omitempty"`
 
 	// HTTP says where each node, by name, serves metrics, health and profiles.
@@ -186,6 +188,7 @@ func (l Layout) check(metas, stores int) error {
 func create(o Options) error {
 	metas, stores := cmp.Or(o.Metas, DefaultMetas), cmp.Or(o.Stores, DefaultStores)
 	layout := Layout{Version: layoutVersion, Shards: cmp.Or(o.Shards, DefaultShards), Seats: o.Seats, Mounts: o.Mounts, StoreCapacity: o.StoreCapacity}
+	layout.ReadLeases = o.ReadLeases
 	if err := layout.check(metas, stores); err != nil {
 		return err
 	}

@@ -145,6 +145,9 @@ func (c *Cluster) command(node Node) (cmd *exec.Cmd, err error) {
 		}
 	case Mount:
 		args = append(args, c.path(node))
+		if c.Layout.ReadLeases || c.options.ReadLeases {
+			args = append(args, "--read-leases")
+		}
 	case Console:
 		args = []string{string(Console), "--dir", c.Dir, "--url-file", c.consoleURLPath()}
 	}

@@ -57,8 +57,8 @@ func (i Ino) Shard() Shard { return Shard(i & MaxShards) }
 // IsDir reports whether the inode is a directory.
 func (i Ino) IsDir() bool { return i&dirBit != 0 }
 
-// Digest is the part of a version's name that stands for its contents. It is zero
-// if the writer was trusted.
+// Digest is the part of a version's name that stands for its contents. If the writer was
+// trusted, it is what that drew at random.
 type Digest struct{ High, Low uint64 }
 
 const (

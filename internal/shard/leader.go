@@ -40,7 +40,6 @@ type leader struct {
 
 	position   watermark // The shard has applied at least this.
 	warrants   atomic.Pointer[warrant.Key]
-	quorum     quorum
 	tries      atomic.Uint64
 	drivers    turns[realm.Session]
 	writers    turns[realm.Ino]
@@ -61,9 +60,6 @@ type leader struct {
 }
 
 func (s *Service) lead(ctx context.Context, term uint64) {
-	if term > 1 && wire.Sleep(ctx, takeOverTime) != nil { // An earlier leader may still be answering reads.
-		return
-	}
 	l := &leader{
 		Service: s, ctx: ctx, term: term, firstOrphan: s.machine.keys.orphans, readers: turns[uint64]{width: maxReaders},
 		listers: turns[uint64]{width: maxListers}, briefMaps: cache.New[mapKey, *pb.ListReply_Map](briefMapBytes),

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -108,11 +107,7 @@ func proposeChange[R any](
 		}
 		// The leases stay blocked until the command is applied, even if its caller gives up.
 		// It must not enter the log of a later leadership, which has granted leases of its own.
-		began := time.Now()
 		reply, err := propose[R](l.ctx, l, command)
-		if err == nil && l.ctx.Err() == nil {
-			l.quorum.confirm(began)
-		}
 		missing, turnedBack := errors.AsType[unrecalled](err)
 		if err != nil && l.ctx.Err() != nil {
 			return nil, wire.Unavailable("the leader of shard %d has changed", l.machine.id)
@@ -221,7 +216,7 @@ func (g grants) child(s scope, inode *pb.Inode) bool {
 // renew starts a term and reads nothing, so it does not queue behind other reads.
 func (l *leader) renew(ctx context.Context, request *pb.RenewRequest) (reply *pb.RenewReply, err error) {
 	reply = &pb.RenewReply{}
-	reply.Position, err = l.readFor(ctx, request.Header, 0, func(records.Reader) error {
+	reply.Position, err = l.read(ctx, 0, func(records.Reader) error {
 		session := realm.Session(request.Header.Session)
 		if l.machine.sessions[session] == nil {
 			return wire.Ended(session)

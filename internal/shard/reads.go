@@ -40,12 +40,17 @@ func (l *leader) read(ctx context.Context, snapshot uint64, use func(records.Rea
 	return l.view(snapshot, use)
 }
 
-// readFor is read for a client's request. It spares the barrier if it may (see quorum).
-func (l *leader) readFor(ctx context.Context, header *pb.Header, snapshot uint64, use func(records.Reader) error) (uint64, error) {
-	if snapshot == 0 && header.Leases != nil && l.quorum.isFresh() && l.ctx.Err() == nil {
-		return l.view(snapshot, use)
+// barrier returns once this node's state has all that was committed before the call. It also makes
+// sure that it is still this leadership, whose pins and leases count. No clock may stand in for
+// it, since those of a virtual machine need not show that it was paused and replaced.
+func (l *leader) barrier(ctx context.Context) error {
+	if err := l.group.Barrier(ctx); err != nil {
+		return err
 	}
-	return l.read(ctx, snapshot, use)
+	if l.ctx.Err() != nil {
+		return wire.Unavailable("the leader of shard %d has changed", l.machine.id)
+	}
+	return nil
 }
 
 func (l *leader) view(snapshot uint64, use func(records.Reader) error) (position uint64, err error) {
@@ -74,7 +79,7 @@ const maxReaders = 256
 
 // readInTurn is read, for a caller that asks about an inode, or about the names in it that pass a test.
 func (l *leader) readInTurn(
-	ctx context.Context, header *pb.Header, ino, snapshot uint64, asksFor func(name []byte) bool, use func(records.Reader) error,
+	ctx context.Context, ino, snapshot uint64, asksFor func(name []byte) bool, use func(records.Reader) error,
 ) (position uint64, err error) {
 	leave, err := l.readers.enter(ctx, ino)
 	if err != nil {
@@ -88,7 +93,7 @@ func (l *leader) readInTurn(
 		}
 		return use(r)
 	}
-	position, err = l.readFor(ctx, header, snapshot, func(r records.Reader) error {
+	position, err = l.read(ctx, snapshot, func(r records.Reader) error {
 		if snapshot == 0 && asksFor != nil {
 			undecided = l.machine.preparedIn(ino, asksFor)
 		}
@@ -106,7 +111,7 @@ func (l *leader) readInTurn(
 	if l.group.Await(poll, func(pebble.Reader) bool { return !slices.ContainsFunc(undecided, l.machine.isUndecided) }) != nil {
 		return 0, wire.Unavailable("a change to a name in directory %d is undecided", ino)
 	}
-	return l.readFor(ctx, header, snapshot, look)
+	return l.read(ctx, snapshot, look)
 }
 
 // preparedIn returns the undecided operations that change some of a directory's names.
@@ -173,7 +178,7 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 		return request.Header.Session != 0 && bytes.Equal(name, request.Place.GetName())
 	}
 	var g grants
-	reply.Position, err = l.readInTurn(ctx, request.Header, dir, request.Snapshot, asksFor, func(r records.Reader) (err error) {
+	reply.Position, err = l.readInTurn(ctx, dir, request.Snapshot, asksFor, func(r records.Reader) (err error) {
 		s := scopeOf(ctx, r)
 		reply.Crowded = l.readers.crowded(dir)
 		if reply.Entry, err = s.lookup(request.Place, at); err != nil {
@@ -212,7 +217,7 @@ func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.S
 	reply = &pb.StatReply{}
 	ino, at := realm.Ino(request.Ino), realm.Position(request.Snapshot)
 	var g grants
-	reply.Position, err = l.readInTurn(ctx, request.Header, request.Ino, request.Snapshot, nil, func(r records.Reader) (err error) {
+	reply.Position, err = l.readInTurn(ctx, request.Ino, request.Snapshot, nil, func(r records.Reader) (err error) {
 		s := scopeOf(ctx, r)
 		reply.Crowded = l.readers.crowded(request.Ino)
 		reply.Inode, err = s.stat(request.Header.Session, ino, at)
@@ -250,7 +255,7 @@ func (l *leader) list(ctx context.Context, request *pb.ListRequest) (reply *pb.L
 	asksFor := func(name []byte) bool { return bytes.Compare(name, request.After) > 0 }
 	var g grants
 	var leased bool
-	reply.Position, err = l.readInTurn(ctx, request.Header, request.Dir, request.Snapshot, asksFor, func(r records.Reader) (err error) {
+	reply.Position, err = l.readInTurn(ctx, request.Dir, request.Snapshot, asksFor, func(r records.Reader) (err error) {
 		s := scopeOf(ctx, r)
 		if reply.Dir, err = s.stat(0, dir, at); err != nil {
 			return err
@@ -327,7 +332,7 @@ func (l *leader) addInode(s scope, g grants, ino realm.Ino, at realm.Position, p
 
 func (l *leader) snapshots(ctx context.Context, request *pb.SnapshotsRequest) (reply *pb.SnapshotsReply, err error) {
 	reply = &pb.SnapshotsReply{}
-	reply.Position, err = l.readFor(ctx, request.Header, 0, func(r records.Reader) error {
+	reply.Position, err = l.read(ctx, 0, func(r records.Reader) error {
 		s, dir := scopeOf(ctx, r), realm.Ino(request.Dir)
 		if request.For != nil && wire.Trusted(s.Holder) {
 			s.Holder = wire.DecodeHolder(request.For)

@@ -118,7 +118,7 @@ func (s *store) readStaged(ctx context.Context, id engine.ID, extent *pb.WriteRe
 	return data, nil
 }
 
-// undigested is a version's name as its writer knows it before any store has answered.
+// undigested is the part of a version's name that no store changes.
 func undigested(id engine.ID) engine.ID {
 	id.Digest = realm.Digest{}
 	return id

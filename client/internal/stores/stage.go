@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -185,6 +186,8 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience
 	request.MapPosition = uint64(v.Position)
 	request.Version = &pb.Version{
 		Group: group.Id, Shard: uint32(w.Shard), Session: uint64(numbers.Session), Number: numbers.last.Add(1), Permit: numbers.Pass,
+		// A cluster that is restored from a backup gives out its sessions' ids again, and caches outlive that.
+		DigestLow: rand.Uint64(),
 	}
 	staged := &Staged{
 		Object: &pb.Object{Index: w.Index, Version: request.Version, Length: request.Length, Sequence: request.Context.GetSequence()},

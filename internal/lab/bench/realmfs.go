@@ -61,7 +61,7 @@ func connect(ctx context.Context, metas []string, credential string, count int) 
 	}
 	for k := range count {
 		connecting, cancel := context.WithTimeout(ctx, patience)
-		c, err := client.Connect(connecting, client.Config{Metas: metas, Credential: credential, Name: fmt.Sprint("bench.", k)})
+		c, err := client.Connect(connecting, client.Config{Metas: metas, Credential: credential, Name: fmt.Sprint("bench.", k), ReadLeases: true})
 		cancel()
 		if err != nil {
 			return nil, nil, errors.Join(err, disconnect())

@@ -99,7 +99,7 @@ func Play(ctx context.Context, config ClientConfig) (err error) {
 	name := clientName(config.Index)
 	var use files = mountFiles{bench.Mount(config.Mount)}
 	if config.Mount == "" {
-		c, failure := client.Connect(ctx, client.Config{Metas: config.Metas, Credential: config.Credential, Name: name, Log: slog.With("client", config.Index)})
+		c, failure := client.Connect(ctx, client.Config{Metas: config.Metas, Credential: config.Credential, Name: name, ReadLeases: true, Log: slog.With("client", config.Index)})
 		if failure != nil {
 			return failure
 		}

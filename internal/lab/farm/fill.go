@@ -40,7 +40,7 @@ func Fill(ctx context.Context, config FillConfig) error {
 	clients, ctx := errgroup.WithContext(ctx)
 	for k := range config.Clients {
 		clients.Go(func() error {
-			c, err := client.Connect(ctx, client.Config{Metas: config.Metas, Credential: config.Credential, Name: fmt.Sprint("fill.", k)})
+			c, err := client.Connect(ctx, client.Config{Metas: config.Metas, Credential: config.Credential, Name: fmt.Sprint("fill.", k), ReadLeases: true})
 			if err != nil {
 				return err
 			}

@@ -166,7 +166,7 @@ func (m Machine) runClient(ctx context.Context, plan *Plan, index int, log *os.F
 		if err := os.MkdirAll(dir, 0o755); err != nil {
 			return err
 		}
-		mount, err := m.start(ctx, log, "mount", dir, "--log-level", "warn")
+		mount, err := m.start(ctx, log, "mount", dir, "--read-leases", "--log-level", "warn")
 		if err != nil {
 			return err
 		}

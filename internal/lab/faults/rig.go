@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -93,6 +94,7 @@ func (r *rig) prepare(node local.Node, cmd *exec.Cmd) {
 	if node.Kind == local.Mount {
 		cmd.Args = append(cmd.Args, "--cache", "16MiB") // So that reading again reaches the stores.
 		cmd.Args = append(cmd.Args, r.cacheFlags(node)...)
+		cmd.Args = append(cmd.Args, "--read-leases", "--no-read-leases="+strconv.FormatBool(r.config.NoReadLeases))
 		if node.Index == containedMount {
 			cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
 		}

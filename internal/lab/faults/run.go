@@ -43,6 +43,8 @@ type Config struct {
 	Duration time.Duration
 	Rounds   []string // Which of Rounds to draw from; all by default.
 	TLS      bool
+	// NoReadLeases has the mounts work as they do by default on a virtual machine.
+	NoReadLeases bool
 	// Operator adds quotas and an operator's rounds, and with TLS lesser and revoked credentials.
 	Operator bool
 	// Harsh adds locks, partial faults, fences and drains of metas, and with Operator and TLS a render node.
@@ -103,6 +105,7 @@ func Campaign(ctx context.Context, config Config, clusters int) (*history.Report
 		dir := filepath.Join(config.Dir, "seed-"+seed)
 		running.Go(func() {
 			cmd := self(ctx, "cluster", "--dir", dir, "--seed", seed, "--duration", config.Duration.String(), "--rounds", strings.Join(config.Rounds, ","),
+				"--no-read-leases="+strconv.FormatBool(config.NoReadLeases),
 				"--tls="+strconv.FormatBool(config.TLS), "--operator="+strconv.FormatBool(config.Operator), "--crowds="+strconv.FormatBool(config.Crowds),
 				"--harsh="+strconv.FormatBool(config.Harsh), "--disk-cache="+strconv.FormatBool(config.DiskCache), "--metas", strconv.Itoa(config.Metas))
 			cmd.SysProcAttr.Cloneflags, cmd.SysProcAttr.Pdeathsig, cmd.Stderr = syscall.CLONE_NEWNET, syscall.SIGTERM, config.Progress

@@ -32,6 +32,7 @@ func Main(m *testing.M) {
 	defer os.RemoveAll(binDir)
 	// Under the race detector, every command would otherwise sleep a second at exit.
 	_ = os.Setenv("GORACE", "atexit_sleep_ms=0 "+os.Getenv("GORACE"))
+	_ = os.Setenv("REALMFS_READ_LEASES", "1") // No test stops a clock, and most run on virtual machines.
 	m.Run()
 }
 

@@ -193,7 +193,7 @@ func (c *Cluster) Dial(ctx context.Context, node string) (*client.Client, error)
 	}
 	config := client.Config{
 		Metas: Names(c.Metas), Network: c.Net.Node(node), Name: node, Log: c.logger(node),
-		CacheBytes: c.options.CacheBytes, DirtyBytes: c.options.DirtyBytes,
+		CacheBytes: c.options.CacheBytes, DirtyBytes: c.options.DirtyBytes, ReadLeases: true,
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(&config)

@@ -193,7 +193,7 @@ func (x *WriteRequest) GetForwarder() uint32 {
 // does not arrive there within a short time, and may then be repeated.
 type ForwardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"` // Without its digest.
+	Version       *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"` // With the writer's random bits in place of a digest.
 	Extent        *WriteRequest_Extent   `protobuf:"bytes,2,opt,name=extent,proto3" json:"extent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

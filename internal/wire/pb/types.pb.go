@@ -304,8 +304,8 @@ type Version struct {
 	Shard   uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"` // The shard on whose word it is kept or released.
 	Session uint64                 `protobuf:"varint,3,opt,name=session,proto3" json:"session,omitempty"`
 	Number  uint64                 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
-	// The stores complete the name with a digest of the contents, unless the writer
-	// is trusted. See package warrant.
+	// The writer draws these at random. Unless it is trusted, the stores put a digest
+	// of the whole write in their place. See package warrant.
 	DigestHigh    uint64 `protobuf:"fixed64,5,opt,name=digest_high,json=digestHigh,proto3" json:"digest_high,omitempty"`
 	DigestLow     uint64 `protobuf:"fixed64,6,opt,name=digest_low,json=digestLow,proto3" json:"digest_low,omitempty"`
 	Permit        []byte `protobuf:"bytes,7,opt,name=permit,proto3" json:"permit,omitempty"` // No part of the name, and never stored: the proof for stores.
