@@ -246,3 +246,11 @@ longest time for its writers, and the independent check caught it. The refresh i
 | The simulation, `labtest.Main`, `realmfs torture`, the benchmarks and their scripts turn read leases on. | They had them before, and would have lost them on a virtual machine. `TestPromisesHoldWithoutReadLeases` is added. |
 | `TestR17ACutOffLeaderAnswersNoRead` replaces `TestR17ACutOffLeaderSoonStopsAnsweringReads` and `TestR17ANewLeaderServesNothingWhileTheOldOneMay`. | The first allowed a cut-off leader 0.1 s of answers, and the second demanded that its successor wait those out. The new test allows none. |
 | The planted bugs `quorum-is-trusted-for-ever` and `new-leader-serves-at-once` are gone, and three others follow the code. | The lines that the two changed no longer exist. |
+
+## Drains that copy first, and eras that name their disks
+
+| Change | Why it is as strict |
+|---|---|
+| `TestCopiesAreNumberedAboveThoseOfEveryLostEra` has lost its first sleep. | That kept the dead metas' last messages from their successors, and so hid a bug. |
+| In `TestR15ASeatMovesOnlyWhenTheRestCanMakeUpForIt`, a drained seat no longer moves to a spare that has no copy. Seven cases are added. | The old case demanded the bug. |
+| `TestAForcedRecoveryWhoseEraIsSlowToReachTheDisk` names the node whose disk is slow, and a twin slows the other. | The first write of an identity used to be the era's. It is now the other node's offer, so both are tested. |

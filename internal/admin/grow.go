@@ -64,6 +64,9 @@ func DrainMeta(ctx context.Context, network wire.Network, metas []string, addres
 		i := slices.Index(o.Crews, crew)
 		err = o.await(ctx, func() bool { heir := o.Crews[i].Seats[place]; return heir.Address != address && o.caughtUp(ctx, heir) })
 	}
+	if err == nil { // Also if the seat had moved before this call.
+		err = o.await(ctx, func() bool { return !roster.IsSource(o.Cluster, address) })
+	}
 	if err != nil || !remove {
 		return err
 	}

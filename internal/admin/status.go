@@ -316,6 +316,9 @@ func (s *survey) askMetas(ctx context.Context) error {
 // leaders had committed when they were asked, or "".
 func (s *survey) metaBehind(status *pb.MetaStatus) string {
 	crew, _ := roster.Seat(s.roster, status.Address)
+	if status.Tenure == 0 && status.Recovering {
+		return "awaits " + status.Awaits
+	}
 	if status.Tenure != roster.Tenure(s.roster, status.Address) || len(status.Groups) < len(crew.GetGroups()) {
 		return "has yet to hear of a change to its seat"
 	}

@@ -69,6 +69,7 @@ var ErrRemoved = errors.New("this node has been removed from the cluster")
 // Run serves until the context ends, or the node cannot go on.
 func Run(ctx context.Context, config Config) error {
 	config.Advertise, config.Log = cmp.Or(config.Advertise, config.Listen), cmp.Or(config.Log, slog.Default())
+	config.ReplaceAfter = cmp.Or(config.ReplaceAfter, DefaultReplaceAfter)
 	founding, err := config.founding()
 	if err != nil {
 		return err
@@ -114,12 +115,12 @@ func (n *node) serve(ctx context.Context, founding *pb.Cluster) (err error) {
 	endpoint := wire.NewNode(n.Network)
 	n.router = wire.NewRouter(endpoint, n.Metas, &pb.Cluster{})
 	line := timeline.Serve(n.router, n.Log, timeline.Config{
-		Stored: func() *pb.Cluster { return n.host.Roster() }, ReplaceAfter: cmp.Or(n.ReplaceAfter, DefaultReplaceAfter),
+		Stored: func() *pb.Cluster { return n.host.Roster() }, ReplaceAfter: n.ReplaceAfter,
 	})
 	shards := shard.Serve(n.router, n.outage, n.Log)
 	n.host, err = replica.Open(replica.Config{
 		Node: endpoint, FS: n.FS, Dir: n.Dir, Self: n.Advertise, Founding: founding, Latest: n.router.Refresh,
-		KeepLogBytes: n.KeepLogBytes, Restart: n.Restart, Log: n.Log,
+		KeepLogBytes: n.KeepLogBytes, ReplaceAfter: n.ReplaceAfter, Restart: n.Restart, Log: n.Log,
 		Machine: func(group *replica.Group) replica.Machine {
 			if group.ID() == realm.Timeline {
 				return line.Attach(group)
@@ -190,7 +191,8 @@ func (n *node) keepReporting(ctx context.Context) error {
 		// A failure stops the host.
 		_ = n.host.Learn(ctx, n.router.Cluster())
 		pause := wire.HeartbeatEvery - time.Since(began)
-		if now := n.host.Roster(); now.Version != before.Version || recovering && err == nil {
+		copying, _ := n.host.Copying()
+		if now := n.host.Roster(); now.Version != before.Version || (recovering || copying != 0) && err == nil {
 			pause /= 10 // Somebody may be waiting for the next report.
 		}
 		_ = wire.Sleep(ctx, pause)
@@ -205,6 +207,7 @@ func (n *node) report(ctx context.Context) (recovering bool, err error) {
 		status, err := n.host.Status(ctx, nil)
 		recovering = err != nil || status.Recovering
 		report := &pb.MetaReport{Address: n.Advertise, Tenure: status.GetTenure(), Recovering: recovering, Join: !n.listed}
+		report.Copying, report.Copied = n.host.Copying()
 		if known := n.router.Cluster(); known.Id != 0 {
 			report.RosterVersion = known.Version
 		}
@@ -216,6 +219,11 @@ func (n *node) report(ctx context.Context) (recovering bool, err error) {
 		return report
 	})
 	n.router.Learn(reply.GetRoster())
+	if err == nil {
+		// The roster comes first, or an heir that has just got its seat would drop its copy. A failure stops the host.
+		_ = n.host.Learn(context.WithoutCancel(ctx), n.router.Cluster())
+		n.host.CopyAhead(reply.Copy)
+	}
 	n.afar.Store(len(n.router.Cluster().Crews) > 1 && (err != nil || reply.Outage))
 	return recovering, err
 }

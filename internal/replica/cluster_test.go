@@ -137,7 +137,8 @@ func (c *cluster) config(m int) (Config, []*ledger) {
 	}
 	config := Config{
 		Node: wire.NewNode(c.net.Node(c.names[m])), FS: c.disks[m], Dir: "/data/meta",
-		Self: c.names[m], Founding: founding(c.t, c.groups, c.names[:c.seats]...), Log: log, KeepLogBytes: 2 << 10, tableBytes: 1 << 10,
+		Self: c.names[m], Founding: founding(c.t, c.groups, c.names[:c.seats]...), Log: log, ReplaceAfter: 5 * time.Minute,
+		KeepLogBytes: 2 << 10, tableBytes: 1 << 10,
 	}
 	if m >= c.seats {
 		config.Founding = nil

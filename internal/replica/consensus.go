@@ -188,6 +188,7 @@ func (g *Group) tick() {
 
 // balance hands the group back to its preferred leader, or to anyone if this
 // member limps, is being drained or stopped, or its disk has fallen far behind.
+// One that is being drained would hand it straight back, so it is only a last resort.
 func (g *Group) balance() {
 	h, r := g.host, g.reign
 	if r == nil {
@@ -199,12 +200,18 @@ func (g *Group) balance() {
 		if progress.State != tracker.StateReplicate || progress.Match < r.lastCommit {
 			return
 		}
+		if h.draining&m.bit() != 0 {
+			if h.leaving && heir == 0 {
+				heir = m.raftID()
+			}
+			return
+		}
 		l := h.linkTo(m)
 		if m == g.preferred && !l.limps && !l.flow.halts(time.Since(h.born)) {
 			streak = r.keptUp + 1
 		}
 		wanted := h.limps() && !l.limps || m == g.preferred && streak >= handBackTicks
-		if wanted || h.writer.overloaded() || h.draining || h.leaving {
+		if wanted || h.writer.overloaded() || h.draining&h.self.bit() != 0 || h.leaving {
 			heir = m.raftID()
 		}
 	})

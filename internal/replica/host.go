@@ -15,6 +15,7 @@
 //   - No member trusts the disk that it starts on (R15): see recovery.go. Nobody
 //     counts what an earlier run of a member promised: see link.go.
 //   - A node that has lost its seat counts no more, even unawares: see seat.go.
+//   - A seat's data outlasts its occupant, and a drain passes it on whole: see heir.go.
 //   - Rot is not taken for a torn write (stamp.go), and is looked for (repair.go).
 //
 // A command for which Propose has returned survives any crashes, and the loss
@@ -39,7 +40,6 @@ import (
 	"github.com/realmfs/realmfs/internal/replica/scrub"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
-	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
 // Served by every meta node.
@@ -55,6 +55,8 @@ var (
 	sendBatch = wire.Memo[pb.RaftBatch]{ID: 12, Who: wire.Servers}
 	sendPoll  = wire.Method[pb.PollRequest, pb.PollReply]{ID: 13, Who: wire.Servers}
 	sendChunk = wire.Method[pb.StateChunk, pb.Empty]{ID: 14, Who: wire.Servers, Lane: wire.Bulk}
+	askLegacy = wire.Method[pb.LegacyRequest, pb.Legacy]{ID: 16, Who: wire.Servers}
+	askPiece  = wire.Method[pb.LegacyPieceRequest, pb.LegacyPiece]{ID: 17, Who: wire.Servers, Lane: wire.Bulk}
 )
 
 // Machine is what a group replicates.
@@ -85,6 +87,8 @@ type Config struct {
 	// KeepLogBytes is how much applied log a group keeps for members that lag,
 	// to spare them a state transfer. The default is 4 MiB.
 	KeepLogBytes uint64
+	// ReplaceAfter is how long an heir waits for a node that does not answer, before it does without its data.
+	ReplaceAfter time.Duration
 	// Restart, if set, is called when a read has met rot and the disk says so. It should
 	// begin the process anew. If it returns, a machine that made the read panics.
 	Restart func(reason error)
@@ -108,6 +112,8 @@ type Host struct {
 	run    uint64 // Names this start of the member.
 	born   time.Time
 	disk   *disk
+	// setAside has the identities of the damaged-N directories, and nil for one that cannot be read.
+	setAside []*pb.MetaIdentity
 
 	// These follow the stored roster. Only the loop replaces them.
 	crew     atomic.Pointer[pb.Crew]
@@ -127,6 +133,11 @@ type Host struct {
 	trusted atomic.Uint64
 	pause   atomic.Int64 // Until the next tick.
 
+	newEra     chan struct{}           // Says that somebody spoke of an era that leaves this member out.
+	succession chan struct{}           // Wakes tendSuccession.
+	ahead      atomic.Pointer[pb.Seat] // What this spare is to copy.
+	copied     atomic.Uint64           // The tenure that it has copied.
+
 	scrubTurn chan struct{} // Holds a token while nobody scrubs.
 	rot       atomic.Pointer[scrub.Rot]
 	rotten    chan struct{} // Closed once rot is set.
@@ -135,8 +146,8 @@ type Host struct {
 	groups      []*Group // In the crew's order.
 	links       []*link  // To the other members.
 	running     bool
-	draining    bool
-	leaving     bool // HandOver has been called.
+	draining    uint64 // The set of members that are being drained.
+	leaving     bool   // HandOver has been called.
 	writer      logWriter
 	touched     []*Group // May have work that settle has yet to see.
 	ticks       uint64
@@ -189,6 +200,8 @@ func Open(config Config) (*Host, error) {
 	sendBatch.Handle(config.Node, h.receiveBatch)
 	sendPoll.Handle(config.Node, h.answerPoll)
 	sendChunk.Handle(config.Node, h.receiveChunk)
+	askLegacy.Handle(config.Node, h.answerLegacy)
+	askPiece.Handle(config.Node, h.answerPiece)
 	return h, nil
 }
 
@@ -207,14 +220,20 @@ func open(config Config) (*Host, error) {
 		challenge: nonce(),
 		scrubTurn: make(chan struct{}, 1),
 		rotten:    make(chan struct{}),
+
+		newEra:     make(chan struct{}, 1),
+		succession: make(chan struct{}, 1),
 	}
 	h.scrubTurn <- struct{}{}
 	h.life, h.stop = context.WithCancelCause(context.Background())
 	var err error
+	if h.setAside, err = readSetAside(config); err != nil {
+		return nil, err
+	}
 	if h.disk, err = openDisk(h.life, config, h.stop); err != nil {
 		return nil, err
 	}
-	crew, place := roster.Seat(h.Roster(), config.Self)
+	crew, place := seatOf(h.identity())
 	h.self, h.seats = member(place), len(crew.GetSeats())
 	h.askers = make([]uint64, h.seats)
 	for m, seat := range crew.GetSeats() {
@@ -253,8 +272,10 @@ func (h *Host) Run(ctx context.Context) error {
 	h.workers.Go(h.writeLog)
 	h.workers.Go(h.keepMark)
 	h.workers.Go(h.keepScrubbing)
+	h.workers.Go(h.tendSuccession)
 	if h.seats > 0 {
 		h.workers.Go(h.recoverGroups)
+		h.workers.Go(h.watchEras)
 	}
 	for _, g := range h.groups {
 		h.workers.Go(g.applyCommitted)

@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"log/slog"
 	"slices"
 	"strings"
 
@@ -27,6 +26,8 @@ import (
 //	raft/synced     how far the log is known to be durable (stamp.go)
 //	raft/state/     their state (apply.go)
 //	raft/incoming/  state transfers under way; emptied at each start
+//	raft/former-N/  the first four as they were when tenure N ended (legacy.go)
+//	raft/inherited/ a copy of another node's, until it takes their place (heir.go)
 //	raft/DAMAGED    if present: why the next start must set raft/ aside
 //	damaged-N/      a former raft/, which only an operator removes
 //
@@ -104,11 +105,7 @@ func (d *disk) loadIdentity(want *pb.MetaIdentity) error {
 		}
 		return d.storeIdentity(want)
 	}
-	data, err := d.readFile(identityFile)
-	if err != nil {
-		return err
-	}
-	id, err := decodeIdentity(data)
+	id, err := readIdentity(d.fs, d.dir)
 	if err != nil {
 		return err
 	}
@@ -126,34 +123,31 @@ func (d *disk) loadIdentity(want *pb.MetaIdentity) error {
 	return nil
 }
 
-// takeSeat empties the directory if its data is not that of the roster's seat.
-func (d *disk) takeSeat(log *slog.Logger) error {
-	old := d.identity.Load()
-	tenure := roster.Tenure(old.Roster, old.Address)
-	if old.Tenure == tenure {
-		return nil
-	}
-	if old.Tenure != 0 {
-		log.Warn("this node's seat has gone to another, so its data is dropped")
-	}
-	// The roster is stored, so after a crash this begins again.
-	if err := errors.Join(d.fs.RemoveAll(d.path("log")), d.fs.RemoveAll(d.path("state")), d.fs.RemoveAll(d.path(markFile)),
-		durable.SyncDir(d.fs, d.dir)); err != nil {
+func (d *disk) storeIdentity(id *pb.MetaIdentity) error {
+	if err := writeIdentity(d.fs, d.dir, id); err != nil {
 		return err
 	}
-	return d.storeIdentity(&pb.MetaIdentity{Roster: old.Roster, Address: old.Address, Tenure: tenure, Blank: tenure != 0})
+	d.identity.Store(id)
+	return nil
 }
 
-func (d *disk) storeIdentity(id *pb.MetaIdentity) error {
+func writeIdentity(files vfs.FS, dir string, id *pb.MetaIdentity) error {
 	data, err := encodeIdentity(id)
 	if err == nil {
-		err = durable.WriteFile(d.fs, d.dir, identityFile, data)
+		err = durable.WriteFile(files, dir, identityFile, data)
 	}
 	if err != nil {
 		return fmt.Errorf("writing the identity file: %w", err)
 	}
-	d.identity.Store(id)
 	return nil
+}
+
+func readIdentity(files vfs.FS, dir string) (*pb.MetaIdentity, error) {
+	data, err := readFile(files, files.PathJoin(dir, identityFile))
+	if err != nil {
+		return nil, err
+	}
+	return decodeIdentity(data)
 }
 
 // changeIdentity stores what change makes of a copy of the identity, unless
@@ -224,6 +218,18 @@ func setAside(config Config, reason error) error {
 	}
 }
 
+// readSetAside returns the identity of each directory that was set aside, or nil where it cannot be read.
+func readSetAside(config Config) (ids []*pb.MetaIdentity, err error) {
+	names, err := config.FS.List(config.Dir)
+	for _, name := range names {
+		if strings.HasPrefix(name, "damaged-") {
+			id, _ := readIdentity(config.FS, config.FS.PathJoin(config.Dir, name))
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
 func lockDir(files vfs.FS, dir string) (io.Closer, error) {
 	if err := makeDir(files, dir); err != nil {
 		return nil, err
@@ -259,8 +265,10 @@ func makeDir(files vfs.FS, dir string) error {
 	return durable.SyncDir(files, parent)
 }
 
-func (d *disk) readFile(name string) ([]byte, error) {
-	file, err := d.fs.Open(d.path(name))
+func (d *disk) readFile(name string) ([]byte, error) { return readFile(d.fs, d.path(name)) }
+
+func readFile(files vfs.FS, path string) ([]byte, error) {
+	file, err := files.Open(path)
 	if err != nil {
 		return nil, err
 	}

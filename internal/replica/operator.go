@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,6 +21,9 @@ func (h *Host) Status(ctx context.Context, _ *pb.Empty) (*pb.MetaStatus, error) 
 		status := &pb.MetaStatus{Address: h.config.Self, Roster: id.Roster, Tenure: id.Tenure, Cluster: id.Roster.Id, Recovering: h.recovering() || id.Blank}
 		if rot := h.rot.Load(); rot != nil {
 			status.Rot = rot.Error()
+		}
+		if seat := inheritance(id); seat != nil {
+			status.Recovering, status.Awaits = true, "the last of its seat's data from "+seat.Source
 		}
 		for _, g := range h.groups {
 			group := g.status()
@@ -75,7 +79,7 @@ func (h *Host) forceRecovery(ctx context.Context, request *pb.ForceRecoveryReque
 	if !recovering {
 		return nil, refusal("%s has recovered already: ask a node that is waiting", h.config.Self)
 	}
-	p := h.pollOthers(ctx)
+	p := h.pollOthers(ctx, 0)
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
@@ -99,13 +103,24 @@ func (h *Host) forceRecovery(ctx context.Context, request *pb.ForceRecoveryReque
 	if !request.AcceptDataLoss {
 		return reply, nil
 	}
+	offers := h.pollOthers(ctx, p.heard)
+	if offers.heard != p.heard || offers.cluster != p.cluster {
+		return nil, refusal("nothing was forced, since not all of %v answered a second time: ask again", reply.Kept)
+	}
 	h.log.Warn("an operator has forced recovery", "kept", reply.Kept, "abandoned", reply.Abandoned)
-	return reply, h.disk.changeIdentity(func(id *pb.MetaIdentity) error {
-		number := id.Era.GetNumber()
+	return reply, h.beginEra(offers)
+}
+
+// beginEra stores an era of the disks that a poll was offered, and of this one.
+func (h *Host) beginEra(p *poll) error {
+	return h.disk.changeIdentity(func(id *pb.MetaIdentity) error {
+		number, runs := id.Era.GetNumber(), []uint64{h.run}
 		for _, other := range p.replies {
-			number = max(number, other.Identity.Era.GetNumber())
+			number, runs = max(number, other.Identity.Era.GetNumber()), append(runs, other.Identity.OfferedBy)
 		}
-		id.Era = &pb.Era{Number: max(number+1, uint64(max(time.Now().UnixMicro(), 0))), Previous: number, Kept: p.heard}
+		slices.Sort(runs)
+		id.OfferedBy = h.run
+		id.Era = &pb.Era{Number: max(number+1, uint64(max(time.Now().UnixMicro(), 0))), Previous: number, Kept: p.heard, Runs: runs}
 		if id.Cluster == 0 {
 			id.Cluster, id.Roster.Id = p.cluster, p.cluster
 		}
@@ -114,11 +129,15 @@ func (h *Host) forceRecovery(ctx context.Context, request *pb.ForceRecoveryReque
 	})
 }
 
-func sameEra(a, b *pb.Era) bool { return a.GetNumber() == b.GetNumber() && a.GetKept() == b.GetKept() }
+func sameEra(a, b *pb.Era) bool {
+	return a.GetNumber() == b.GetNumber() && a.GetKept() == b.GetKept() && slices.Equal(a.GetRuns(), b.GetRuns())
+}
 
-// meetEra returns nil if a fellow member's era is this member's, or now is. One
-// that a forced recovery left out may have applied what the others have since
-// replaced, so it gives up its data.
+var errLeftOut = wire.Unavailable("a forced recovery has left this node out")
+
+// meetEra returns nil if a fellow member's era is this member's, or now is. Only the very disks
+// that answered the forcing poll enter an era. Any other, also one of a seat that was kept,
+// may have applied what the era has since replaced, and gets errLeftOut.
 func (h *Host) meetEra(era *pb.Era) error {
 	if sameEra(era, h.identity().Era) {
 		return nil
@@ -128,12 +147,25 @@ func (h *Host) meetEra(era *pb.Era) error {
 		case sameEra(era, id.Era):
 		case era.GetNumber() <= own:
 			return wire.Unavailable("a forced recovery has left that node out")
-		case era.Kept&h.self.bit() != 0 && (era.Previous == own || era.Previous == id.Era.GetPrevious()):
+		case slices.Contains(era.Runs, id.OfferedBy) && (era.Previous == own || era.Previous == id.Era.GetPrevious()):
 			// In the second case two members were forced at once.
 			id.Era = era
 		default:
-			return h.disk.condemn("an operator has forced a recovery without this node")
+			ring(h.newEra)
+			return errLeftOut
 		}
 		return nil
 	})
+}
+
+// watchEras has a member that seems to be left out ask the others. It gives up its data
+// only on their answer, since a message may be the last of an era whose disks are gone.
+func (h *Host) watchEras() {
+	for {
+		if _, err := wait(h.life, h, h.newEra); err != nil {
+			return
+		}
+		h.pollOthers(h.life, 0)
+		_ = wire.Sleep(h.life, pollPause)
+	}
 }

@@ -27,6 +27,8 @@ import (
 
 const (
 	pollTimeout = time.Second
+	// offerTimeout is for a poll whose answer waits for a disk.
+	offerTimeout = 10 * time.Second
 	// Members that start together find each other within the first, quick polls.
 	quickPolls     = 50
 	quickPollPause = 10 * time.Millisecond
@@ -72,7 +74,7 @@ func (h *Host) recoverOnce() (done bool, err error) {
 		h.log.Info("caught up in every group")
 		return true, h.disk.changeIdentity(func(id *pb.MetaIdentity) error { id.Blank = false; return nil })
 	}
-	p := h.pollOthers(h.life)
+	p := h.pollOthers(h.life, 0)
 	if len(p.foreign) >= h.majority() {
 		return false, fmt.Errorf("this node and its directory %s do not belong with the other meta nodes: %w",
 			h.config.Dir, errors.Join(p.foreign...))
@@ -92,7 +94,8 @@ func (h *Host) recoverOnce() (done bool, err error) {
 	return false, h.post(h.life, func() { h.adopt(p) })
 }
 
-func (h *Host) pollOthers(ctx context.Context) *poll {
+// pollOthers also asks a set of members, which is usually empty, to offer their disks to a new era.
+func (h *Host) pollOthers(ctx context.Context, forcing uint64) *poll {
 	p := &poll{own: h.identity(), heard: h.self.bit()}
 	if trusted := h.trusted.Load(); trusted == p.own.Era.GetKept() {
 		p.trusted = trusted
@@ -100,7 +103,11 @@ func (h *Host) pollOthers(ctx context.Context) *poll {
 	replies, errs := make([]*pb.PollReply, h.seats), make([]error, h.seats)
 	var calls sync.WaitGroup
 	for m := range h.others {
-		request := &pb.PollRequest{Asker: p.own, Run: h.run, Target: uint32(m), Forced: p.trusted != 0}
+		request := &pb.PollRequest{Asker: p.own, Run: h.run, Target: uint32(m), Forced: p.trusted != 0, Forcing: forcing != 0}
+		if request.Forcing && forcing&m.bit() == 0 {
+			errs[m] = wire.Unavailable("it is left out")
+			continue
+		}
 		calls.Go(func() { replies[m], errs[m] = h.pollOne(ctx, request) })
 	}
 	calls.Wait()
@@ -157,8 +164,12 @@ func (h *Host) others(yield func(member) bool) {
 // pollOne asks a member, and failing that asks the others to ask it, so that one
 // broken link does not keep this member out.
 func (h *Host) pollOne(ctx context.Context, request *pb.PollRequest) (*pb.PollReply, error) {
+	patience := pollTimeout
+	if request.Forcing {
+		patience = offerTimeout
+	}
 	ask := func(m member) (*pb.PollReply, error) {
-		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		return sendPoll.Call(ctx, h.config.Node, h.address(m), request)
 	}
@@ -190,7 +201,11 @@ func (h *Host) checkReply(p *poll, m member, reply *pb.PollReply) error {
 	case len(reply.Groups) > len(h.crew.Load().Groups) || slices.ContainsFunc(reply.Groups, absurd):
 		return wire.Malformed("its answer makes no sense")
 	case p.own.Cluster != 0 && other.Cluster != 0:
-		return h.meetEra(other.Era)
+		err := h.meetEra(other.Era)
+		if errors.Is(err, errLeftOut) {
+			return h.disk.condemn("an operator has forced a recovery without this disk")
+		}
+		return err
 	}
 	return nil
 }
@@ -224,6 +239,9 @@ func (h *Host) awaited(p *poll) string {
 		return "an answer from " + silent + ". A crew is founded only when all its meta nodes are up and empty: start them all"
 	case p.cluster == 0 && h.founded():
 		return "an operator: all the meta nodes of this crew have lost their data. Put their directories back"
+	case p.cluster == 0 && h.Group(realm.Timeline) != nil && (h.hasSetDataAside() || slices.ContainsFunc(p.replies, (*pb.PollReply).GetSetAside)):
+		return "an operator: the meta nodes of this crew are empty, but have set data aside in damaged-N. " +
+			"Put their directories back; to found a new cluster, remove those and start them again"
 	case p.cluster == 0 && h.self != 0:
 		return h.address(0) + ", which is founding the crew"
 	case trusted != 0 && p.heard&trusted == trusted, trusted == 0 && whole >= h.majority():
@@ -236,6 +254,11 @@ func (h *Host) awaited(p *poll) string {
 			"Put their directories back; if those are gone for good, %s", blank, h.seats, override)
 	}
 	return ""
+}
+
+// hasSetDataAside reports whether this node shows that there has been a cluster before.
+func (h *Host) hasSetDataAside() bool {
+	return slices.ContainsFunc(h.setAside, func(id *pb.MetaIdentity) bool { return id == nil || id.Cluster != 0 })
 }
 
 func (h *Host) founded() bool { return roster.Founded(h.Roster(), h.crew.Load()) }
@@ -369,6 +392,10 @@ func (h *Host) answerPoll(ctx context.Context, request *pb.PollRequest) (*pb.Pol
 	var reply *pb.PollReply
 	err := h.disk.changeIdentity(func(id *pb.MetaIdentity) (err error) {
 		reply, err = inLoop(ctx, h, func() *pb.PollReply { return h.describe(from, request.Run) })
+		if err == nil && request.Forcing {
+			// It is on the disk before the answer leaves, so a restart does not cost this disk its place.
+			id.OfferedBy, reply.Identity.OfferedBy = h.run, h.run
+		}
 		return err
 	})
 	return reply, err
@@ -380,7 +407,7 @@ func (h *Host) describe(asker member, run uint64) *pb.PollReply {
 		h.polls++
 		h.forgetPromises()
 	}
-	reply := &pb.PollReply{Identity: proto.CloneOf(h.identity())}
+	reply := &pb.PollReply{Identity: proto.CloneOf(h.identity()), SetAside: h.hasSetDataAside()}
 	reply.Identity.Blank = reply.Identity.Blank && h.recovering()
 	for _, g := range h.groups {
 		last := g.log.last()

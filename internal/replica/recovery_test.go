@@ -446,12 +446,16 @@ func TestStateTransferSurvivesCrashes(t *testing.T) {
 	})
 }
 
-func TestAForcedRecoveryWhoseEraIsSlowToReachTheDisk(t *testing.T) {
+func TestAForcedRecoveryWhoseEraIsSlowToReachTheDisk(t *testing.T) { forceWithASlowDisk(t, b) }
+
+func TestAForcedRecoveryWhoseOfferIsSlowToReachTheDisk(t *testing.T) { forceWithASlowDisk(t, cc) }
+
+func forceWithASlowDisk(t *testing.T, slowOne int) {
 	bubble(t, 3, 1, func(c *cluster) {
 		var slow atomic.Bool
-		c.adjust = func(_ int, config *Config) {
+		c.adjust = func(m int, config *Config) {
 			config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, identityFile) && slow.CompareAndSwap(true, false) {
+				if m == slowOne && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, identityFile) && slow.CompareAndSwap(true, false) {
 					time.Sleep(5 * time.Second)
 				}
 				return nil

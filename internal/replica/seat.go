@@ -13,7 +13,8 @@ import (
 )
 
 // Raft's voters are the seats of a crew, and never change. When the timeline gives
-// a seat to another node, Raft sees a member that has come back with an empty disk.
+// a seat to another node, Raft sees a member that has restarted: after a drain on the
+// same data (heir.go), and otherwise with an empty disk.
 // The former occupant may be alive, and unaware. What shuts it out is that polls
 // carry the roster both ways, and that a member stores it before it answers:
 //
@@ -62,9 +63,17 @@ func (h *Host) reform() error {
 	return err
 }
 
+// seatOf is roster.Seat, but an heir is a spare until it has its copy.
+func seatOf(id *pb.MetaIdentity) (crew *pb.Crew, place int) {
+	if inheritance(id) != nil {
+		return nil, 0
+	}
+	return roster.Seat(id.Roster, id.Address)
+}
+
 func (h *Host) takeRoster(id *pb.MetaIdentity) error {
-	crew, place := roster.Seat(id.Roster, id.Address)
-	if roster.Tenure(id.Roster, id.Address) != id.Tenure || member(place) != h.self || len(crew.GetSeats()) != h.seats {
+	crew, place := seatOf(id)
+	if inheritance(id) == nil && roster.Tenure(id.Roster, id.Address) != id.Tenure || member(place) != h.self || len(crew.GetSeats()) != h.seats {
 		return ErrReseated
 	}
 	h.crew.Store(crew)
@@ -84,7 +93,13 @@ func (h *Host) takeRoster(id *pb.MetaIdentity) error {
 		}
 		g.preferred = member(roster.Preferred(id.Roster, crew, g.id))
 	}
-	h.draining = slices.Contains(id.Roster.Draining, id.Address)
+	h.draining = 0
+	for m, address := range roster.Addresses(crew) {
+		if slices.Contains(id.Roster.Draining, address) {
+			h.draining |= member(m).bit()
+		}
+	}
+	ring(h.succession)
 	h.reformed.Store(id.Roster.Version)
 	return nil
 }

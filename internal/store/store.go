@@ -180,7 +180,8 @@ func discover(ctx context.Context, node *wire.Node, config Config, cluster uint6
 	defer slow.Stop()
 	router, err := wire.Discover(ctx, node, config.Metas)
 	if err == nil && cluster != 0 && cluster != router.Cluster().Id {
-		return nil, fmt.Errorf("%s belongs to another cluster (%016x) than the metas at %v (%016x): give that cluster's metas, or an empty directory",
+		return nil, fmt.Errorf("%s belongs to another cluster (%016x) than the metas at %v (%016x): give that cluster's metas, "+
+			"or if these are they, put their directories back; only to join a new cluster, give the store an empty directory",
 			config.Dir, cluster, config.Metas, router.Cluster().Id)
 	}
 	return router, err

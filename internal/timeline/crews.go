@@ -77,6 +77,10 @@ func (l *leader) tendCrews() {
 	}
 	l.metas = maps.Clone(health)
 	l.mu.Unlock()
+	if changed := roster.Settle(current, health); changed != nil {
+		_ = l.changeRoster(l.ctx, changed, nil) // A failure is tried again at the next tick.
+		return
+	}
 	changed, from, to := roster.Replace(current, health, l.config.ReplaceAfter)
 	if changed != nil && l.changeRoster(l.ctx, changed, nil) == nil { // A failure is tried again at the next tick.
 		l.log.Warn("a spare takes a meta node's seat", "from", from, "to", to)
@@ -108,6 +112,7 @@ func (l *leader) reportMeta(ctx context.Context, report *pb.MetaReport) (*pb.Met
 			l.metas[report.Address] = roster.Heard{Report: report, Serial: wire.Caller(ctx).Serial}
 		}
 		reply.Roster, reply.Outage = l.machine.rosterAfter(report.RosterVersion), l.metas.Leaderless(l.machine.roster)
+		reply.Copy = l.metas.ToCopy(l.machine.roster, report.Address)
 	})
 	return reply, nil
 }

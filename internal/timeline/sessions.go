@@ -100,6 +100,11 @@ func (l *leader) openSession(ctx context.Context, request *pb.OpenSessionRequest
 	if request.Nonce == 0 || len(request.Client) > maxLabel {
 		return nil, wire.Malformed("a session needs a nonce, and a name of at most %d bytes", maxLabel)
 	}
+	// Metas that have all lost their directories cannot tell that from a first start, but stores
+	// can: one that has data joins no other cluster. Until enough have joined, the empty tree is not shown.
+	if len(l.clusterMap().Groups) == 0 {
+		return nil, wire.Unavailable("the cluster is new, and waits for its first three stores; if it is not, its meta nodes lack their directories")
+	}
 	request.Client = shorten(request.Client, maxClientName)
 	reply, err := propose[pb.OpenSessionReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Open{Open: request}})
 	if caller := wire.Caller(ctx); err == nil && !wire.Trusted(caller) {

@@ -37,7 +37,6 @@ func TestCopiesAreNumberedAboveThoseOfEveryLostEra(t *testing.T) {
 			for _, server := range slices.Concat(c.Stores, c.Metas) {
 				server.Kill()
 			}
-			time.Sleep(time.Second) // Or what the dead metas had sent would reach their successors.
 			must(saved.restore(ctx))
 			time.Sleep(5 * time.Second)
 			for _, store := range c.Stores {

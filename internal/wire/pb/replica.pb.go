@@ -33,8 +33,10 @@ type MetaIdentity struct {
 	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Tenure  uint64                 `protobuf:"varint,4,opt,name=tenure,proto3" json:"tenure,omitempty"` // That the data belongs to; 0 for a spare.
 	// The directory was made empty, and has not caught up since.
-	Blank         bool `protobuf:"varint,5,opt,name=blank,proto3" json:"blank,omitempty"`
-	Era           *Era `protobuf:"bytes,6,opt,name=era,proto3" json:"era,omitempty"`
+	Blank bool `protobuf:"varint,5,opt,name=blank,proto3" json:"blank,omitempty"`
+	Era   *Era `protobuf:"bytes,6,opt,name=era,proto3" json:"era,omitempty"`
+	// The run that last answered a forcing poll from this disk. Earlier copies of the disk lack it.
+	OfferedBy     uint64 `protobuf:"fixed64,7,opt,name=offered_by,json=offeredBy,proto3" json:"offered_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,14 +113,22 @@ func (x *MetaIdentity) GetEra() *Era {
 	return nil
 }
 
+func (x *MetaIdentity) GetOfferedBy() uint64 {
+	if x != nil {
+		return x.OfferedBy
+	}
+	return 0
+}
+
 // Era names a crew's latest forced recovery. What a member holds from an earlier era may
 // contradict the present one, unless it was kept.
 type Era struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// It rises, and follows the clock, so that forcing the same old disks twice gives two numbers.
-	Number        uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Previous      uint64 `protobuf:"varint,140,opt,name=previous,proto3" json:"previous,omitempty"` // The highest number among the kept members.
-	Kept          uint64 `protobuf:"varint,2,opt,name=kept,proto3" json:"kept,omitempty"`           // A bit for each member that the recovery drew on.
+	Number        uint64   `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Previous      uint64   `protobuf:"varint,140,opt,name=previous,proto3" json:"previous,omitempty"` // The highest number among the kept members.
+	Kept          uint64   `protobuf:"varint,2,opt,name=kept,proto3" json:"kept,omitempty"`           // A bit for each member that the recovery drew on.
+	Runs          []uint64 `protobuf:"fixed64,3,rep,packed,name=runs,proto3" json:"runs,omitempty"`   // The offered_by of their disks, in order.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +182,13 @@ func (x *Era) GetKept() uint64 {
 		return x.Kept
 	}
 	return 0
+}
+
+func (x *Era) GetRuns() []uint64 {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
 }
 
 // RaftBatch carries one member's messages to another, for all groups.
@@ -440,6 +457,7 @@ type PollRequest struct {
 	Target        uint32                 `protobuf:"varint,3,opt,name=target,proto3" json:"target,omitempty"`   // Any other member that gets the request passes it on.
 	Forced        bool                   `protobuf:"varint,4,opt,name=forced,proto3" json:"forced,omitempty"`   // The era's kept members are to make do with each other.
 	Relayed       bool                   `protobuf:"varint,5,opt,name=relayed,proto3" json:"relayed,omitempty"` // It has been passed on once, and is not again.
+	Forcing       bool                   `protobuf:"varint,6,opt,name=forcing,proto3" json:"forcing,omitempty"` // The asker will begin an era with those that answer.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,10 +527,18 @@ func (x *PollRequest) GetRelayed() bool {
 	return false
 }
 
+func (x *PollRequest) GetForcing() bool {
+	if x != nil {
+		return x.Forcing
+	}
+	return false
+}
+
 type PollReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Identity      *MetaIdentity          `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	Groups        []*PollReply_Group     `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"` // In the order of the crew's.
+	Groups        []*PollReply_Group     `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`                      // In the order of the crew's.
+	SetAside      bool                   `protobuf:"varint,3,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"` // It has a damaged-N directory that may hold a cluster's data.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +585,13 @@ func (x *PollReply) GetGroups() []*PollReply_Group {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *PollReply) GetSetAside() bool {
+	if x != nil {
+		return x.SetAside
+	}
+	return false
 }
 
 // StateChunk is a piece of a group's state, for a member that the leader's log
@@ -679,6 +712,247 @@ func (x *StateChunk) GetLast() bool {
 	return false
 }
 
+// Legacy lists the files of one tenure, for the seat's heir.
+type LegacyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Roster        *Cluster               `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"` // It may be news that the tenure is over.
+	Tenure        uint64                 `protobuf:"varint,2,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LegacyRequest) Reset() {
+	*x = LegacyRequest{}
+	mi := &file_replica_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegacyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegacyRequest) ProtoMessage() {}
+
+func (x *LegacyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegacyRequest.ProtoReflect.Descriptor instead.
+func (*LegacyRequest) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LegacyRequest) GetRoster() *Cluster {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *LegacyRequest) GetTenure() uint64 {
+	if x != nil {
+		return x.Tenure
+	}
+	return 0
+}
+
+type Legacy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []*Legacy_File         `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	Identity      *MetaIdentity          `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"` // Set if the tenure is over. Only then are these all the files, and final.
+	Run           uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Legacy) Reset() {
+	*x = Legacy{}
+	mi := &file_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Legacy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Legacy) ProtoMessage() {}
+
+func (x *Legacy) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Legacy.ProtoReflect.Descriptor instead.
+func (*Legacy) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Legacy) GetFiles() []*Legacy_File {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *Legacy) GetIdentity() *MetaIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *Legacy) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+type LegacyPieceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           uint64                 `protobuf:"fixed64,1,opt,name=run,proto3" json:"run,omitempty"` // That listed the file.
+	Tenure        uint64                 `protobuf:"varint,2,opt,name=tenure,proto3" json:"tenure,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Offset        int64                  `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	Length        uint32                 `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
+	Held          []byte                 `protobuf:"bytes,6,opt,name=held,proto3" json:"held,omitempty"` // The SHA-256 of what the heir has there.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LegacyPieceRequest) Reset() {
+	*x = LegacyPieceRequest{}
+	mi := &file_replica_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegacyPieceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegacyPieceRequest) ProtoMessage() {}
+
+func (x *LegacyPieceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegacyPieceRequest.ProtoReflect.Descriptor instead.
+func (*LegacyPieceRequest) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LegacyPieceRequest) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *LegacyPieceRequest) GetTenure() uint64 {
+	if x != nil {
+		return x.Tenure
+	}
+	return 0
+}
+
+func (x *LegacyPieceRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LegacyPieceRequest) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *LegacyPieceRequest) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *LegacyPieceRequest) GetHeld() []byte {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+type LegacyPiece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"` // Empty if the heir has it.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LegacyPiece) Reset() {
+	*x = LegacyPiece{}
+	mi := &file_replica_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegacyPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegacyPiece) ProtoMessage() {}
+
+func (x *LegacyPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegacyPiece.ProtoReflect.Descriptor instead.
+func (*LegacyPiece) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LegacyPiece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // MetaStatus is one meta node's view of its groups.
 type MetaStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -698,7 +972,7 @@ type MetaStatus struct {
 
 func (x *MetaStatus) Reset() {
 	*x = MetaStatus{}
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +984,7 @@ func (x *MetaStatus) String() string {
 func (*MetaStatus) ProtoMessage() {}
 
 func (x *MetaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[7]
+	mi := &file_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +997,7 @@ func (x *MetaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatus.ProtoReflect.Descriptor instead.
 func (*MetaStatus) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7}
+	return file_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MetaStatus) GetAddress() string {
@@ -793,7 +1067,7 @@ type ForceRecoveryRequest struct {
 
 func (x *ForceRecoveryRequest) Reset() {
 	*x = ForceRecoveryRequest{}
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +1079,7 @@ func (x *ForceRecoveryRequest) String() string {
 func (*ForceRecoveryRequest) ProtoMessage() {}
 
 func (x *ForceRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[8]
+	mi := &file_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +1092,7 @@ func (x *ForceRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*ForceRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{8}
+	return file_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ForceRecoveryRequest) GetAcceptDataLoss() bool {
@@ -839,7 +1113,7 @@ type ForceRecoveryReply struct {
 
 func (x *ForceRecoveryReply) Reset() {
 	*x = ForceRecoveryReply{}
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1125,7 @@ func (x *ForceRecoveryReply) String() string {
 func (*ForceRecoveryReply) ProtoMessage() {}
 
 func (x *ForceRecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[9]
+	mi := &file_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1138,7 @@ func (x *ForceRecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceRecoveryReply.ProtoReflect.Descriptor instead.
 func (*ForceRecoveryReply) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{9}
+	return file_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ForceRecoveryReply) GetKept() []string {
@@ -898,7 +1172,7 @@ type RaftMessage_Entry struct {
 
 func (x *RaftMessage_Entry) Reset() {
 	*x = RaftMessage_Entry{}
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1184,7 @@ func (x *RaftMessage_Entry) String() string {
 func (*RaftMessage_Entry) ProtoMessage() {}
 
 func (x *RaftMessage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[10]
+	mi := &file_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1225,7 @@ type PollReply_Group struct {
 
 func (x *PollReply_Group) Reset() {
 	*x = PollReply_Group{}
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1237,7 @@ func (x *PollReply_Group) String() string {
 func (*PollReply_Group) ProtoMessage() {}
 
 func (x *PollReply_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[11]
+	mi := &file_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,6 +1274,58 @@ func (x *PollReply_Group) GetLastIndex() uint64 {
 	return 0
 }
 
+type Legacy_File struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Legacy_File) Reset() {
+	*x = Legacy_File{}
+	mi := &file_replica_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Legacy_File) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Legacy_File) ProtoMessage() {}
+
+func (x *Legacy_File) ProtoReflect() protoreflect.Message {
+	mi := &file_replica_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Legacy_File.ProtoReflect.Descriptor instead.
+func (*Legacy_File) Descriptor() ([]byte, []int) {
+	return file_replica_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *Legacy_File) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Legacy_File) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 type MetaStatus_Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1016,7 +1342,7 @@ type MetaStatus_Group struct {
 
 func (x *MetaStatus_Group) Reset() {
 	*x = MetaStatus_Group{}
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1354,7 @@ func (x *MetaStatus_Group) String() string {
 func (*MetaStatus_Group) ProtoMessage() {}
 
 func (x *MetaStatus_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_replica_proto_msgTypes[12]
+	mi := &file_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1367,7 @@ func (x *MetaStatus_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaStatus_Group.ProtoReflect.Descriptor instead.
 func (*MetaStatus_Group) Descriptor() ([]byte, []int) {
-	return file_replica_proto_rawDescGZIP(), []int{7, 0}
+	return file_replica_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *MetaStatus_Group) GetGroup() uint32 {
@@ -1104,18 +1430,21 @@ var File_replica_proto protoreflect.FileDescriptor
 
 const file_replica_proto_rawDesc = "" +
 	"\n" +
-	"\rreplica.proto\x12\arealmfs\x1a\vtypes.proto\"\xba\x01\n" +
+	"\rreplica.proto\x12\arealmfs\x1a\vtypes.proto\"\xd9\x01\n" +
 	"\fMetaIdentity\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12(\n" +
 	"\x06roster\x18\x02 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06tenure\x18\x04 \x01(\x04R\x06tenure\x12\x14\n" +
 	"\x05blank\x18\x05 \x01(\bR\x05blank\x12\x1e\n" +
-	"\x03era\x18\x06 \x01(\v2\f.realmfs.EraR\x03era\"N\n" +
+	"\x03era\x18\x06 \x01(\v2\f.realmfs.EraR\x03era\x12\x1d\n" +
+	"\n" +
+	"offered_by\x18\a \x01(\x06R\tofferedBy\"b\n" +
 	"\x03Era\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\bprevious\x18\x8c\x01 \x01(\x04R\bprevious\x12\x12\n" +
-	"\x04kept\x18\x02 \x01(\x04R\x04kept\"\xe1\x02\n" +
+	"\x04kept\x18\x02 \x01(\x04R\x04kept\x12\x12\n" +
+	"\x04runs\x18\x03 \x03(\x06R\x04runs\"\xe1\x02\n" +
 	"\tRaftBatch\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1e\n" +
 	"\x03era\x18\x02 \x01(\v2\f.realmfs.EraR\x03era\x12\x16\n" +
@@ -1146,16 +1475,18 @@ const file_replica_proto_rawDesc = "" +
 	" \x03(\v2\x1a.realmfs.RaftMessage.EntryR\aentries\x1a5\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\fR\acommand\"\x96\x01\n" +
+	"\acommand\x18\x02 \x01(\fR\acommand\"\xb0\x01\n" +
 	"\vPollRequest\x12+\n" +
 	"\x05asker\x18\x01 \x01(\v2\x15.realmfs.MetaIdentityR\x05asker\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x16\n" +
 	"\x06target\x18\x03 \x01(\rR\x06target\x12\x16\n" +
 	"\x06forced\x18\x04 \x01(\bR\x06forced\x12\x18\n" +
-	"\arelayed\x18\x05 \x01(\bR\arelayed\"\xc9\x01\n" +
+	"\arelayed\x18\x05 \x01(\bR\arelayed\x12\x18\n" +
+	"\aforcing\x18\x06 \x01(\bR\aforcing\"\xe6\x01\n" +
 	"\tPollReply\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.realmfs.MetaIdentityR\bidentity\x120\n" +
-	"\x06groups\x18\x02 \x03(\v2\x18.realmfs.PollReply.GroupR\x06groups\x1aW\n" +
+	"\x06groups\x18\x02 \x03(\v2\x18.realmfs.PollReply.GroupR\x06groups\x12\x1b\n" +
+	"\tset_aside\x18\x03 \x01(\bR\bsetAside\x1aW\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1173,7 +1504,26 @@ const file_replica_proto_rawDesc = "" +
 	"\x04keys\x18\b \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\t \x03(\fR\x06values\x12\x12\n" +
 	"\x04last\x18\n" +
-	" \x01(\bR\x04last\"\xc6\x03\n" +
+	" \x01(\bR\x04last\"Q\n" +
+	"\rLegacyRequest\x12(\n" +
+	"\x06roster\x18\x01 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
+	"\x06tenure\x18\x02 \x01(\x04R\x06tenure\"\xa9\x01\n" +
+	"\x06Legacy\x12*\n" +
+	"\x05files\x18\x01 \x03(\v2\x14.realmfs.Legacy.FileR\x05files\x121\n" +
+	"\bidentity\x18\x02 \x01(\v2\x15.realmfs.MetaIdentityR\bidentity\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\x1a.\n" +
+	"\x04File\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\x96\x01\n" +
+	"\x12LegacyPieceRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x06R\x03run\x12\x16\n" +
+	"\x06tenure\x18\x02 \x01(\x04R\x06tenure\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x16\n" +
+	"\x06length\x18\x05 \x01(\rR\x06length\x12\x12\n" +
+	"\x04held\x18\x06 \x01(\fR\x04held\"!\n" +
+	"\vLegacyPiece\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xc6\x03\n" +
 	"\n" +
 	"MetaStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -1214,7 +1564,7 @@ func file_replica_proto_rawDescGZIP() []byte {
 	return file_replica_proto_rawDescData
 }
 
-var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_replica_proto_goTypes = []any{
 	(*MetaIdentity)(nil),         // 0: realmfs.MetaIdentity
 	(*Era)(nil),                  // 1: realmfs.Era
@@ -1223,31 +1573,39 @@ var file_replica_proto_goTypes = []any{
 	(*PollRequest)(nil),          // 4: realmfs.PollRequest
 	(*PollReply)(nil),            // 5: realmfs.PollReply
 	(*StateChunk)(nil),           // 6: realmfs.StateChunk
-	(*MetaStatus)(nil),           // 7: realmfs.MetaStatus
-	(*ForceRecoveryRequest)(nil), // 8: realmfs.ForceRecoveryRequest
-	(*ForceRecoveryReply)(nil),   // 9: realmfs.ForceRecoveryReply
-	(*RaftMessage_Entry)(nil),    // 10: realmfs.RaftMessage.Entry
-	(*PollReply_Group)(nil),      // 11: realmfs.PollReply.Group
-	(*MetaStatus_Group)(nil),     // 12: realmfs.MetaStatus.Group
-	(*Cluster)(nil),              // 13: realmfs.Cluster
+	(*LegacyRequest)(nil),        // 7: realmfs.LegacyRequest
+	(*Legacy)(nil),               // 8: realmfs.Legacy
+	(*LegacyPieceRequest)(nil),   // 9: realmfs.LegacyPieceRequest
+	(*LegacyPiece)(nil),          // 10: realmfs.LegacyPiece
+	(*MetaStatus)(nil),           // 11: realmfs.MetaStatus
+	(*ForceRecoveryRequest)(nil), // 12: realmfs.ForceRecoveryRequest
+	(*ForceRecoveryReply)(nil),   // 13: realmfs.ForceRecoveryReply
+	(*RaftMessage_Entry)(nil),    // 14: realmfs.RaftMessage.Entry
+	(*PollReply_Group)(nil),      // 15: realmfs.PollReply.Group
+	(*Legacy_File)(nil),          // 16: realmfs.Legacy.File
+	(*MetaStatus_Group)(nil),     // 17: realmfs.MetaStatus.Group
+	(*Cluster)(nil),              // 18: realmfs.Cluster
 }
 var file_replica_proto_depIdxs = []int32{
-	13, // 0: realmfs.MetaIdentity.roster:type_name -> realmfs.Cluster
+	18, // 0: realmfs.MetaIdentity.roster:type_name -> realmfs.Cluster
 	1,  // 1: realmfs.MetaIdentity.era:type_name -> realmfs.Era
 	1,  // 2: realmfs.RaftBatch.era:type_name -> realmfs.Era
 	3,  // 3: realmfs.RaftBatch.messages:type_name -> realmfs.RaftMessage
-	10, // 4: realmfs.RaftMessage.entries:type_name -> realmfs.RaftMessage.Entry
+	14, // 4: realmfs.RaftMessage.entries:type_name -> realmfs.RaftMessage.Entry
 	0,  // 5: realmfs.PollRequest.asker:type_name -> realmfs.MetaIdentity
 	0,  // 6: realmfs.PollReply.identity:type_name -> realmfs.MetaIdentity
-	11, // 7: realmfs.PollReply.groups:type_name -> realmfs.PollReply.Group
+	15, // 7: realmfs.PollReply.groups:type_name -> realmfs.PollReply.Group
 	1,  // 8: realmfs.StateChunk.era:type_name -> realmfs.Era
-	12, // 9: realmfs.MetaStatus.groups:type_name -> realmfs.MetaStatus.Group
-	13, // 10: realmfs.MetaStatus.roster:type_name -> realmfs.Cluster
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	18, // 9: realmfs.LegacyRequest.roster:type_name -> realmfs.Cluster
+	16, // 10: realmfs.Legacy.files:type_name -> realmfs.Legacy.File
+	0,  // 11: realmfs.Legacy.identity:type_name -> realmfs.MetaIdentity
+	17, // 12: realmfs.MetaStatus.groups:type_name -> realmfs.MetaStatus.Group
+	18, // 13: realmfs.MetaStatus.roster:type_name -> realmfs.Cluster
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_replica_proto_init() }
@@ -1262,7 +1620,7 @@ func file_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replica_proto_rawDesc), len(file_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

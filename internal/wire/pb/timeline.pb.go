@@ -1373,7 +1373,9 @@ type MetaReport struct {
 	Tenure        uint64                 `protobuf:"varint,3,opt,name=tenure,proto3" json:"tenure,omitempty"` // 0 for a spare.
 	Recovering    bool                   `protobuf:"varint,4,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	Leads         []uint32               `protobuf:"varint,5,rep,packed,name=leads,proto3" json:"leads,omitempty"`
-	Join          bool                   `protobuf:"varint,6,opt,name=join,proto3" json:"join,omitempty"` // Put it on the roster, if it is not.
+	Join          bool                   `protobuf:"varint,6,opt,name=join,proto3" json:"join,omitempty"`       // Put it on the roster, if it is not.
+	Copying       uint64                 `protobuf:"varint,7,opt,name=copying,proto3" json:"copying,omitempty"` // The tenure whose data this spare copies,
+	Copied        bool                   `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"`   // and whether it has most of that.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1450,10 +1452,25 @@ func (x *MetaReport) GetJoin() bool {
 	return false
 }
 
+func (x *MetaReport) GetCopying() uint64 {
+	if x != nil {
+		return x.Copying
+	}
+	return 0
+}
+
+func (x *MetaReport) GetCopied() bool {
+	if x != nil {
+		return x.Copied
+	}
+	return false
+}
+
 type MetaReportReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Roster        *Cluster               `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`  // If it is newer.
 	Outage        bool                   `protobuf:"varint,2,opt,name=outage,proto3" json:"outage,omitempty"` // Some group seems to have no leader.
+	Copy          *Seat                  `protobuf:"bytes,3,opt,name=copy,proto3" json:"copy,omitempty"`      // A seat that is being drained, whose data this spare should copy.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1500,6 +1517,13 @@ func (x *MetaReportReply) GetOutage() bool {
 		return x.Outage
 	}
 	return false
+}
+
+func (x *MetaReportReply) GetCopy() *Seat {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
 }
 
 // ArrangeRequest makes one change to the roster, and is answered with the result.
@@ -2080,7 +2104,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\aaborted\x18\x06 \x01(\bR\aaborted\x12\x18\n" +
 	"\afailure\x18\a \x01(\tR\afailure\")\n" +
 	"\x15AcceptRecoveryRequest\x12\x10\n" +
-	"\x03era\x18\x01 \x01(\x04R\x03era\"\xaf\x01\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\"\xe1\x01\n" +
 	"\n" +
 	"MetaReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -2090,10 +2114,13 @@ const file_timeline_proto_rawDesc = "" +
 	"recovering\x18\x04 \x01(\bR\n" +
 	"recovering\x12\x14\n" +
 	"\x05leads\x18\x05 \x03(\rR\x05leads\x12\x12\n" +
-	"\x04join\x18\x06 \x01(\bR\x04join\"S\n" +
+	"\x04join\x18\x06 \x01(\bR\x04join\x12\x18\n" +
+	"\acopying\x18\a \x01(\x04R\acopying\x12\x16\n" +
+	"\x06copied\x18\b \x01(\bR\x06copied\"v\n" +
 	"\x0fMetaReportReply\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
-	"\x06outage\x18\x02 \x01(\bR\x06outage\"\x96\x01\n" +
+	"\x06outage\x18\x02 \x01(\bR\x06outage\x12!\n" +
+	"\x04copy\x18\x03 \x01(\v2\r.realmfs.SeatR\x04copy\"\x96\x01\n" +
 	"\x0eArrangeRequest\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x16\n" +
 	"\x05shard\x18\x01 \x01(\rH\x00R\x05shard\x12\x16\n" +
@@ -2166,7 +2193,8 @@ var file_timeline_proto_goTypes = []any{
 	(*Snapshot)(nil),               // 29: realmfs.Snapshot
 	(*Recovery)(nil),               // 30: realmfs.Recovery
 	(*StoreStatus)(nil),            // 31: realmfs.StoreStatus
-	(*Session)(nil),                // 32: realmfs.Session
+	(*Seat)(nil),                   // 32: realmfs.Seat
+	(*Session)(nil),                // 33: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
 	27, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
@@ -2188,13 +2216,14 @@ var file_timeline_proto_depIdxs = []int32{
 	30, // 16: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
 	26, // 17: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
 	28, // 18: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	0,  // 19: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	32, // 20: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	32, // 19: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	0,  // 20: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	33, // 21: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }

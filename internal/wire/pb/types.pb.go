@@ -1713,9 +1713,12 @@ func (x *Crew) GetFounded() bool {
 }
 
 type Seat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	Tenure        uint64                 `protobuf:"varint,2,opt,name=tenure,proto3" json:"tenure,omitempty"` // Names this node's stay in this seat, and is never reused.
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Tenure  uint64                 `protobuf:"varint,2,opt,name=tenure,proto3" json:"tenure,omitempty"` // Names this node's stay in this seat, and is never reused.
+	// Until the occupant has caught up: the tenures whose data is kept meanwhile, the latest last,
+	Formers       []uint64 `protobuf:"varint,3,rep,packed,name=formers,proto3" json:"formers,omitempty"`
+	Source        string   `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"` // and after a drain, the node from which it must first copy the latest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1762,6 +1765,20 @@ func (x *Seat) GetTenure() uint64 {
 		return x.Tenure
 	}
 	return 0
+}
+
+func (x *Seat) GetFormers() []uint64 {
+	if x != nil {
+		return x.Formers
+	}
+	return nil
+}
+
+func (x *Seat) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
 }
 
 // Quota limits what is below a directory. A limit of 0 is none.
@@ -2152,10 +2169,12 @@ const file_types_proto_rawDesc = "" +
 	"\x04Crew\x12#\n" +
 	"\x05seats\x18\x01 \x03(\v2\r.realmfs.SeatR\x05seats\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\rR\x06groups\x12\x18\n" +
-	"\afounded\x18\x03 \x01(\bR\afounded\"8\n" +
+	"\afounded\x18\x03 \x01(\bR\afounded\"j\n" +
 	"\x04Seat\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06tenure\x18\x02 \x01(\x04R\x06tenure\"\x97\x01\n" +
+	"\x06tenure\x18\x02 \x01(\x04R\x06tenure\x12\x18\n" +
+	"\aformers\x18\x03 \x03(\x04R\aformers\x12\x16\n" +
+	"\x06source\x18\x04 \x01(\tR\x06source\"\x97\x01\n" +
 	"\x05Quota\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x14\n" +

@@ -14,6 +14,9 @@ import (
 // liveFor is how long a report counts: until the next, due in a second, is late.
 const liveFor = 1500 * time.Millisecond
 
+// goneAfter is how long a drain waits for a silent node, before it does without that node's data.
+const goneAfter = 10 * time.Second
+
 // Health is what the timeline's leader has heard of each meta node, by address.
 type Health map[string]Heard
 
@@ -112,6 +115,9 @@ func Forget(c *pb.Cluster, address string) (*pb.Cluster, error) {
 	if Tenure(c, address) != 0 {
 		return nil, fmt.Errorf("%s still has a seat: drain it first", address)
 	}
+	if IsSource(c, address) {
+		return nil, fmt.Errorf("%s is still handing over its data", address)
+	}
 	c = next(c)
 	same := func(other string) bool { return other == address }
 	c.Metas, c.Draining = slices.DeleteFunc(c.Metas, same), slices.DeleteFunc(c.Draining, same)
@@ -149,9 +155,38 @@ func Started(c *pb.Cluster, shard realm.Shard) *pb.Cluster {
 	return c
 }
 
-// Replace gives a spare the seat of one node that is draining, or has been silent
-// for too long. That loses the seat's data as surely as an empty disk does, so it
-// waits until the rest of the crew can make up for that (R15).
+// ToCopy returns the seat whose data a spare should copy, because it is being drained, or nil.
+func (h Health) ToCopy(c *pb.Cluster, spare string) *pb.Seat {
+	if len(c.Draining) == 0 {
+		return nil
+	}
+	idle, unmatched := h.spares(c), []*pb.Seat(nil)
+	for _, address := range c.Draining {
+		crew, place := Seat(c, address)
+		if crew == nil {
+			continue
+		}
+		seat := crew.Seats[place]
+		// One that has begun goes on.
+		switch i := slices.IndexFunc(idle, func(other string) bool { return h[other].Report.Copying == seat.Tenure }); {
+		case i < 0:
+			unmatched = append(unmatched, seat)
+		case idle[i] == spare:
+			return seat
+		default:
+			idle = slices.Delete(idle, i, i+1)
+		}
+	}
+	if i := slices.Index(idle, spare); i >= 0 && i < len(unmatched) {
+		return unmatched[i]
+	}
+	return nil
+}
+
+// Replace gives a spare the seat of one node that is draining, or has been silent for too long.
+// After a drain the spare has a copy of the seat's data, and gets the rest from that node. Otherwise
+// the data is lost as surely as with an empty disk. Either way the seat is out of action for
+// a while, so it waits until the rest of the crew can make up for that (R15).
 func Replace(c *pb.Cluster, health Health, patience time.Duration) (changed *pb.Cluster, from, to string) {
 	spares := health.spares(c)
 	if len(spares) == 0 {
@@ -159,18 +194,54 @@ func Replace(c *pb.Cluster, health Health, patience time.Duration) (changed *pb.
 	}
 	for i, crew := range c.Crews {
 		for place, seat := range crew.Seats {
-			heard := health[seat.Address]
-			// One that hands its groups over first costs no election.
-			drained := slices.Contains(c.Draining, seat.Address) && (!heard.live() || len(heard.Report.Leads) == 0)
-			if (drained || heard.Silent > patience) && health.canSpare(crew, place) {
+			heard, draining := health[seat.Address], slices.Contains(c.Draining, seat.Address)
+			ready := slices.IndexFunc(spares, func(spare string) bool {
+				return health[spare].Report.Copied && health[spare].Report.Copying == seat.Tenure
+			})
+			heir := &pb.Seat{Address: spares[0], Tenure: c.Tenures + 1, Formers: append(slices.Clone(seat.Formers), seat.Tenure)}
+			switch {
+			case heard.Silent > patience || draining && heard.Silent > goneAfter:
+			case draining && ready >= 0 && len(seat.Formers) == 0 && health.hasHandedOver(c, crew, heard):
+				heir.Address, heir.Source = spares[ready], seat.Address
+			default:
+				continue
+			}
+			if health.canSpare(crew, place) {
 				c = next(c)
-				c.Tenures++
-				c.Crews[i].Seats[place] = &pb.Seat{Address: spares[0], Tenure: c.Tenures}
-				return c, seat.Address, spares[0]
+				c.Tenures, c.Crews[i].Seats[place] = heir.Tenure, heir
+				return c, seat.Address, heir.Address
 			}
 		}
 	}
 	return nil, "", ""
+}
+
+// hasHandedOver reports whether a draining member leads nothing that another could take. That spares an election.
+func (h Health) hasHandedOver(c *pb.Cluster, crew *pb.Crew, member Heard) bool {
+	return member.live() && (len(member.Report.Leads) == 0 || !slices.ContainsFunc(crew.Seats, func(seat *pb.Seat) bool {
+		return h[seat.Address].live() && !slices.Contains(c.Draining, seat.Address)
+	}))
+}
+
+// Settle notes that a seat's new occupant has caught up, so that the former ones may drop
+// their data, or else that it must do without a source that has died.
+func Settle(c *pb.Cluster, health Health) *pb.Cluster {
+	for i, crew := range c.Crews {
+		for place, seat := range crew.Seats {
+			settled := &pb.Seat{Address: seat.Address, Tenure: seat.Tenure}
+			switch heard := health[seat.Address]; {
+			case len(seat.Formers) > 0 && heard.live() && heard.Report.Tenure == seat.Tenure && !heard.Report.Recovering:
+			case seat.Source != "" && health[seat.Source].Silent > goneAfter && health.canSpare(crew, place):
+				settled.Formers = seat.Formers
+			default:
+				continue
+			}
+			c = next(c)
+			c.Crews[i].Seats[place] = settled
+			return c
+		}
+	}
+	return nil
 }
 
 // canSpare reports whether a majority of a crew has recovered without one seat,

@@ -81,7 +81,7 @@ func Check(c *pb.Cluster) error {
 	for _, crew := range c.GetCrews() {
 		sound = sound && len(crew.Seats)%2 == 1 && len(crew.Seats) <= MaxSeats
 		for _, seat := range crew.Seats {
-			sound = sound && unseated[seat.Address] && seat.Tenure != 0
+			sound = sound && unseated[seat.Address] && seat.Tenure != 0 && (seat.Source == "" || len(seat.Formers) > 0)
 			delete(unseated, seat.Address)
 		}
 		groups = append(groups, crew.Groups...)
@@ -134,6 +134,20 @@ func Tenure(c *pb.Cluster, address string) uint64 {
 		return crew.Seats[place].Tenure
 	}
 	return 0
+}
+
+// Needs reports whether the data of a tenure that has ended must still be kept.
+func Needs(c *pb.Cluster, tenure uint64) bool {
+	return anySeat(c, func(seat *pb.Seat) bool { return slices.Contains(seat.Formers, tenure) })
+}
+
+// IsSource reports whether a node that was drained may still be handing over its data.
+func IsSource(c *pb.Cluster, address string) bool {
+	return anySeat(c, func(seat *pb.Seat) bool { return seat.Source == address })
+}
+
+func anySeat(c *pb.Cluster, test func(*pb.Seat) bool) bool {
+	return slices.ContainsFunc(c.GetCrews(), func(crew *pb.Crew) bool { return slices.ContainsFunc(crew.Seats, test) })
 }
 
 // Addresses returns who sits in a crew, in order.

@@ -41,7 +41,8 @@ func TestFound(t *testing.T) {
 	}
 }
 
-// Each letter is one node: up, leading, recovering, with an earlier tenure, silent or dead.
+// Each letter is one node: up, leading, recovering, with an earlier tenure, silent or dead,
+// or a spare that has begun to copy the third seat, or has done so.
 func TestR15ASeatMovesOnlyWhenTheRestCanMakeUpForIt(t *testing.T) {
 	for _, c := range []struct {
 		seats         int
@@ -57,8 +58,15 @@ func TestR15ASeatMovesOnlyWhenTheRestCanMakeUpForIt(t *testing.T) {
 		{3, "rduu", "", ""},
 		{3, "eduu", "", ""},
 		{3, "dduuu", "", ""},
-		{3, "uuuu", "c", "c to d"},
-		{3, "uulu", "c", ""},
+		{3, "uuuu", "c", ""},
+		{3, "uuub", "c", ""},
+		{3, "uuuc", "c", "c to d"},
+		{3, "uuuuc", "c", "c to e"},
+		{3, "uulc", "c", ""},
+		{3, "uulc", "a b c", "c to d"},
+		{3, "uusc", "c", ""},
+		{3, "uudu", "c", "c to d"},
+		{3, "suuc", "c", ""},
 		{5, "dduuuuu", "", "a to f"},
 		{5, "rduuuuu", "", ""},
 		{5, "ddduuuu", "", ""},
@@ -73,6 +81,8 @@ func TestR15ASeatMovesOnlyWhenTheRestCanMakeUpForIt(t *testing.T) {
 				report.Leads = []uint32{1}
 			case 'e':
 				report.Tenure = 0
+			case 'b', 'c':
+				report.Copying, report.Copied = Tenure(cluster, "c"), c.nodes[i] == 'c'
 			}
 			health[address] = Heard{Report: report, Silent: map[byte]time.Duration{'s': 5 * time.Second, 'd': time.Hour}[c.nodes[i]]}
 		}
