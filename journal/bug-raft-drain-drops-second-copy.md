@@ -13,9 +13,12 @@ leader, so it goes on through the loss of another disk. A node that loses its se
 A Raft learner was the other way. It always lags the node that it is to replace, so the leader would have had to count the two as one voter during the move.
 Comparing log positions in reports only narrows the race.
 
-A drained node that is silent for 10 s counts as a lost disk, since `metas remove` must work on a dead one. Its seat is then refilled from the others, if they are well.
+`metas remove` must also work on a dead node. The seat of one that is silent for 10 s, or of any after `--replace-after`, goes to an empty spare, but only once
+the leaders report that a majority has all that was committed without it. Reports are a second old, which is harmless there, unless the node is at work and only its
+own reports are lost. An heir whose source dies does without it on the same terms, or after `--replace-after` if the timeline cannot say.
 
-**Test** `TestOneLostDiskDuringADrainLosesNothing` and `TestADrainCopiesBeforeItMovesTheSeatAndDropsTheDataLast` in `internal/lab/sim/drain_test.go`; both fail without the fix.
+**Test** `TestOneLostDiskDuringADrainLosesNothing`, `TestADrainKeepsTheSeatOfASilentNodeWhileThatHasASecondCopy` and
+`TestADrainCopiesBeforeItMovesTheSeatAndDropsTheDataLast` in `internal/lab/sim/drain_test.go`; all fail without the fix.
 The reproducer says "right".
 
 **Cost** The protocol is version 4. The disk's format stays. A drain takes a second or two longer, and that of a node that has just died up to 10 s. During the last pass,

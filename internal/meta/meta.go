@@ -214,6 +214,7 @@ func (n *node) report(ctx context.Context) (recovering bool, err error) {
 		for _, group := range status.GetGroups() {
 			if group.Role == "leader" {
 				report.Leads = append(report.Leads, group.Group)
+				report.Behind |= ^group.Abreast
 			}
 		}
 		return report

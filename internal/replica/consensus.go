@@ -77,6 +77,8 @@ type reign struct {
 	transfers  uint64 // The members to which the state is on its way.
 	probed     uint64 // The members that have been probed in this tick.
 	lastCommit uint64 // As of the last tick.
+	wasCurrent bool   // Likewise.
+	abreast    uint64 // The followers that had all that was committed a tick before the last.
 	keptUp     int    // For how many ticks the preferred leader has.
 }
 
@@ -196,9 +198,13 @@ func (g *Group) balance() {
 	}
 	var heir uint64
 	streak := min(r.keptUp, 0)
+	r.abreast = 0
 	g.eachLiveFollower(func(m member, progress tracker.Progress) {
 		if progress.State != tracker.StateReplicate || progress.Match < r.lastCommit {
 			return
+		}
+		if r.wasCurrent {
+			r.abreast |= m.bit()
 		}
 		if h.draining&m.bit() != 0 {
 			if h.leaving && heir == 0 {
@@ -216,7 +222,7 @@ func (g *Group) balance() {
 		}
 	})
 	status := g.raft.BasicStatus()
-	r.keptUp, r.lastCommit = streak, status.GetCommit()
+	r.keptUp, r.lastCommit, r.wasCurrent = streak, status.GetCommit(), r.current
 	if heir != 0 && status.LeadTransferee == 0 {
 		r.keptUp = -retryTicks
 		g.raft.TransferLeader(heir)

@@ -47,7 +47,7 @@ func (g *Group) status() *pb.MetaStatus_Group {
 	}
 	switch {
 	case g.reign != nil:
-		status.Role = "leader"
+		status.Role, status.Abreast = "leader", g.reign.abreast|h.self.bit()
 	case g.recovering:
 		status.Role = "recovering"
 	case g.role == raft.StateFollower:

@@ -1336,6 +1336,7 @@ type MetaStatus_Group struct {
 	Commit        uint64                 `protobuf:"varint,6,opt,name=commit,proto3" json:"commit,omitempty"`
 	Awaits        string                 `protobuf:"bytes,7,opt,name=awaits,proto3" json:"awaits,omitempty"` // Empty if the group has caught up and has a leader.
 	LogBytes      uint64                 `protobuf:"varint,8,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	Abreast       uint64                 `protobuf:"varint,9,opt,name=abreast,proto3" json:"abreast,omitempty"` // From a leader: a bit for each seat that has all that was committed a moment ago.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1422,6 +1423,13 @@ func (x *MetaStatus_Group) GetAwaits() string {
 func (x *MetaStatus_Group) GetLogBytes() uint64 {
 	if x != nil {
 		return x.LogBytes
+	}
+	return 0
+}
+
+func (x *MetaStatus_Group) GetAbreast() uint64 {
+	if x != nil {
+		return x.Abreast
 	}
 	return 0
 }
@@ -1523,7 +1531,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x06length\x18\x05 \x01(\rR\x06length\x12\x12\n" +
 	"\x04held\x18\x06 \x01(\fR\x04held\"!\n" +
 	"\vLegacyPiece\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xc6\x03\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xe0\x03\n" +
 	"\n" +
 	"MetaStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
@@ -1535,7 +1543,7 @@ const file_replica_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x19.realmfs.MetaStatus.GroupR\x06groups\x12(\n" +
 	"\x06roster\x18\x06 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
 	"\x06tenure\x18\a \x01(\x04R\x06tenure\x12\x10\n" +
-	"\x03rot\x18\b \x01(\tR\x03rot\x1a\xc4\x01\n" +
+	"\x03rot\x18\b \x01(\tR\x03rot\x1a\xde\x01\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
@@ -1544,7 +1552,8 @@ const file_replica_proto_rawDesc = "" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12\x16\n" +
 	"\x06commit\x18\x06 \x01(\x04R\x06commit\x12\x16\n" +
 	"\x06awaits\x18\a \x01(\tR\x06awaits\x12\x1b\n" +
-	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\"@\n" +
+	"\tlog_bytes\x18\b \x01(\x04R\blogBytes\x12\x18\n" +
+	"\aabreast\x18\t \x01(\x04R\aabreast\"@\n" +
 	"\x14ForceRecoveryRequest\x12(\n" +
 	"\x10accept_data_loss\x18\x01 \x01(\bR\x0eacceptDataLoss\"`\n" +
 	"\x12ForceRecoveryReply\x12\x12\n" +

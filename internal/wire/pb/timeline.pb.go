@@ -1376,6 +1376,7 @@ type MetaReport struct {
 	Join          bool                   `protobuf:"varint,6,opt,name=join,proto3" json:"join,omitempty"`       // Put it on the roster, if it is not.
 	Copying       uint64                 `protobuf:"varint,7,opt,name=copying,proto3" json:"copying,omitempty"` // The tenure whose data this spare copies,
 	Copied        bool                   `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"`   // and whether it has most of that.
+	Behind        uint64                 `protobuf:"varint,9,opt,name=behind,proto3" json:"behind,omitempty"`   // A bit for each seat of its crew that is not abreast in some group that it leads.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1464,6 +1465,13 @@ func (x *MetaReport) GetCopied() bool {
 		return x.Copied
 	}
 	return false
+}
+
+func (x *MetaReport) GetBehind() uint64 {
+	if x != nil {
+		return x.Behind
+	}
+	return 0
 }
 
 type MetaReportReply struct {
@@ -2104,7 +2112,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\aaborted\x18\x06 \x01(\bR\aaborted\x12\x18\n" +
 	"\afailure\x18\a \x01(\tR\afailure\")\n" +
 	"\x15AcceptRecoveryRequest\x12\x10\n" +
-	"\x03era\x18\x01 \x01(\x04R\x03era\"\xe1\x01\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\"\xf9\x01\n" +
 	"\n" +
 	"MetaReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -2116,7 +2124,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05leads\x18\x05 \x03(\rR\x05leads\x12\x12\n" +
 	"\x04join\x18\x06 \x01(\bR\x04join\x12\x18\n" +
 	"\acopying\x18\a \x01(\x04R\acopying\x12\x16\n" +
-	"\x06copied\x18\b \x01(\bR\x06copied\"v\n" +
+	"\x06copied\x18\b \x01(\bR\x06copied\x12\x16\n" +
+	"\x06behind\x18\t \x01(\x04R\x06behind\"v\n" +
 	"\x0fMetaReportReply\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
 	"\x06outage\x18\x02 \x01(\bR\x06outage\x12!\n" +

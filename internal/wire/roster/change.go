@@ -2,6 +2,7 @@ package roster
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -185,7 +186,7 @@ func (h Health) ToCopy(c *pb.Cluster, spare string) *pb.Seat {
 
 // Replace gives a spare the seat of one node that is draining, or has been silent for too long.
 // After a drain the spare has a copy of the seat's data, and gets the rest from that node. Otherwise
-// the data is lost as surely as with an empty disk. Either way the seat is out of action for
+// it starts empty, so the others must have all that the node had. Either way the seat is out of action for
 // a while, so it waits until the rest of the crew can make up for that (R15).
 func Replace(c *pb.Cluster, health Health, patience time.Duration) (changed *pb.Cluster, from, to string) {
 	spares := health.spares(c)
@@ -200,7 +201,7 @@ func Replace(c *pb.Cluster, health Health, patience time.Duration) (changed *pb.
 			})
 			heir := &pb.Seat{Address: spares[0], Tenure: c.Tenures + 1, Formers: append(slices.Clone(seat.Formers), seat.Tenure)}
 			switch {
-			case heard.Silent > patience || draining && heard.Silent > goneAfter:
+			case (heard.Silent > patience || draining && heard.Silent > goneAfter) && health.restHasAll(crew, place):
 			case draining && ready >= 0 && len(seat.Formers) == 0 && health.hasHandedOver(c, crew, heard):
 				heir.Address, heir.Source = spares[ready], seat.Address
 			default:
@@ -231,7 +232,7 @@ func Settle(c *pb.Cluster, health Health) *pb.Cluster {
 			settled := &pb.Seat{Address: seat.Address, Tenure: seat.Tenure}
 			switch heard := health[seat.Address]; {
 			case len(seat.Formers) > 0 && heard.live() && heard.Report.Tenure == seat.Tenure && !heard.Report.Recovering:
-			case seat.Source != "" && health[seat.Source].Silent > goneAfter && health.canSpare(crew, place):
+			case seat.Source != "" && health[seat.Source].Silent > goneAfter && health.canSpare(crew, place) && health.restHasAll(crew, place):
 				settled.Formers = seat.Formers
 			default:
 				continue
@@ -258,4 +259,18 @@ func (h Health) canSpare(crew *pb.Crew, place int) bool {
 		}
 	}
 	return whole > len(crew.Seats)/2
+}
+
+// restHasAll reports whether a majority of a crew has, without one seat, all that its groups have
+// committed. For a seat that has long been silent, that includes all that it ever acknowledged.
+func (h Health) restHasAll(crew *pb.Crew, place int) bool {
+	var led []uint32
+	abreast := (uint64(1)<<len(crew.Seats) - 1) &^ (1 << place)
+	for i, seat := range crew.Seats {
+		if heard := h[seat.Address]; i != place && heard.live() {
+			led, abreast = append(led, heard.Report.Leads...), abreast&^heard.Report.Behind
+		}
+	}
+	unled := slices.ContainsFunc(crew.Groups, func(group uint32) bool { return !slices.Contains(led, group) })
+	return !unled && bits.OnesCount64(abreast) > len(crew.Seats)/2
 }

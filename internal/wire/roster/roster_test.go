@@ -42,7 +42,8 @@ func TestFound(t *testing.T) {
 }
 
 // Each letter is one node: up, leading, recovering, with an earlier tenure, silent or dead,
-// or a spare that has begun to copy the third seat, or has done so.
+// or a spare that has begun to copy the third seat, or has done so. The first that is up leads
+// all groups. To it a node that is given as "t" trails.
 func TestR15ASeatMovesOnlyWhenTheRestCanMakeUpForIt(t *testing.T) {
 	for _, c := range []struct {
 		seats         int
@@ -67,6 +68,9 @@ func TestR15ASeatMovesOnlyWhenTheRestCanMakeUpForIt(t *testing.T) {
 		{3, "uusc", "c", ""},
 		{3, "uudu", "c", "c to d"},
 		{3, "suuc", "c", ""},
+		{3, "utdu", "c", ""},
+		{3, "udtu", "", ""},
+		{5, "udtuuu", "", "b to f"},
 		{5, "dduuuuu", "", "a to f"},
 		{5, "rduuuuu", "", ""},
 		{5, "ddduuuu", "", ""},
@@ -76,6 +80,12 @@ func TestR15ASeatMovesOnlyWhenTheRestCanMakeUpForIt(t *testing.T) {
 		health := Health{}
 		for i, address := range cluster.Metas {
 			report := &pb.MetaReport{Tenure: Tenure(cluster, address), Recovering: c.nodes[i] == 'r'}
+			if i == strings.Index(c.nodes, "u") {
+				report.Leads = []uint32{0, 1}
+				if trails := strings.Index(c.nodes, "t"); trails >= 0 {
+					report.Behind = 1 << trails
+				}
+			}
 			switch c.nodes[i] {
 			case 'l':
 				report.Leads = []uint32{1}
