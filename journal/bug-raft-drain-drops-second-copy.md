@@ -17,7 +17,7 @@ Comparing log positions in reports only narrows the race.
 the leaders report that a majority has all that was committed without it. Reports are a second old, which is harmless there, unless the node is at work and only its
 own reports are lost. An heir whose source dies does without it on the same terms, or after `--replace-after` if the timeline cannot say.
 
-**Test** `TestOneLostDiskDuringADrainLosesNothing`, `TestADrainKeepsTheSeatOfASilentNodeWhileThatHasASecondCopy` and
+**Test** `TestADrainSurvivesTheLossOfOneDisk`, `TestADrainKeepsTheSeatOfASilentNodeWhileThatHasASecondCopy` and
 `TestADrainCopiesBeforeItMovesTheSeatAndDropsTheDataLast` in `internal/lab/sim/drain_test.go`; all fail without the fix.
 The reproducer says "right".
 
