@@ -18,6 +18,16 @@ guesses. Figures are as they were measured then; [docs/](../docs/) has the prese
 
 One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 
+| Lost data | State |
+|---|---|
+| [A mount on a paused virtual machine lost confirmed saves, and overwrote the wrong file](bug-reads-paused-vm-mount.md) | Fixed |
+| [A meta node on a paused virtual machine let healthy mounts read replaced files](bug-reads-paused-vm-meta.md) | Fixed |
+| [After a cluster was restored from a cold backup, `--cache-dir` gave one file another's bytes](bug-reads-disk-cache-gives-other-files-bytes.md) | Fixed |
+| [Draining a healthy meta deleted the second copy of confirmed changes, so one lost disk lost them](bug-raft-drain-drops-second-copy.md) | Fixed |
+| [Draining all three metas of a crew stopped the cluster for good](bug-raft-draining-a-crew-hangs.md) | Fixed |
+| [After a forced recovery, one meta that returned with its old disk destroyed all that was saved since](bug-raft-lost-disk-returns-after-recovery.md) | Fixed |
+| [Metas that all started on empty directories founded a new cluster, and told mounts that confirmed files did not exist](bug-raft-empty-metas-serve-an-empty-tree.md) | Partly fixed |
+
 | Wrong answers | State |
 |---|---|
 | [Snapshots hold part of a single write()](bug-mount-write-cut-in-half.md) | Open |
