@@ -1,6 +1,6 @@
 # A DPX or TIFF frame that is cut in half is "Safe to review"
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Wrong answer.
 
@@ -12,9 +12,8 @@
 
 **Cause** internal/frames/images/images.go:30 knows three formats. internal/frames/report.go:87 ignores `Sequence.Checked`. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Check DPX and Cineon by the size in their headers, and TIFF by its strips or tiles. For formats that remain unknown, give a verdict of its own that is not "safe" and does not exit with 0, unless the user has accepted that with a flag or beside the range.
-Withholding "safe" made the reproducer pass. The trap: `--when-complete` first looks with `NamesOnly`, where nothing is checked, and must fail at once on an unknown format, not wait for ever.
+**Fix** DPX and Cineon are held to the size in their headers, and TIFF and BigTIFF to their directories, strips and tiles. Any other format gets the new verdict `unchecked`, which exits with 1, and `--when-complete` fails on it at once.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/tools-cut-dpx-is-safe-to-review/run`. It is expected to fail.
+**Test** `TestCutDPXAndTIFF` and `TestCineonIsHeldToTheSizeInItsHeader` in internal/frames/images, `TestEveryPictureIsAccountedFor` in internal/frames, and frames.sh in internal/e2e/mounts. That script used to demand that unchecked frames are called safe. The original reproducer passes.
 
-**Known issue** A cut DPX or TIFF frame is called safe to review. Don't trust the verdict where it says "contents not checked".
+**Cost** A shot with a sequence of another format (TGA, or caches and numbered logs) is no longer called safe until that lies in an ignored directory. A DPX whose writer never states its size counts as damaged. The JSON report has a new verdict, and `unchecked`.

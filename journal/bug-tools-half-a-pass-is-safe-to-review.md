@@ -1,6 +1,6 @@
 # A shot with half a pass is "Safe to review" if that pass has mixed padding, a trailing version, or is behind a link
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Wrong answer.
 
@@ -13,9 +13,8 @@ In the other two the depth pass, with two of four frames (one of them empty in t
 
 **Cause** internal/frames/survey.go:195 groups by number and ignores the number of digits. Line 175 drops every name whose last number follows a `v`, pictures too. A link without a number in its name falls through the same switch in silence. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Let no picture and no link go unaccounted for. Hold a sequence to one padding, and count other spellings as missing. Take the last number that is not a version for the frame's. Report a link to a directory, and withhold "safe" unless it stays within what was surveyed or is ignored.
-The trap: unpadded numbers (9, 10) and overflowing ones (9999, 10000) are one sequence, and `comp_v003.nk` must stay none.
+**Fix** Files that are padded differently are different sequences, each held to the range. A picture's frame number is its last number that is no version. A picture without a number is checked too, and a symbolic link that may lead out of the tree gives the verdict `unchecked`.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/tools-half-a-pass-is-safe-to-review/run`. It is expected to fail.
+**Test** `TestEveryPictureIsAccountedFor` in internal/frames, and frame-ranges.sh in internal/e2e/mounts. The original reproducer passes.
 
-**Known issue** Half a pass is called safe to review if it has mixed padding, a version after the frame number, or lies behind a link. Name frames `NAME.####.EXT`, in real directories.
+**Cost** Stills are read as well as frames. Any link that leads out of the shot withholds "safe", even one to a script, since the snapshot does not say what it led to. The JSON report has `bad_stills`.

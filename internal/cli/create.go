@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -189,6 +190,8 @@ func (c *creation) look() (*frames.Report, error) {
 		return nil, err
 	case report.LacksRange(), report.Verdict == frames.NoFrames && declared == "" && c.wanted.given == nil:
 		return nil, errUnknownRange
+	case len(report.Unchecked) > 0:
+		return nil, cannotCheck(report)
 	}
 	return report, nil
 }
@@ -226,7 +229,7 @@ func (c *creation) takeIfSafe() (client.Snapshot, *frames.Report, error) {
 }
 
 func describeLack(report *frames.Report) string {
-	faults := report.Faults()
+	faults := slices.Concat(report.Faults(), report.Unchecked)
 	if len(faults) == 0 {
 		return "the first frame"
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"syscall"
 	"time"
 
@@ -24,6 +25,10 @@ const (
 )
 
 var errUnknownRange = errors.New("the frame range is unknown: give it with --range, or declare it with 'realmfs snapshot range' before taking a snapshot")
+
+func cannotCheck(report *frames.Report) error {
+	return fmt.Errorf("not all of it can be checked (%s); 'realmfs snapshot range DIR ignore' leaves a directory out", printable(report.Unchecked[0]))
+}
 
 // rangeFlag is --range. Its range is nil unless the flag is given.
 type rangeFlag struct{ given *frames.Range }
@@ -46,15 +51,18 @@ func newSnapshotFrames(asJSON *bool) *cobra.Command {
 short, or were still open for writing. The snapshot may be that of a directory above PATH.
 
 The exit code is 0 only if it is safe to review: it has frames, the range of every
-sequence is known, and no frame in that range has a fault. The range is the one that
+sequence is known, no frame in that range has a fault, nor has any other picture, and
+nothing had to be left unchecked. The range is the one that
 'realmfs snapshot range' declared, or --range. Without either, the sequences of each
 directory are held against each other, and the snapshot is never called safe.
 
 A sequence is the files of one directory whose names differ only in their last
-number, apart from hidden files and versions such as comp_v003.nk.
+number, padded alike, apart from hidden files and versions such as comp_v003.nk.
 
-The start and the end of each EXR, PNG and JPEG frame are read, to see that it is
-whole. No pixels are decoded. Frames of other formats need only be closed and not empty.
+Each EXR, PNG, JPEG, DPX, Cineon and TIFF picture is checked to be whole. No pixels are
+decoded. A sequence of another format cannot be checked, nor can a symbolic link that
+leads out of PATH. Keep those in a directory that 'realmfs snapshot range DIR ignore'
+leaves out.
 
 A file counts as open from when it is created or first written until it is closed, on
 any machine. Word of the last close takes a moment, so one that has just been finished
@@ -79,6 +87,8 @@ may still be listed.`,
 				return fmt.Errorf("snapshot %q has no frames under %s, so there is nothing to review", args[1], args[0])
 			case report.Verdict == frames.UnknownRange:
 				return fmt.Errorf("snapshot %q may lack its first or last frames, since %w", args[1], errUnknownRange)
+			case report.Verdict == frames.Unchecked:
+				return fmt.Errorf("snapshot %q may be unfinished, since %w", args[1], cannotCheck(report))
 			}
 			return fmt.Errorf("snapshot %q has frames that are missing or unfinished", args[1])
 		},
@@ -156,6 +166,9 @@ func printFrames(out io.Writer, report *frames.Report) error {
 	}
 	for _, dir := range report.NotBegun {
 		say("%s has a frame range, and no frames.", printable(dir))
+	}
+	for _, line := range slices.Concat(report.BadStills, report.Unchecked) {
+		say("%s.", printable(line))
 	}
 	for _, path := range report.OtherOpen {
 		say("%s was being written too, but is no frame.", printable(path))

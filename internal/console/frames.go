@@ -15,7 +15,7 @@ import (
 const maxSurveyed = 200_000
 
 func survey(ctx context.Context, s subject) (any, error) {
-	tree := snapshotTree{ctx, s, map[string]client.Node{".": {Snapshot: s.Sequence, Ino: s.Dir}}}
+	tree := snapshotTree{ctx, s, map[string]client.Node{".": {Snapshot: s.Sequence, Ino: s.Dir}}, map[string]client.Node{}}
 	return frames.Survey(tree, frames.Options{GoOn: func(names uint64) error {
 		if names > maxSurveyed {
 			return frames.ErrEnough
@@ -28,7 +28,8 @@ func survey(ctx context.Context, s subject) (any, error) {
 type snapshotTree struct {
 	ctx      context.Context
 	snapshot subject
-	dirs     map[string]client.Node // Those that List has come across, by path.
+	// The directories and symbolic links that List has come across, by path.
+	dirs, links map[string]client.Node
 }
 
 func (t snapshotTree) List(dir, after string) (entries []frames.Entry, more bool, err error) {
@@ -39,6 +40,8 @@ func (t snapshotTree) List(dir, after string) (entries []frames.Entry, more bool
 			return nil, false, syscall.ESTALE
 		} else if isDir {
 			t.dirs[path.Join(dir, e.Name)] = e.Node
+		} else if e.Type == syscall.S_IFLNK {
+			t.links[path.Join(dir, e.Name)] = e.Node
 		}
 		entries = append(entries, frames.Entry{
 			Name: e.Name, Dir: isDir, Empty: e.Attr.Size == 0, Writing: e.Attr.Writing, Special: !isDir && e.Type != syscall.S_IFREG,
@@ -57,6 +60,14 @@ func (t snapshotTree) Declared(dir string) (string, error) {
 		return "", nil
 	}
 	return string(value), err
+}
+
+func (t snapshotTree) Target(p string) (string, error) {
+	link, ok := t.links[p]
+	if !ok {
+		return "", nil
+	}
+	return t.snapshot.Readlink(t.ctx, link)
 }
 
 func (t snapshotTree) Read(p string, use func(io.ReaderAt, int64) error) error {

@@ -96,6 +96,14 @@ func (t mountedTree) Declared(dir string) (string, error) {
 	return string(value[:n]), nil
 }
 
+func (t mountedTree) Target(path string) (string, error) {
+	target, err := os.Readlink(t.top + "/" + path)
+	if errors.Is(err, syscall.EINVAL) {
+		return "", nil
+	}
+	return target, errors.Unwrap(err) // The caller knows the path.
+}
+
 func (t mountedTree) Read(path string, use func(io.ReaderAt, int64) error) error {
 	file, err := os.Open(t.top + "/" + path)
 	if err != nil {

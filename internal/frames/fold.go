@@ -34,6 +34,22 @@ func split(p string) frame {
 	return frame{dir + parts[1], parts[2], parts[3] + extension, number}
 }
 
+// splitFrame is split, but takes no version for a frame's number: comp_v003.nk has
+// none, and that of the picture depth.0001.v003.png is 1.
+func splitFrame(p string) frame {
+	f := split(p)
+	for f.digits != "" && version.MatchString(f.before) {
+		dir, name := path.Split(f.before)
+		parts := lastNumber.FindStringSubmatch(name)
+		if parts == nil || !picture.MatchString(p) {
+			return frame{before: p}
+		}
+		number, _ := strconv.ParseUint(parts[2], 10, 64)
+		f = frame{dir + parts[1], parts[2], parts[3] + f.digits + f.after, number}
+	}
+	return f
+}
+
 // Run is one path, or several that differ only in a frame number that counts up.
 type Run struct {
 	Text  string // Such as beauty.1001-1096.exr.

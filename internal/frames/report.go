@@ -5,7 +5,8 @@ import (
 	"strings"
 )
 
-// Sequence is the files of one directory whose names differ only in their last number.
+// Sequence is the files of one directory whose names differ only in their last number,
+// which they all pad alike.
 type Sequence struct {
 	Path string `json:"path"` // Such as render/beauty.####.exr.
 	// First and Last are the range that it was held to. If that is not known, they are
@@ -46,10 +47,11 @@ type Verdict string
 
 // The verdicts. Of those that apply, a report has the first.
 const (
-	Unfinished   Verdict = "unfinished"     // A sequence has a fault, or has not been begun.
+	Unfinished   Verdict = "unfinished"     // A sequence or a still has a fault, or a sequence has not been begun.
 	PartlySeen   Verdict = "partly_checked" // The survey was ended early.
 	NoFrames     Verdict = "no_frames"
 	UnknownRange Verdict = "unknown_range" // Frames may be missing at either end.
+	Unchecked    Verdict = "unchecked"     // Something may be unfinished, and there is no way to tell.
 	Safe         Verdict = "safe"
 )
 
@@ -62,6 +64,11 @@ type Report struct {
 	Sequences []Sequence `json:"sequences"`
 	// NotBegun lists the directories that have a range of their own, and no frames in or below them.
 	NotBegun []string `json:"not_begun"`
+	// BadStills has a line for each unfinished picture that has no frame number.
+	BadStills []string `json:"bad_stills"`
+	// Unchecked has a line for each sequence or still of an unknown format, and for each
+	// symbolic link that may lead to frames outside the tree.
+	Unchecked []string `json:"unchecked"`
 	// OtherOpen lists what was being written and is no frame, such as a log.
 	OtherOpen []string `json:"other_open"`
 }
@@ -71,7 +78,7 @@ func (r *Report) LacksRange() bool {
 	return slices.ContainsFunc(r.Sequences, func(s Sequence) bool { return !s.RangeKnown })
 }
 
-// Faults has a line for each sequence or directory that is unfinished.
+// Faults has a line for each sequence, directory or still that is unfinished.
 func (r *Report) Faults() (lines []string) {
 	for _, s := range r.Sequences {
 		if faults := s.Faults(); faults != "" {
@@ -81,7 +88,7 @@ func (r *Report) Faults() (lines []string) {
 	for _, dir := range r.NotBegun {
 		lines = append(lines, dir+": has a frame range, and no frames")
 	}
-	return lines
+	return append(lines, r.BadStills...)
 }
 
 func (r *Report) judge() Verdict {
@@ -94,6 +101,8 @@ func (r *Report) judge() Verdict {
 		return NoFrames
 	case r.LacksRange():
 		return UnknownRange
+	case len(r.Unchecked) > 0:
+		return Unchecked
 	}
 	return Safe
 }

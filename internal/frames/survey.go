@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"path"
 	"regexp"
@@ -18,6 +19,8 @@ import (
 
 // readers is how many frames are read at once. Each read mostly waits for a store.
 const readers = 32
+
+const unknownFormat = "its format cannot be checked"
 
 // Entry is what a survey needs to know of a name.
 type Entry struct {
@@ -33,6 +36,8 @@ type Tree interface {
 	// Declared returns a directory's RangeAttribute, or "" if it has none. For the top
 	// directory, it also looks at the ancestors.
 	Declared(dir string) (string, error)
+	// Target returns where a symbolic link leads, or "" if the path is no link.
+	Target(path string) (string, error)
 	// Read opens a file for the duration of a call to use. It is called concurrently.
 	Read(path string, use func(file io.ReaderAt, size int64) error) error
 }
@@ -58,7 +63,7 @@ var (
 	picture = regexp.MustCompile(`(?i)\.(exr|sxr|png|jpe?g|dpx|cin|tiff?|tga|hdr)$`)
 )
 
-// member is a file that has a frame number.
+// member is a name that is no directory.
 type member struct {
 	frame
 	Entry
@@ -90,7 +95,7 @@ func Survey(tree Tree, options Options) (*Report, error) {
 	if options.GoOn == nil {
 		options.GoOn = func(uint64) error { return nil }
 	}
-	report := &Report{Sequences: []Sequence{}, NotBegun: []string{}, OtherOpen: []string{}}
+	report := &Report{Sequences: []Sequence{}, NotBegun: []string{}, BadStills: []string{}, Unchecked: []string{}, OtherOpen: []string{}}
 	s := survey{Options: options, tree: tree, queue: []directory{{path: "."}}, report: report, framed: map[string]bool{}}
 	for ; len(s.queue) > 0 && !report.Partial; s.queue = s.queue[1:] {
 		// A directory that is cut off adds no sequence, since half of it would show gaps that are none.
@@ -124,14 +129,22 @@ func (s *survey) visit(dir directory) error {
 	if err != nil {
 		return err
 	}
-	groups := s.group(members, known)
+	groups, others := group(members, known)
 	wanted := cmp.Or(known, extent(groups))
-	if err := s.read(groups, *wanted); err != nil {
+	if err := s.read(slices.Concat(within(groups, *wanted), pictures(others))); err != nil {
 		return err
+	}
+	for _, m := range others {
+		if err := s.noteOther(m); err != nil {
+			return err
+		}
 	}
 	for _, files := range groups {
 		sequence := describe(files, *wanted)
-		sequence.RangeKnown, sequence.Checked = known != nil, s.canCheck(files)
+		sequence.RangeKnown, sequence.Checked = known != nil, s.canCheck(files[0])
+		if !images.CanCheck(sequence.Path) {
+			s.report.Unchecked = append(s.report.Unchecked, sequence.Path+": "+unknownFormat)
+		}
 		s.report.Sequences = append(s.report.Sequences, sequence)
 	}
 	for above := dir.path; len(groups) > 0 && !s.framed[above]; above = path.Dir(above) {
@@ -156,8 +169,8 @@ func (s *survey) declared(dir string) (own *Range, ignored bool, _ error) {
 	return &parsed, false, nil
 }
 
-// list returns a directory's numbered files, and queues its subdirectories.
-func (s *survey) list(dir string, known *Range) (members []member, _ error) {
+// list returns a directory's files, apart from hidden ones, and queues its subdirectories.
+func (s *survey) list(dir string, known *Range) (members []*member, _ error) {
 	for after, more := "", true; more; {
 		if err := s.GoOn(s.report.Names); err != nil {
 			return nil, err
@@ -168,12 +181,11 @@ func (s *survey) list(dir string, known *Range) (members []member, _ error) {
 		}
 		for _, entry := range entries {
 			p := path.Join(dir, entry.Name)
-			f := split(p)
 			switch {
 			case entry.Dir:
 				s.queue = append(s.queue, directory{p, known})
-			case f.digits != "" && entry.Name[0] != '.' && !version.MatchString(f.before):
-				members = append(members, member{frame: f, Entry: entry})
+			case entry.Name[0] != '.':
+				members = append(members, &member{frame: splitFrame(p), Entry: entry})
 			case entry.Writing:
 				s.report.OtherOpen = append(s.report.OtherOpen, p)
 			}
@@ -184,10 +196,10 @@ func (s *survey) list(dir string, known *Range) (members []member, _ error) {
 	return members, nil
 }
 
-// group sorts a directory's numbered files into sequences. A single file such as
-// notes2.txt is not one, unless it is a picture or its number is in the known range.
-func (s *survey) group(members []member, known *Range) (groups [][]member) {
-	slices.SortFunc(members, func(a, b member) int {
+// group sorts a directory's files into sequences, and returns the rest. A single file such
+// as notes2.txt is no sequence, unless it is a picture or its number is in the known range.
+func group(members []*member, known *Range) (groups [][]*member, others []*member) {
+	slices.SortFunc(members, func(a, b *member) int {
 		return cmp.Or(cmp.Compare(a.before, b.before), cmp.Compare(a.after, b.after), cmp.Compare(a.number, b.number))
 	})
 	for len(members) > 0 {
@@ -195,18 +207,36 @@ func (s *survey) group(members []member, known *Range) (groups [][]member) {
 		for n < len(members) && members[n].before == first.before && members[n].after == first.after {
 			n++
 		}
-		if n > 1 || picture.MatchString(first.after) || known != nil && known.has(first.number) {
-			groups = append(groups, members[:n])
-		} else if first.Writing {
-			s.report.OtherOpen = append(s.report.OtherOpen, first.path())
+		if n > 1 || first.digits != "" && (picture.MatchString(first.after) || known != nil && known.has(first.number)) {
+			groups = append(groups, byPadding(members[:n])...)
+		} else {
+			others = append(others, first)
 		}
 		members = members[n:]
+	}
+	return groups, others
+}
+
+// byPadding splits files into those that one pattern names, since a player of a.####.exr
+// does not find a.3.exr. Numbers may outgrow their padding, as 9 and 10 do.
+func byPadding(files []*member) (groups [][]*member) {
+	for len(files) > 0 {
+		width := len(files[0].digits)
+		var fit, rest []*member
+		for _, m := range files {
+			if m.digits == fmt.Sprintf("%0*d", width, m.number) {
+				fit = append(fit, m)
+			} else {
+				rest = append(rest, m)
+			}
+		}
+		groups, files = append(groups, fit), rest
 	}
 	return groups
 }
 
 // extent returns the smallest range that holds all the sequences.
-func extent(groups [][]member) *Range {
+func extent(groups [][]*member) *Range {
 	all := Range{math.MaxUint64, 0}
 	for _, files := range groups {
 		all = Range{min(all[0], files[0].number), max(all[1], files[len(files)-1].number)}
@@ -214,30 +244,71 @@ func extent(groups [][]member) *Range {
 	return &all
 }
 
-func (s *survey) canCheck(files []member) bool {
-	return !s.NamesOnly && images.CanCheck(files[0].after)
+// within returns the frames that are in a range.
+func within(groups [][]*member, wanted Range) []*member {
+	return slices.DeleteFunc(slices.Concat(groups...), func(m *member) bool { return !wanted.has(m.number) })
 }
 
-// read marks the frames that are damaged, among those that have no other fault.
-func (s *survey) read(groups [][]member, wanted Range) error {
+func pictures(files []*member) []*member {
+	return slices.DeleteFunc(slices.Clone(files), func(m *member) bool { return !picture.MatchString(m.Name) })
+}
+
+func (s *survey) canCheck(m *member) bool { return !s.NamesOnly && images.CanCheck(m.Name) }
+
+// read marks the files that are damaged, among those that have no other fault.
+func (s *survey) read(files []*member) error {
 	var reading errgroup.Group
 	reading.SetLimit(readers)
-	for _, files := range groups {
-		if !s.canCheck(files) {
+	for _, m := range files {
+		if !s.canCheck(m) || m.Empty || m.Writing || m.Special {
 			continue
 		}
-		for i := range files {
-			m := &files[i]
-			if !wanted.has(m.number) || m.Empty || m.Writing || m.Special {
-				continue
-			}
-			if err := s.GoOn(s.report.Names); err != nil {
-				return cmp.Or(reading.Wait(), err)
-			}
-			reading.Go(func() error { return s.check(m) })
+		if err := s.GoOn(s.report.Names); err != nil {
+			return cmp.Or(reading.Wait(), err)
 		}
+		reading.Go(func() error { return s.check(m) })
 	}
 	return reading.Wait()
+}
+
+// noteOther accounts for a file that is in no sequence. It may be a still, or a link to a whole pass.
+func (s *survey) noteOther(m *member) error {
+	note := func(list *[]string, why string) { *list = append(*list, m.path()+": "+why) }
+	switch isPicture := picture.MatchString(m.Name); {
+	case m.Special:
+		target, err := s.tree.Target(m.path())
+		if err != nil {
+			return fmt.Errorf("%q: %w", m.path(), err)
+		}
+		if target != "" && !staysWithin(m.path(), target) {
+			note(&s.report.Unchecked, "a symbolic link that leads out of the tree")
+		}
+	case !isPicture:
+		if m.Writing {
+			s.report.OtherOpen = append(s.report.OtherOpen, m.path())
+		}
+	case m.Writing:
+		note(&s.report.BadStills, "still being written")
+	case m.Empty:
+		note(&s.report.BadStills, "empty")
+	case m.damaged:
+		note(&s.report.BadStills, "cut short or damaged")
+	case !images.CanCheck(m.Name):
+		note(&s.report.Unchecked, unknownFormat)
+	}
+	return nil
+}
+
+// staysWithin reports whether a link surely leads to something in the tree, which is
+// then surveyed under its own name. A .. after a name may follow another link, to anywhere.
+func staysWithin(link, target string) bool {
+	steps := slices.DeleteFunc(strings.Split(target, "/"), func(step string) bool { return step == "" || step == "." })
+	for len(steps) > 0 && steps[0] == ".." {
+		steps = steps[1:]
+	}
+	// Hidden links are not surveyed, and .snap leads to other times.
+	hidden := slices.ContainsFunc(steps, func(step string) bool { return step[0] == '.' })
+	return !hidden && !path.IsAbs(target) && fs.ValidPath(path.Join(path.Dir(link), target))
 }
 
 func (s *survey) check(m *member) error {
@@ -250,7 +321,7 @@ func (s *survey) check(m *member) error {
 }
 
 // describe holds a sequence's files, which are in order, to a range.
-func describe(files []member, wanted Range) Sequence {
+func describe(files []*member, wanted Range) Sequence {
 	s := Sequence{
 		Path: files[0].before + strings.Repeat("#", len(files[0].digits)) + files[0].after, First: wanted[0], Last: wanted[1],
 		Missing: Ranges{}, Empty: Ranges{}, Open: Ranges{}, Damaged: Ranges{}, Links: Ranges{},

@@ -16,7 +16,7 @@ import (
 
 // fakeTree has the words of each directory. A word that starts with = is its range. A
 // name ends in / for a directory, ! if empty, + if open, @ for a link, < if it is cut
-// short, and ? if it cannot be read.
+// short, and ? if it cannot be read. The key of a link's target is its path and an @.
 type fakeTree map[string]string
 
 func (f fakeTree) List(dir, after string) (entries []Entry, more bool, err error) {
@@ -34,6 +34,8 @@ func (f fakeTree) Declared(dir string) (string, error) {
 	declared, _, _ := strings.Cut(rest, " ")
 	return declared, nil
 }
+
+func (f fakeTree) Target(p string) (string, error) { return f[p+"@"], nil }
 
 func (f fakeTree) Read(p string, use func(io.ReaderAt, int64) error) error {
 	var data bytes.Buffer
@@ -91,6 +93,34 @@ func TestVerdicts(t *testing.T) {
 		}
 		if got := summary(test.tree, options); got != test.want {
 			t.Errorf("%v with range %q:\n got %s\nwant %s", test.tree, test.given, got, test.want)
+		}
+	}
+}
+
+func TestEveryPictureIsAccountedFor(t *testing.T) {
+	const whole = "=1-2 a.01.png a.02.png "
+	for _, test := range []struct {
+		tree fakeTree
+		want string
+	}{
+		{fakeTree{".": whole + "b.01.png b.2.png"}, "unfinished | b.##.png: missing 2 | b.#.png: missing 1"},
+		{fakeTree{".": "=9-10 a.9.png a.10.png b.09.png b.10.png"}, "safe"},
+		{fakeTree{".": "=9999-10000 a.9999.png a.10000.png"}, "safe"},
+		{fakeTree{".": whole + "b.01.v003.png"}, "unfinished | b.##.v003.png: missing 2"},
+		{fakeTree{".": whole + "b.01.v3_v4.png b.02.v3_v4.png<"}, "unfinished | b.##.v3_v4.png: cut short or damaged 2"},
+		{fakeTree{".": whole + "sh1_comp_v003.nk sh2_comp_v003.nk poster_v2.png"}, "safe"},
+		{fakeTree{".": whole + "p.png< q_v2.png! r.png+"}, "unfinished | p.png: cut short or damaged | q_v2.png: empty | r.png: still being written"},
+		{fakeTree{".": whole + "b.1.tga b.2.tga"}, "unchecked"},
+		{fakeTree{".": whole + "poster.tga"}, "unchecked"},
+		{fakeTree{".": whole + "b/", "b": "=ignore 1.tga"}, "safe"},
+		{fakeTree{".": whole + "depth@", "depth@": "/scratch"}, "unchecked"},
+		{fakeTree{".": whole + "v003@", "v003@": "../scratch"}, "unchecked"},
+		{fakeTree{".": whole + "depth@", "depth@": "other/../x"}, "unchecked"},
+		{fakeTree{".": whole + "depth@", "depth@": ".snap/old"}, "unchecked"},
+		{fakeTree{".": whole + "b/ pipe@", "b": "latest@", "b/latest@": "../b"}, "safe"},
+	} {
+		if got := summary(test.tree, Options{}); got != test.want {
+			t.Errorf("%v:\n got %s\nwant %s", test.tree, got, test.want)
 		}
 	}
 }

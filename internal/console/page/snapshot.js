@@ -35,9 +35,10 @@ const isFaulty = (sequence) => Object.keys(faults).some((kind) => sequence[kind]
 function verdict(report, unfinished) {
   const [tone, words] = {
     safe: ["good", "Safe to review"],
-    unfinished: ["bad", `Not ready: ${count(unfinished, "unfinished sequence")}`],
+    unfinished: ["bad", `Not ready: ${count(unfinished, unfinished > report.bad_stills.length ? "unfinished sequence" : "unfinished picture")}`],
     unknown_range: ["unsure", "Frame range unknown"],
     partly_checked: ["unsure", "Only partly checked"],
+    unchecked: ["unsure", "Cannot be checked"],
     no_frames: ["unsure", "Nothing to review"],
   }[report.verdict];
   return element(`span.pill.${tone}`, null, words);
@@ -45,7 +46,7 @@ function verdict(report, unfinished) {
 
 function strips(report) {
   const faulty = report.sequences.filter(isFaulty);
-  $("#verdict").append(verdict(report, faulty.length + report.not_begun.length));
+  $("#verdict").append(verdict(report, faulty.length + report.not_begun.length + report.bad_stills.length));
   const ordered = [...faulty, ...report.sequences.filter((s) => !isFaulty(s))];
   const shown = ordered.slice(0, maxStrips);
   const axis = { first: Math.min(...shown.map((s) => s.first)), last: Math.max(...shown.map((s) => s.last)) };
@@ -53,6 +54,8 @@ function strips(report) {
   if (shown.length > 0) parts.push(ruler(axis));
   if (ordered.length > maxStrips) parts.push(note(`And ${count(ordered.length - maxStrips, "more sequence")}.`));
   parts.push(...report.not_begun.slice(0, maxStrips).map((dir) => element("p.says-missing", null, `${dir} has a frame range, and no frames.`)));
+  parts.push(...report.bad_stills.slice(0, maxStrips).map((line) => element("p.says-missing", null, line)));
+  parts.push(...report.unchecked.slice(0, maxStrips).map((line) => note(line)));
   if (ordered.some((s) => !s.range_known)) {
     parts.push(note("Where no range is declared, frames may be missing at either end. “realmfs snapshot range PATH FIRST-LAST” declares one for later snapshots."));
   }

@@ -30,8 +30,6 @@ var certain = []string{
 	"reads-snapshot-loses-names-on-limited-mount",
 	"security-up-trusts-a-directory-with-an-acl",
 	"tools-audit-hides-who-deleted",
-	"tools-cut-dpx-is-safe-to-review",
-	"tools-half-a-pass-is-safe-to-review",
 	"tools-undo-of-a-restore-is-refused",
 }
 

@@ -1,6 +1,6 @@
-// Package images tells whether an OpenEXR, PNG or JPEG file was written to its end.
-// It reads the start and the end of a file and decodes no pixels, so it does not
-// notice wrong bytes in the middle. It keeps no state.
+// Package images tells whether an OpenEXR, PNG, JPEG, DPX, Cineon or TIFF file was
+// written to its end. It reads headers and trailers and decodes no pixels, so it does
+// not notice wrong bytes in the middle. It keeps no state.
 package images
 
 import (
@@ -23,11 +23,14 @@ const (
 	pngEnd    = "\x00\x00\x00\x00IEND\xae\x42\x60\x82"
 	jpegStart = "\xff\xd8"
 	jpegEnd   = "\xff\xd9"
+
+	// Where the header gives the file's size.
+	dpxSizeAt, cineonSizeAt = 16, 20
 )
 
 // CanCheck reports whether a name has the extension of a format that Check knows.
 func CanCheck(name string) bool {
-	return slices.Contains([]string{".exr", ".sxr", ".png", ".jpg", ".jpeg"}, strings.ToLower(path.Ext(name)))
+	return slices.Contains([]string{".exr", ".sxr", ".png", ".jpg", ".jpeg", ".dpx", ".cin", ".tif", ".tiff"}, strings.ToLower(path.Ext(name)))
 }
 
 // Check returns nil if an image is whole, ErrDamaged if it is not, or the error of a
@@ -37,18 +40,40 @@ func Check(file io.ReaderAt, size int64) error {
 	c.seek(0)
 	start := string(c.next(len(pngStart)))
 	var whole bool
-	switch {
-	case strings.HasPrefix(start, exrStart):
+	switch magic := start[:4]; {
+	case magic == exrStart:
 		whole = isWholeEXR(c)
 	case start == pngStart:
 		whole = c.endsWith(pngEnd)
 	case strings.HasPrefix(start, jpegStart):
 		whole = isWholeJPEG(c)
+	case magic == "SDPX":
+		whole = hasStatedSize(c, binary.BigEndian, dpxSizeAt)
+	case magic == "XPDS":
+		whole = hasStatedSize(c, binary.LittleEndian, dpxSizeAt)
+	case magic == "\x80\x2a\x5f\xd7":
+		whole = hasStatedSize(c, binary.BigEndian, cineonSizeAt)
+	case magic == "\xd7\x5f\x2a\x80":
+		whole = hasStatedSize(c, binary.LittleEndian, cineonSizeAt)
+	case magic == "MM\x00*", magic == "MM\x00+":
+		whole = isWholeTIFF(c, binary.BigEndian)
+	case magic == "II*\x00", magic == "II+\x00":
+		whole = isWholeTIFF(c, binary.LittleEndian)
 	}
 	if !whole {
 		c.fail(ErrDamaged)
 	}
 	return c.err
+}
+
+// hasStatedSize holds a DPX or Cineon file to the size in its header. A writer that
+// fills that in last leaves all zeros or all ones there until then.
+func hasStatedSize(c *cursor, order binary.ByteOrder, sizeAt int64) bool {
+	c.seek(4)
+	pixelsAt := order.Uint32(c.next(4))
+	c.seek(sizeAt)
+	stated := order.Uint32(c.next(4))
+	return pixelsAt < stated && int64(stated) <= c.size
 }
 
 // isWholeJPEG passes over the segments before the first scan, since one of them may

@@ -100,6 +100,38 @@ func TestFilesOfOpenImageIO(t *testing.T) {
 	}
 }
 
+func TestCutDPXAndTIFF(t *testing.T) {
+	for name, arguments := range map[string]string{
+		"10-bit.dpx":     "--ch R,G,B -d uint10 -o",
+		"big-endian.dpx": "-d uint16 --attrib oiio:Endian big -o",
+		"strips.tif":     "-d uint8 --attrib tiff:RowsPerStrip 8 -o",
+		"raw.tif":        "-d float --compression none -o",
+		"tiles.tif":      "-d uint16 --tile 16 16 -o",
+		"pages.tif":      "-d uint8 --dup --siappend -o",
+		"big.tif":        "-d uint8 --attrib tiff:bigtiff 1 -o",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := written(t, name, arguments)
+			checkCuts(t, data)
+			for random := rand.New(rand.NewPCG(1, 2)); random.IntN(500) > 0; { // None of these may panic or hang.
+				data[random.IntN(len(data))] = byte(random.Uint32())
+				_ = check(data)
+			}
+		})
+	}
+}
+
+func TestCineonIsHeldToTheSizeInItsHeader(t *testing.T) {
+	data := make([]byte, 3000)
+	copy(data, "\x80\x2a\x5f\xd7\x00\x00\x08\x00")
+	if check(data) == nil {
+		t.Error("a file whose size is not filled in counts as whole")
+	}
+	binary.BigEndian.PutUint32(data[20:], uint32(len(data)))
+	checkCuts(t, data)
+}
+
 // A renderer that dies after the last chunk has not yet filled in the table of offsets.
 func TestEXRWithAnOffsetMissing(t *testing.T) {
 	const chunks, chunkSize = 70, 8 + 40*4*2

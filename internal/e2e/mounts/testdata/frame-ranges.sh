@@ -46,6 +46,11 @@ take . textured
 fails 'not a regular file 1001' realmfs snapshot frames . textured --range 1001
 realmfs snapshot range textures ignore
 realmfs snapshot create "$B/shot" dailies --when-complete --range 1001-1024
+ln -s "$A" elsewhere
+take . linked
+fails 'elsewhere: a symbolic link that leads out of the tree' realmfs snapshot frames . linked --range 1001-1024
+ln -sfn render elsewhere
+realmfs snapshot create . linked-within --when-complete --range 1001-1024
 is '. has no frame range.' realmfs snapshot range . inherit
 
 # A frame is spoilt and mended over and over, so that the live tree often looks complete

@@ -1,0 +1,130 @@
+package images
+
+import "encoding/binary"
+
+// maxTIFFValues bounds the work for one file, whose directories may form a loop, or
+// all name the same long list.
+const maxTIFFValues = 1 << 24
+
+// tiffSizes gives the size of one value of each type. Readers skip the other types.
+var tiffSizes = map[uint64]uint64{1: 1, 2: 1, 3: 2, 4: 4, 5: 8, 6: 1, 7: 1, 8: 2, 9: 4, 10: 8, 11: 4, 12: 8, 13: 4, 16: 8, 17: 8, 18: 8}
+
+// The tags that say where the pixels are.
+const (
+	stripOffsets, stripLengths = 273, 279
+	tileOffsets, tileLengths   = 324, 325
+)
+
+type tiff struct {
+	*cursor
+	order binary.ByteOrder
+	word  uint64 // The size of an offset: 4, or 8 in a BigTIFF.
+	left  uint64 // Of maxTIFFValues.
+}
+
+// isWholeTIFF demands that each directory, each of its values, and each strip or tile
+// lies within the file. A writer fills in the first directory's offset last.
+func isWholeTIFF(c *cursor, order binary.ByteOrder) bool {
+	t := tiff{cursor: c, order: order, word: 4, left: maxTIFFValues}
+	c.seek(2)
+	const bigTIFF = 43
+	if t.number(2) == bigTIFF {
+		t.word = 8
+		c.skip(4)
+	}
+	for next := t.number(t.word); next != 0 && c.err == nil; {
+		var whole bool
+		if next, whole = t.directory(next); !whole || next == 0 {
+			return whole
+		}
+	}
+	return false
+}
+
+func (t *tiff) number(size uint64) uint64 {
+	data := t.next(int(size))
+	switch size {
+	case 1:
+		return uint64(data[0])
+	case 2:
+		return uint64(t.order.Uint16(data))
+	case 4:
+		return uint64(t.order.Uint32(data))
+	}
+	return t.order.Uint64(data)
+}
+
+// holds reports whether the file has count values of that size at the offset.
+func (t *tiff) holds(offset, count, size uint64) bool {
+	return offset <= uint64(t.size) && count <= (uint64(t.size)-offset)/size
+}
+
+// spend reports whether that many more values may be read.
+func (t *tiff) spend(count uint64) bool {
+	allowed := count <= t.left
+	t.left -= min(count, t.left)
+	return allowed
+}
+
+// tiffField says where a tag's values are.
+type tiffField struct{ offset, count, size uint64 }
+
+// directory checks one image, and returns the offset of the next one's directory, or 0.
+func (t *tiff) directory(offset uint64) (next uint64, whole bool) {
+	if !t.holds(offset, 1, 1) {
+		return 0, false
+	}
+	t.seek(int64(offset))
+	countSize := uint64(2)
+	if t.word == 8 {
+		countSize = 8
+	}
+	entries := t.number(countSize)
+	if !t.holds(uint64(t.at), entries, 4+2*t.word) || !t.spend(entries) {
+		return 0, false
+	}
+	fields := map[uint64]tiffField{}
+	for range entries {
+		tag, size, count := t.number(2), tiffSizes[t.number(2)], t.number(t.word)
+		field := tiffField{uint64(t.at), count, size}
+		elsewhere := t.number(t.word)
+		if size == 0 {
+			continue
+		}
+		if count > t.word/size { // The values do not fit into the entry.
+			field.offset = elsewhere
+		}
+		if !t.holds(field.offset, count, size) {
+			return 0, false
+		}
+		fields[tag] = field
+	}
+	next = t.number(t.word)
+	if _, tiled := fields[tileOffsets]; tiled {
+		return next, t.holdsPixels(fields[tileOffsets], fields[tileLengths])
+	}
+	return next, t.holdsPixels(fields[stripOffsets], fields[stripLengths])
+}
+
+func (t *tiff) holdsPixels(offsets, lengths tiffField) bool {
+	if offsets.count == 0 || offsets.count != lengths.count || !t.spend(2*offsets.count) {
+		return false
+	}
+	starts := t.values(offsets)
+	for i, length := range t.values(lengths) {
+		// A strip or tile that was never written has zeros here.
+		if starts[i] == 0 || length == 0 || !t.holds(starts[i], length, 1) {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *tiff) values(field tiffField) []uint64 {
+	t.seek(int64(field.offset))
+	values := make([]uint64, field.count)
+	for i := range values {
+		values[i] = t.number(field.size)
+	}
+	return values
+}
