@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -116,7 +117,8 @@ func (c *Client) learnRoom(s *session, n *inode, quotas []*pb.Quota) {
 	for _, q := range quotas {
 		if q.Bytes > 0 {
 			n.quotas = append(n.quotas, q.Dir)
-			s.room[q.Dir] = int64(q.Bytes) - int64(q.UsedBytes) - s.growth(q.Dir)
+			// The usage may be as high as an int64 goes, and the room must not wrap round.
+			s.room[q.Dir] = max(int64(q.Bytes)-int64(q.UsedBytes), math.MinInt64/2) - s.growth(q.Dir)
 		}
 	}
 }

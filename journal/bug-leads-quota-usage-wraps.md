@@ -1,6 +1,6 @@
 # An ordinary user makes a quota's usage wrap round, so that it shows 0 B and never fills
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Wrong answer, and security (a limit is evaded with an honest mount).
 
@@ -12,9 +12,8 @@
 
 **Cause** Usage is a signed sum of 64 bits (internal/shard/quota/meter.go:28), which passes 2^63, and `encode` (book.go:69) turns a negative sum into 0. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Keep the sums in 128 bits, and cap them only when they are reported. Not tried.
-The trap: a sum that stops at its maximum comes out too low when the files are deleted, and an unsigned one only doubles the number of files that it takes.
+**Fix** A sum counts how often it has wrapped, so it is exact in both directions. Only what is reported stops at 2^63 - 1, which is the highest limit.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/leads-quota-usage-wraps/run`. It is expected to fail.
+**Test** `TestUsageBeyond64BitsStaysOverTheLimit` in internal/shard/quota. The original reproducer passes.
 
-**Known issue** A user can defeat a quota by moving in more than 8 EiB of sparse files. Watch for a usage that falls to 0.
+**Cost** None known.

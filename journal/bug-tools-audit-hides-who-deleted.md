@@ -1,6 +1,6 @@
 # Whoever deletes a snapshot can make `realmfs audit` show another name in place of their credential
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Security, and a wrong answer.
 
@@ -13,8 +13,8 @@
 
 **Cause** internal/cli/audit.go:82 passes the joined cells to `Fprintf` as the format. `%[` swallows everything up to the next `]`. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. `say("%s", ...)`. With that the reproducer passed. For the class, make `say` a function that `go vet` recognises as a printf wrapper, which a closure is not.
+**Fix** The cells are an argument, and no longer the format. No other call of `say` has a format that is not a constant.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/tools-audit-hides-who-deleted/run`. It is expected to fail.
+**Test** `TestTheAuditTakesNoNameForAFormat` in internal/cli. The original reproducer passes.
 
-**Known issue** A `%` in a name garbles its line of `realmfs audit`, and can forge it. Use `--json`.
+**Cost** None known.

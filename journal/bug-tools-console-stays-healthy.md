@@ -1,6 +1,6 @@
 # The console goes on showing "Healthy" when its server and the whole cluster have fallen silent
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Wrong answer.
 
@@ -12,8 +12,8 @@
 
 **Cause** internal/console/page/kit.js:30. `fetch` has no time limit, and `poll` waits for it before it does anything else. The server's own limit of 15 s cannot help when it is the server that is silent. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Give the polled calls `AbortSignal.timeout`, a little above the server's limit. With that the reproducer passed. The trap: frames, diffs and rollbacks may rightly take minutes, so the limit must not apply to every call.
+**Fix** The three calls that the page polls are given up after 20 s, a little above the server's own limit for them. The health then shows as "Unknown". Other calls keep their time.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/tools-console-stays-healthy/run`. It is expected to fail.
+**Test** `TestConsole` in internal/console, whose last step holds every call back in the browser. The original reproducer passes.
 
-**Known issue** The console goes on showing "Healthy" if its own server falls silent. Reload it, or use `status`.
+**Cost** That test takes 20 s longer.

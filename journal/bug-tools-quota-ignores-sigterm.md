@@ -1,6 +1,6 @@
 # During an outage, `realmfs quota` ignores SIGTERM and the first Ctrl-C, and waits without a word
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Hang.
 
@@ -12,8 +12,8 @@
 
 **Cause** internal/cli/root.go:24 catches the signal for every command, and only cancels a context. The quota commands are in an ioctl, and `newQuota` (internal/cli/quota.go) does not call `attend`, as `newSnapshot` does. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Call `attend` on the quota commands. For the class, have `Main` exit by itself if a command that is no daemon has not returned a moment after the signal.
+**Fix** The quota commands are attended as the snapshot commands are. They are the only others that ask a mount.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/tools-quota-ignores-sigterm/run`. It is expected to fail.
+**Test** `TestCommandsThatAskAMountCanBeSignalled` in internal/cli. The original reproducer passes.
 
-**Known issue** During an outage, `realmfs quota` ignores the first signal. Send another.
+**Cost** None known.

@@ -1,6 +1,6 @@
 # A schedule's pattern is accepted without a warning, and then snapshots other directories than the shell would
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Wrong answer.
 
@@ -12,8 +12,8 @@
 
 **Cause** internal/schedule/clock.go:131 uses Go's `path.Match`, which negates with `^` and takes `!` for a letter, and it follows no link. The warning (internal/cli/schedule.go:114) uses `fs.Glob`, which does follow links on the way. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Turn `[!` into `[^`, or refuse it, in `schedule.Check`. Let the command list what the cluster's own matcher finds now, and warn of links that match. The trap: following links on the meta nodes would lead out of the owner's tree and out of a credential's subtrees.
+**Fix** `[!...]` negates, as in a shell. `[[:digit:]]` and its kin, which matched the wrong names in the same way, are refused. The command now looks with the cluster's own matcher, and names each symbolic link that the pattern meets. The cluster still follows none, on purpose: a link could lead out of the owner's tree, or out of a credential's subtrees.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/tools-schedule-pattern-skips-shots/run`. It is expected to fail.
+**Test** `TestPatternsMatchAsInAShell` in internal/schedule, and `TestAScheduleWarnsOfTheLinksThatItWillNotFollow` in internal/cli. The original reproducer passes.
 
-**Known issue** A schedule's pattern takes `[!x]` wrongly, and follows no symbolic link. Write `[^x]`, and use real paths.
+**Cost** An existing schedule with `[!` changes its meaning to the one that was intended.

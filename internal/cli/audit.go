@@ -79,7 +79,7 @@ func printDeeds(out io.Writer, deeds []admin.Deed) error {
 		for i, cell := range cells {
 			cells[i] = harmless(cell)
 		}
-		say(strings.Join(cells, "\t"))
+		say("%s", strings.Join(cells, "\t"))
 	}
 	return flush()
 }

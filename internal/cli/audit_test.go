@@ -14,3 +14,11 @@ func TestANameCannotForgeALineOfTheAudit(t *testing.T) {
 		t.Errorf("printed %q (%v)", text, err)
 	}
 }
+
+func TestTheAuditTakesNoNameForAFormat(t *testing.T) {
+	var out strings.Builder
+	err := printDeeds(&out, []admin.Deed{{Action: "delete", Path: "/shot%[", Snapshot: "50%done", Credential: "mallory", Client: "]s"}})
+	if err != nil || !strings.Contains(strings.Join(strings.Fields(out.String()), " "), "/shot%[ 50%done mallory - ]s") {
+		t.Errorf("printed %q (%v)", &out, err)
+	}
+}

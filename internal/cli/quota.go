@@ -41,6 +41,7 @@ Setting and removing take root, on a mount that has an administrator's credentia
 	}
 	asJSON := cmd.PersistentFlags().Bool("json", false, "print JSON")
 	cmd.AddCommand(newQuotaSet(asJSON), newQuotaGet(asJSON), newQuotaList(asJSON), newQuotaRemove(asJSON))
+	attend(cmd)
 	return cmd
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/schedule"
 )
 
 // scheduleReport is a schedule in --json.
@@ -90,9 +91,7 @@ that it took, unless they are held. They are called NAME-DATE-TIME, in UTC.`,
 			if err != nil {
 				return fmt.Errorf("cannot schedule snapshots of %s: %w", args[0], err)
 			}
-			if matchesNothing(args[0]) {
-				cmd.PrintErrf("Warning: no directory matches %s now, so nothing is snapshotted until one does.\n", quote(args[0]))
-			}
+			warnOfPattern(cmd, args[0])
 			if *asJSON {
 				return printJSON(cmd, reportSchedule(added))
 			}
@@ -111,17 +110,32 @@ that it took, unless they are held. They are called NAME-DATE-TIME, in UTC.`,
 	return cmd
 }
 
-func matchesNothing(p string) bool {
-	dir, pattern := splitPattern(p)
+// warnOfPattern tells where the schedule will pick less than a shell would, or nothing.
+func warnOfPattern(cmd *cobra.Command, p string) {
+	top, pattern := splitPattern(p)
 	if pattern == "" {
-		return false
+		return
 	}
-	tree := os.DirFS(dir)
-	matches, _ := fs.Glob(tree, pattern) // The schedule has checked the pattern.
-	return !slices.ContainsFunc(matches, func(match string) bool {
-		info, err := fs.Lstat(tree, match)
-		return err == nil && info.IsDir()
-	})
+	dirs := []string{strings.TrimSuffix(top, "/")}
+	for part := range strings.SplitSeq(pattern, "/") {
+		var below []string
+		for _, dir := range dirs {
+			entries, _ := os.ReadDir(dir + "/") // What cannot be listed gives no advice.
+			for _, entry := range entries {
+				switch found := dir + "/" + entry.Name(); {
+				case !schedule.Matches(part, entry.Name()):
+				case entry.IsDir():
+					below = append(below, found)
+				case entry.Type() == fs.ModeSymlink:
+					cmd.PrintErrf("Warning: %s is a symbolic link, which a schedule does not follow.\n", printable(found))
+				}
+			}
+		}
+		dirs = below
+	}
+	if len(dirs) == 0 {
+		cmd.PrintErrf("Warning: no directory matches %s now, so nothing is snapshotted until one does.\n", quote(p))
+	}
 }
 
 func addSchedule(p string, s client.Schedule) (client.Schedule, error) {

@@ -89,7 +89,16 @@ func TestConsole(t *testing.T) {
 		testReview(t, b, c.FS())
 		testVerdicts(t, b, c)
 		testScale(t, b, c.FS())
+		testSilentServer(t, b)
 	})
+}
+
+// The browser holds every call back, as if the console's machine had lost its power.
+func testSilentServer(t *testing.T, b *browser) {
+	b.await("#health-brief", "Healthy")
+	b.call("Fetch.enable", args{"patterns": []args{{"urlPattern": "*/api/*"}}})
+	b.await("#health-brief", "Unknown")
+	b.await("#trouble", "does not answer")
 }
 
 func testRefusals(t *testing.T, url string, c *client.Client) {

@@ -62,7 +62,7 @@ var mayImport = map[string][]string{
 	"internal/cli": {
 		"client", "internal/admin", "internal/control", "internal/lab", "internal/lab/history", "internal/local",
 		"internal/console", "internal/frames", "internal/meta", "internal/monitor", "internal/mount", "internal/store",
-		"internal/fstab", "internal/tuning", "internal/wire/transport",
+		"internal/fstab", "internal/schedule", "internal/tuning", "internal/wire/transport",
 	},
 	"cmd":   {"internal/cli"},
 	"tools": nil,

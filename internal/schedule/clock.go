@@ -6,9 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"path"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -112,8 +110,8 @@ func ask[Q, R any](ctx context.Context, r *round, method wire.Method[Q, R], shar
 	return reply, err
 }
 
-// visit tends the directories below one that match the rest of the pattern. As in
-// a shell, a wildcard does not match a leading dot.
+// visit tends the directories below one that match the rest of the pattern. It follows
+// no symbolic link, which could lead out of the owner's tree.
 func (r *round) visit(ctx context.Context, dir uint64, pattern []string) {
 	if len(pattern) == 0 {
 		r.failure = cmp.Or(r.failure, r.tend(ctx, dir))
@@ -127,8 +125,7 @@ func (r *round) visit(ctx context.Context, dir uint64, pattern []string) {
 			r.failure = cmp.Or(r.failure, err)
 		}
 		for _, entry := range page.GetEntries() {
-			hidden := entry.Name[0] == '.' && !strings.HasPrefix(pattern[0], ".")
-			if match, _ := path.Match(pattern[0], string(entry.Name)); match && !hidden && realm.Ino(entry.Ino).IsDir() {
+			if Matches(pattern[0], string(entry.Name)) && realm.Ino(entry.Ino).IsDir() {
 				r.visit(ctx, entry.Ino, pattern[1:])
 			}
 			request.After = entry.Name

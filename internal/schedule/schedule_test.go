@@ -43,10 +43,29 @@ func TestBadSchedulesAreRefused(t *testing.T) {
 		func(s *pb.Schedule) { s.Pattern = []byte("*/[") },
 		func(s *pb.Schedule) { s.Pattern = []byte("*/../x") },
 		func(s *pb.Schedule) { s.Pattern = []byte("*//x") },
+		func(s *pb.Schedule) { s.Pattern = []byte("sq[[:digit:]]") },
 	} {
 		s := &pb.Schedule{EveryNanoseconds: int64(time.Minute), Last: 1, Pattern: []byte("*/sq*")}
 		if spoil(s); (Check(s) == nil) != (i == 0) {
 			t.Errorf("%v: %v", s, Check(s))
+		}
+	}
+}
+
+func TestPatternsMatchAsInAShell(t *testing.T) {
+	names := []string{"sq10", "sq99", "sq!", "[!9]", ".sq1"}
+	for pattern, want := range map[string][]string{
+		"sq[!9]*": {"sq10", "sq!"},
+		"sq[^9]*": {"sq10", "sq!"},
+		"sq[9!]*": {"sq99", "sq!"},
+		"sq[[!]":  {"sq!"},
+		`\[!9]`:   {"[!9]"},
+		"*1*":     {"sq10"},
+		".*":      {".sq1"},
+	} {
+		got := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !Matches(pattern, name) })
+		if !slices.Equal(got, want) {
+			t.Errorf("%s picks %q, want %q", pattern, got, want)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // The cluster's health, and how long saves take.
-import { $, bytes, count, duration, element, get } from "./kit.js";
+import { $, bytes, count, duration, element, getPromptly } from "./kit.js";
 
 const maxProblems = 12;
 // With more stores than this, each is a square without a name.
@@ -19,7 +19,7 @@ function brief(tone, text) {
 }
 
 export async function refreshHealth() {
-  const report = await get("health").catch((error) => {
+  const report = await getPromptly("health").catch((error) => {
     brief("bad", "Unknown");
     throw error;
   });
@@ -63,7 +63,7 @@ export async function refreshHealth() {
 }
 
 export async function refreshSaves() {
-  const { windows, all } = await get("saves");
+  const { windows, all } = await getPromptly("saves");
   $("#saves-brief").textContent = all.saves === 0 ? "No saves in the last 3 minutes" :
     `${count(all.saves, "save")} in 3 minutes · median ${duration(all.p50_ms)} · p99 ${duration(all.p99_ms)}`;
   drawChart(windows);

@@ -36,6 +36,11 @@ async function call(path, options) {
 }
 
 export const get = (name, args, signal) => call(`${name}?${new URLSearchParams(args)}`, { signal });
+
+/** A little more than the server gives the calls that are polled. After that it is the server that is silent. */
+const pollLimit = 20_000;
+
+export const getPromptly = (name) => get(name, {}, AbortSignal.timeout(pollLimit));
 export const post = (name, args) => call(name, { method: "POST", body: new URLSearchParams(args) });
 
 const loading = new Map();

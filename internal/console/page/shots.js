@@ -1,5 +1,5 @@
 // The shots on their timeline, the history of the chosen one, and the changes to it.
-import { $, ask, clock, count, element, get, load, note, post, toast, when } from "./kit.js";
+import { $, ask, clock, count, element, getPromptly, load, note, post, toast, when } from "./kit.js";
 import { describe, diffLines, showSnapshot } from "./snapshot.js";
 
 // However many snapshots there are, the timeline draws so many rows and marks in each.
@@ -17,7 +17,7 @@ const ranks = { scheduled: 0, manual: 1, held: 2 };
 /** Fetches the shots, and stays with the chosen snapshot unless told of another. */
 export async function refreshShots(wanted) {
   const mine = ++asked;
-  const fresh = await get("shots");
+  const fresh = await getPromptly("shots");
   // A button that is drawn anew between press and release gets no click.
   if (!wanted && (mine !== asked || $("#rows :active, #snapshots :active"))) return;
   shots = fresh;

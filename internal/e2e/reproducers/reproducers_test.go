@@ -29,7 +29,6 @@ var certain = []string{
 	"reads-listing-shows-half-a-rollback",
 	"reads-snapshot-loses-names-on-limited-mount",
 	"security-up-trusts-a-directory-with-an-acl",
-	"tools-audit-hides-who-deleted",
 	"tools-undo-of-a-restore-is-refused",
 }
 

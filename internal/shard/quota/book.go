@@ -67,7 +67,7 @@ func (b *Book) Describe(m *Meter, dir uint64) *pb.Quota {
 }
 
 func encode(dir uint64, used Usage) *pb.Quota {
-	return &pb.Quota{Dir: dir, UsedBytes: uint64(max(0, used.Bytes)), UsedFiles: uint64(max(0, used.Files))}
+	return &pb.Quota{Dir: dir, UsedBytes: used.reportedBytes(), UsedFiles: uint64(max(0, used.Files))}
 }
 
 // Fits reports whether a quota with its usage has room for more.
@@ -89,7 +89,7 @@ func (b *Book) Urgent(m *Meter) bool {
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		untold := b.base[dir].Plus(m.changes[dir]).Minus(b.own.used[dir])
-		return b.base != nil && !Fits(quota, Usage{urgentShare * untold.Bytes, urgentShare * untold.Files})
+		return b.base != nil && !Fits(quota, Usage{Bytes: urgentShare * untold.Bytes, Files: urgentShare * untold.Files})
 	})
 }
 
@@ -133,7 +133,7 @@ func (b *Book) Report(request *pb.UsageRequest, epoch uint64) (*pb.UsageReply, <
 func (b *Book) Learn(shard realm.Shard, reply *pb.UsageReply) {
 	next := report{term: reply.Term, version: reply.Version, used: map[uint64]Usage{}}
 	for _, quota := range reply.Used {
-		next.used[quota.Dir] = Usage{int64(quota.UsedBytes), int64(quota.UsedFiles)}
+		next.used[quota.Dir] = Usage{Bytes: int64(quota.UsedBytes), Files: int64(quota.UsedFiles)}
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -12,6 +12,7 @@ package quota
 import (
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -20,15 +21,43 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// Usage is an amount of a quota, or a change to one. Sums wrap, so a total that is
-// in range is right, whatever the order of the changes.
-type Usage struct{ Bytes, Files int64 }
+// Usage is an amount of a quota, or a change to one. Sums are exact, whatever the
+// order of the changes, although a few thousand sparse files outgrow 64 bits.
+type Usage struct {
+	Bytes, Files int64
+	wraps        int64 // How many times 2^64 the bytes are more than Bytes.
+}
 
 // Plus returns the sum.
-func (u Usage) Plus(other Usage) Usage { return Usage{u.Bytes + other.Bytes, u.Files + other.Files} }
+func (u Usage) Plus(other Usage) Usage {
+	return u.carry(Usage{u.Bytes + other.Bytes, u.Files + other.Files, u.wraps + other.wraps}, other.Bytes > 0)
+}
 
 // Minus returns the difference.
-func (u Usage) Minus(other Usage) Usage { return Usage{u.Bytes - other.Bytes, u.Files - other.Files} }
+func (u Usage) Minus(other Usage) Usage {
+	return u.carry(Usage{u.Bytes - other.Bytes, u.Files - other.Files, u.wraps - other.wraps}, other.Bytes < 0)
+}
+
+// carry counts the wrap, if the bytes went the other way than they should have.
+func (u Usage) carry(result Usage, shouldGrow bool) Usage {
+	if shouldGrow && result.Bytes < u.Bytes {
+		result.wraps++
+	} else if !shouldGrow && result.Bytes > u.Bytes {
+		result.wraps--
+	}
+	return result
+}
+
+// reportedBytes stops at the highest limit that a quota can have.
+func (u Usage) reportedBytes() uint64 {
+	switch {
+	case u.wraps > 0:
+		return math.MaxInt64
+	case u.wraps < 0:
+		return 0
+	}
+	return uint64(max(0, u.Bytes))
+}
 
 // Of returns what an inode, which may be nil, adds to a quota that counts it.
 func Of(inode *pb.Inode) Usage {
@@ -36,7 +65,7 @@ func Of(inode *pb.Inode) Usage {
 	case inode == nil:
 		return Usage{}
 	case inode.Mode&syscall.S_IFMT == syscall.S_IFREG:
-		return Usage{int64(inode.Size), 1}
+		return Usage{Bytes: int64(inode.Size), Files: 1}
 	}
 	return Usage{Files: 1}
 }
