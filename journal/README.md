@@ -38,21 +38,21 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [One listing shows half of a rollback](bug-reads-listing-shows-half-a-rollback.md) | Open |
 | [On a mount that is limited to a subtree, a snapshot loses a file for good](bug-reads-snapshot-loses-names-on-limited-mount.md) | Open |
 | [In a container, a harmless signal makes a stalled fsync and the following close fail](bug-mount-container-fsync-eintr.md) | Open |
-| [A DPX or TIFF frame that is cut in half is "Safe to review"](bug-tools-cut-dpx-is-safe-to-review.md) | Open |
-| [A shot with half a pass is "Safe to review" if that pass has mixed padding, a trailing version, or is behind a link](bug-tools-half-a-pass-is-safe-to-review.md) | Open |
+| [A DPX or TIFF frame that is cut in half is "Safe to review"](bug-tools-cut-dpx-is-safe-to-review.md) | Fixed |
+| [A shot with half a pass is "Safe to review" if that pass has mixed padding, a trailing version, or is behind a link](bug-tools-half-a-pass-is-safe-to-review.md) | Fixed |
 | [A snapshot is "Safe to review" although the middle of a frame has been given up as lost](bug-leads-given-up-frame-is-safe-to-review.md) | Open |
 | [After a forced recovery, half of a rollback is served as the live tree](bug-raft-half-done-rollback-is-served.md) | Open |
 | [The undo that a rollback prints is refused, if the rollback brought back a removed file or directory](bug-tools-undo-of-a-restore-is-refused.md) | Open |
 | [A clone that is refused when it is resumed leaves its hidden copies for good, and the shard's audit fails](bug-leads-refused-clone-leaves-its-copies.md) | Open |
 | [After `shards add`, a supervisor with a subtree can no longer diff or roll back from older snapshots](bug-snap-diff-stale-after-shard-added.md) | Open |
 | [`snapshot diff` of a mistyped path says "No changes." and exits 0](bug-leads-diff-of-a-typo-says-no-changes.md) | Open |
-| [A schedule's pattern is accepted without a warning, and then snapshots other directories than the shell would](bug-tools-schedule-pattern-skips-shots.md) | Open |
-| [An ordinary user makes a quota's usage wrap round, so that it shows 0 B and never fills](bug-leads-quota-usage-wraps.md) | Open |
+| [A schedule's pattern is accepted without a warning, and then snapshots other directories than the shell would](bug-tools-schedule-pattern-skips-shots.md) | Fixed |
+| [An ordinary user makes a quota's usage wrap round, so that it shows 0 B and never fills](bug-leads-quota-usage-wraps.md) | Fixed |
 | [A store whose disk gives EIO for everything stays Healthy for as long as nobody uses it](bug-leads-idle-store-with-dead-disk-is-healthy.md) | Open |
 | [A store that is restarted more often than its scrub takes never checks its last groups](bug-leads-scrub-starts-over-at-each-restart.md) | Open |
 | [fsck says "No problems" while two of the three copies of the metadata have rotted](bug-leads-fsck-skips-the-followers.md) | Open |
 | [fsck says "No problems" with two disks, because it counts one of them twice](bug-store-fsck-counts-one-disk-twice.md) | Open |
-| [The console goes on showing "Healthy" when its server and the whole cluster have fallen silent](bug-tools-console-stays-healthy.md) | Open |
+| [The console goes on showing "Healthy" when its server and the whole cluster have fallen silent](bug-tools-console-stays-healthy.md) | Fixed |
 
 | Hangs and crashes | State |
 |---|---|
@@ -75,7 +75,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [One rollback with hard links holds up every snapshot in the cluster, for 19 s with 10,000 links and about two minutes with 32,000](bug-snap-rollback-holds-up-all-snapshots.md) | Open |
 | [A rollback waits for slow readers one after another, and holds up snapshots for as long](bug-reads-rollback-waits-for-each-reader-in-turn.md) | Open |
 | [A paused reader delays another mount's snapshot by half a second](bug-reads-paused-reader-delays-snapshot.md) | Open |
-| [During an outage, `realmfs quota` ignores SIGTERM and the first Ctrl-C, and waits without a word](bug-tools-quota-ignores-sigterm.md) | Open |
+| [During an outage, `realmfs quota` ignores SIGTERM and the first Ctrl-C, and waits without a word](bug-tools-quota-ignores-sigterm.md) | Fixed |
 | [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | Open |
 | [After `stores remove`, `realmfs up` fails and no longer restarts dead mounts](bug-leads-up-fails-after-stores-remove.md) | Open |
 
@@ -99,6 +99,6 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [One user's long paths make `schedule list`, `schedule remove` and `quota list` fail for everybody](bug-leads-long-paths-break-schedule-and-quota-lists.md) | Open |
 | [A forced recovery shows the contents of private directories to every user](bug-raft-lost-found-shows-private-files.md) | Open |
 | [A limited credential learns names from outside its subtrees](bug-security-names-leak-from-outside-a-subtree.md) | Open |
-| [Whoever deletes a snapshot can make `realmfs audit` show another name in place of their credential](bug-tools-audit-hides-who-deleted.md) | Open |
+| [Whoever deletes a snapshot can make `realmfs audit` show another name in place of their credential](bug-tools-audit-hides-who-deleted.md) | Fixed |
 | [`realmfs up` takes a directory that another user may write to through an ACL](bug-security-up-trusts-a-directory-with-an-acl.md) | Open |
 | [Any local user can make everybody's first `realmfs up` hang](bug-leads-any-user-stalls-up.md) | Open |

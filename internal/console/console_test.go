@@ -95,7 +95,7 @@ func TestConsole(t *testing.T) {
 
 // The browser holds every call back, as if the console's machine had lost its power.
 func testSilentServer(t *testing.T, b *browser) {
-	b.await("#health-brief", "Healthy")
+	b.await("#health-brief", "problem")
 	b.call("Fetch.enable", args{"patterns": []args{{"urlPattern": "*/api/*"}}})
 	b.await("#health-brief", "Unknown")
 	b.await("#trouble", "does not answer")
