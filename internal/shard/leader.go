@@ -41,7 +41,6 @@ type leader struct {
 	position   watermark // The shard has applied at least this.
 	warrants   atomic.Pointer[warrant.Key]
 	sealed     atomic.Pointer[pb.LogPoint] // The last that was handed out.
-	quorum     quorum
 	tries      atomic.Uint64
 	drivers    turns[realm.Session]
 	writers    turns[realm.Ino]
@@ -62,9 +61,6 @@ type leader struct {
 }
 
 func (s *Service) lead(ctx context.Context, term uint64) {
-	if term > 1 && wire.Sleep(ctx, takeOverTime) != nil { // An earlier leader may still be answering reads.
-		return
-	}
 	l := &leader{
 		Service: s, ctx: ctx, term: term, firstOrphan: s.machine.keys.orphans, readers: turns[uint64]{width: maxReaders},
 		listers: turns[uint64]{width: maxListers}, briefMaps: cache.New[mapKey, *pb.ListReply_Map](briefMapBytes),
