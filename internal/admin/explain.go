@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // maxNamed is how many things a sentence names before it counts the rest.
@@ -107,8 +108,30 @@ func (s *survey) explainStores(cluster *placement.Map) {
 		s.Ill(trouble)
 	}
 	s.explainExposure(cluster)
+	s.explainDomains(cluster)
 	s.explainRoom(cluster)
 	s.explainMoves(cluster)
+}
+
+// explainDomains names the groups that the loss of one failure domain would cost more than it need.
+func (s *survey) explainDomains(cluster *placement.Map) {
+	var narrow []string
+	for _, group := range cluster.Groups {
+		if cluster.Narrow(group) {
+			narrow = append(narrow, fmt.Sprintf("group %d (%s)", group.Id, whereIs(cluster, group)))
+		}
+	}
+	if len(narrow) > 0 {
+		s.Ill(Trouble{
+			What:     fmt.Sprintf("%d of %d replica groups span too few failure domains: %s", len(narrow), len(cluster.Groups), Abridge(narrow)),
+			Response: "they move as soon as a store in another domain is up and has room; copies that other domains still have are kept",
+			Advice:   "if this lasts, start or add stores in the other domains",
+		})
+	}
+}
+
+func whereIs(cluster *placement.Map, group *pb.Group) string {
+	return "only in " + strings.Join(cluster.Domains(group), " and ")
 }
 
 // explainRoom says what a lack of space keeps from happening.
@@ -129,7 +152,7 @@ func (s *survey) explainRoom(cluster *placement.Map) {
 		s.Ill(Trouble{
 			What:     "the cluster is full: every replica group has a store that is",
 			Response: "writes fail with ENOSPC; reading and deleting still work",
-			Advice:   "delete files or snapshots, or add stores",
+			Advice:   "delete files or snapshots, or add stores: in three failure domains, they take writes at once",
 		})
 	}
 	if unplaced > 0 {

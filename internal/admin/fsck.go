@@ -112,7 +112,8 @@ type fsck struct {
 
 // Fsck checks a running cluster, busy or not: that the shards' records agree
 // with each other, that every version they name is on all three of its stores
-// with the right checksums, and that the stores hold nothing else. It changes
+// with the right checksums, that those are in as many failure domains as can be,
+// and that the stores hold nothing else. It changes
 // nothing, though a store repairs whatever it finds damaged. An error means
 // that the check could not be finished.
 func Fsck(ctx context.Context, network wire.Network, metas []string, options FsckOptions) (*FsckReport, error) {
@@ -140,6 +141,9 @@ func Fsck(ctx context.Context, network wire.Network, metas []string, options Fsc
 		}
 	}
 	f.convict()
+	if err := f.checkDomains(ctx); err != nil {
+		return nil, err
+	}
 	if err := f.explainLosses(ctx); err != nil {
 		return nil, err
 	}
@@ -183,6 +187,16 @@ func (f *fsck) firstPass(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+func (f *fsck) checkDomains(ctx context.Context) error {
+	view, err := f.look(ctx)
+	for _, group := range view.Groups {
+		if view.Narrow(group) {
+			f.problem("replica group %d spans too few failure domains: it is %s", group.Id, whereIs(view.Map, group))
+		}
+	}
+	return err
 }
 
 // recheck drops the suspicions that a fresh listing does not repeat.
@@ -283,12 +297,14 @@ func (f *fsck) compare(ctx context.Context, view view, group *pb.Group, outsider
 		return nil, err
 	}
 	var found []finding
-	anywhere, unnamed := map[version]bool{}, map[version][]uint32{}
+	copies, unnamed, damaged := map[version]int{}, map[version][]uint32{}, map[version][]uint32{}
 	for _, id := range placement.Holders(group) {
-		held, ok := f.inventory(ctx, view.Store(id), group.GetId(), first)
-		maps.Copy(anywhere, held)
+		held, spoilt, ok := f.inventory(ctx, view.Store(id), group.GetId(), first)
+		for _, v := range spoilt {
+			damaged[v] = append(damaged[v], id)
+		}
 		for v := range held {
-			if !named[v] {
+			if copies[v]++; !named[v] {
 				unnamed[v] = append(unnamed[v], id)
 			}
 		}
@@ -298,21 +314,45 @@ func (f *fsck) compare(ctx context.Context, view view, group *pb.Group, outsider
 			}
 		}
 	}
+	elsewhere := map[version]bool{}
+	for id, suspected := range outsiders {
+		if !suspected {
+			continue
+		}
+		for _, stray := range f.strays(ctx, view.Store(id), group) {
+			// An outsider rightly keeps what the group has too few copies of.
+			if elsewhere[stray.version] = true; !named[stray.version] || copies[stray.version] >= placement.Quorum {
+				found = append(found, stray)
+			}
+		}
+	}
 	for v := range named {
-		if !anywhere[v] {
+		if copies[v] == 0 && !elsewhere[v] {
 			found = append(found, finding{lost, 0, v})
 		}
 	}
-	for id, suspected := range outsiders {
-		if suspected {
-			found = append(found, f.strays(ctx, view.Store(id), group)...)
-		}
-	}
 	released, staged, err := f.judge(ctx, view, unnamed)
-	if first {
+	if first && err == nil {
 		f.update(func() { f.report.Versions += len(named); f.report.Staged += staged })
+		err = f.reportDamage(ctx, view, damaged)
 	}
 	return append(found, released...), err
+}
+
+// reportDamage tells of damaged copies even if repair is quick, since no race explains a wrong
+// checksum. Those of a version that was given up are kept for their sound blocks, and are no news.
+func (f *fsck) reportDamage(ctx context.Context, view view, damaged map[version][]uint32) error {
+	verdicts, err := f.verdicts(ctx, view, damaged)
+	for v, verdict := range verdicts {
+		if verdict == pb.JudgeReply_GIVEN_UP {
+			continue
+		}
+		for _, store := range damaged[v] {
+			f.update(func() { f.report.Damaged++ })
+			f.problem("%s had a damaged copy of %v", f.stores[store], v)
+		}
+	}
+	return err
 }
 
 // strays returns what a store holds of a group that it has no part in.
@@ -320,7 +360,7 @@ func (f *fsck) strays(ctx context.Context, store *pb.Store, group *pb.Group) (fo
 	if slices.Contains(placement.Holders(group), store.GetId()) {
 		return nil
 	}
-	held, _ := f.inventory(ctx, store, group.GetId(), false)
+	held, _, _ := f.inventory(ctx, store, group.GetId(), false)
 	for v := range held {
 		found = append(found, finding{leaked, store.GetId(), v})
 	}
@@ -345,24 +385,20 @@ func (f *fsck) named(ctx context.Context, view view, group uint32) (map[version]
 	return named, nil
 }
 
-// inventory returns a store's sound copies of a group, or false if it is silent.
-func (f *fsck) inventory(ctx context.Context, store *pb.Store, group uint32, verify bool) (map[version]bool, bool) {
-	held := map[version]bool{}
+// inventory returns a store's sound and damaged copies of a group, or false if it is silent.
+func (f *fsck) inventory(ctx context.Context, store *pb.Store, group uint32, verify bool) (held map[version]bool, damaged []version, ok bool) {
+	held = map[version]bool{}
 	for request := (&pb.InventoryRequest{Group: group, Verify: verify && !f.quick}); ; {
 		reply, ok := callStore(ctx, f, store, wire.Inventory, request, scanLimit)
 		if !ok {
-			return nil, false
+			return nil, damaged, false
 		}
 		for _, v := range reply.Versions {
 			held[keyOf(v)] = true
 		}
 		for _, v := range reply.Damaged {
 			delete(held, keyOf(v))
-			if verify {
-				// No race explains a wrong checksum, so it is told even if repair is quick.
-				f.update(func() { f.report.Damaged++ })
-				f.problem("%s had a damaged copy of %v", f.stores[store.GetId()], keyOf(v))
-			}
+			damaged = append(damaged, keyOf(v))
 		}
 		if request.After = reply.Resume; request.After == nil {
 			break
@@ -371,40 +407,45 @@ func (f *fsck) inventory(ctx context.Context, store *pb.Store, group uint32, ver
 	if verify {
 		f.update(func() { f.report.Copies += len(held); f.listed[store.GetId()] += uint64(len(held)) })
 	}
-	return held, true
+	return held, damaged, true
 }
 
 // judge asks the shards about versions that they had not named, given with
 // their holders. Those committed since are neither released nor staged.
 func (f *fsck) judge(ctx context.Context, view view, unnamed map[version][]uint32) (released []finding, staged int, err error) {
-	byShard := map[uint32][]*pb.Version{}
-	for v := range unnamed {
-		byShard[v.shard] = append(byShard[v.shard], v.message())
+	verdicts, err := f.verdicts(ctx, view, unnamed)
+	for v, verdict := range verdicts {
+		for _, store := range unnamed[v] {
+			switch verdict {
+			case pb.JudgeReply_RELEASED:
+				released = append(released, finding{leaked, store, v})
+			case pb.JudgeReply_STAGED:
+				staged++
+			}
+		}
 	}
-	for shard, versions := range byShard {
+	return released, staged, err
+}
+
+func (f *fsck) verdicts(ctx context.Context, view view, held map[version][]uint32) (map[version]pb.JudgeReply_Verdict, error) {
+	all := map[version]pb.JudgeReply_Verdict{}
+	for shard, versions := range byShard(slices.Collect(maps.Keys(held))) {
 		for page := range slices.Chunk(versions, wire.MaxVersionsPerPage) {
 			// A version of a shard that does not exist can never be named.
 			verdicts := slices.Repeat([]pb.JudgeReply_Verdict{pb.JudgeReply_RELEASED}, len(page))
 			if shard >= 1 && shard <= f.router.Cluster().Shards {
 				reply, err := ask(ctx, f.router, wire.Judge, realm.Shard(shard), &pb.JudgeRequest{Header: view.header(shard), Versions: page})
 				if err != nil {
-					return nil, 0, err
+					return nil, err
 				}
 				copy(verdicts, reply.Verdicts)
 			}
 			for i, v := range page {
-				for _, store := range unnamed[keyOf(v)] {
-					switch verdicts[i] {
-					case pb.JudgeReply_RELEASED:
-						released = append(released, finding{leaked, store, keyOf(v)})
-					case pb.JudgeReply_STAGED:
-						staged++
-					}
-				}
+				all[keyOf(v)] = verdicts[i]
 			}
 		}
 	}
-	return released, staged, nil
+	return all, nil
 }
 
 // callStore rides out a short outage. After a longer one it reports the store,

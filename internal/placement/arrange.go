@@ -26,6 +26,17 @@ func (m *Map) Duties() map[uint32]int {
 	return duties
 }
 
+// dutiesAfterRecall counts also the groups that are about to list a store again, so that
+// a removal cannot slip in between a store's return and the next plan.
+func dutiesAfterRecall(m *Map, health map[uint32]Health) map[uint32]int {
+	p, planned := newPlanner(m, health), &Map{}
+	p.recallFormer()
+	for _, g := range p.groups {
+		planned.Groups = append(planned.Groups, g.Group)
+	}
+	return planned.Duties()
+}
+
 // Arranged reports whether a store is as an operator has asked.
 func Arranged(store *pb.Store, what pb.ArrangeStoresRequest_What) bool {
 	switch what {
@@ -40,7 +51,7 @@ func Arranged(store *pb.Store, what pb.ArrangeStoresRequest_What) bool {
 // Arrange returns the change that an operator asks for, nil if there is nothing to
 // do, or why it must not be made.
 func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest) (*pb.MapChange, error) {
-	change, duties := &pb.MapChange{}, m.Duties()
+	change, duties := &pb.MapChange{}, dutiesAfterRecall(m, health)
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.Stores))) {
 		store := proto.CloneOf(m.Store(id))
 		switch {
@@ -58,8 +69,10 @@ func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest)
 			store.Draining = true
 		case request.What != pb.ArrangeStoresRequest_REMOVE:
 			return nil, fmt.Errorf("%d is nothing that can be done to a store", request.What)
-		case !store.Draining || duties[id] > 0:
+		case !store.Draining:
 			return nil, fmt.Errorf("store %d has not been drained", id)
+		case duties[id] > 0:
+			return nil, fmt.Errorf("store %d has not been drained: %d replica groups may need its copies", id, duties[id])
 		default:
 			store.Removed, store.Down, store.Out, store.Full, store.Incarnation = true, true, true, false, 0
 		}

@@ -56,6 +56,7 @@ func Plan(m *Map, health map[uint32]Health) *pb.MapChange {
 	}
 	p.addGroupsWithRoom()
 	if !p.repairing() {
+		p.widen()
 		p.rebalance()
 	}
 	if p.calm() {
@@ -119,30 +120,42 @@ func planFlags(m *Map, health map[uint32]Health) (changed []*pb.Store) {
 	return changed
 }
 
+// retireFormer lets a whole group's former members go, except those that widen it.
 func (p *planner) retireFormer() {
 	for _, g := range p.groups {
-		if len(g.Former) > 0 && p.whole(g) {
-			g.Group = &pb.Group{Id: g.Id, Members: g.Members, Since: g.Since}
+		if len(g.Former) == 0 || !p.whole(g) {
+			continue
+		}
+		needed := slices.DeleteFunc(slices.Clone(g.Former), func(id uint32) bool { return !p.Widens(g.Group, id) })
+		if len(needed) < len(g.Former) {
+			g.Group = &pb.Group{Id: g.Id, Members: g.Members, Since: g.Since, Former: needed}
 		}
 	}
 }
 
-// recallFormer looks for a source of what a group's members lack and cannot get. A store
-// that has left the group keeps such versions, but members copy only from listed stores.
+// recallFormer lists a store again that has left a group, and has copies that the group may need.
+// Only listed stores are read, are copied from, and cannot be removed.
 func (p *planner) recallFormer() {
 	for _, g := range p.groups {
-		sourceless := func(id uint32) bool {
-			return p.store(id).current(g.Group) && p.store(id).with(g.Id).GetSourceless() > 0
-		}
-		if !slices.ContainsFunc(g.Members, sourceless) || p.whole(g) {
+		precarious := p.precarious(g)
+		if !precarious && !p.Narrow(g.Group) {
 			continue
 		}
 		for _, s := range p.stores {
-			if !s.Down && s.with(g.Id).GetBytes() > 0 && !slices.Contains(Holders(g.Group), s.Id) {
+			if !s.Down && s.with(g.Id).GetBytes() > 0 && !slices.Contains(Holders(g.Group), s.Id) && (precarious || p.Widens(g.Group, s.Id)) {
 				g.Group = &pb.Group{Id: g.Id, Members: g.Members, Since: g.Since, Former: append(slices.Clone(g.Former), s.Id)}
 			}
 		}
 	}
+}
+
+// precarious reports whether a copy outside a group may be the last, or the last but one.
+func (p *planner) precarious(g *group) bool {
+	caughtUp := func(id uint32) bool { return p.store(id).caughtUp(g.Group) }
+	sourceless := func(id uint32) bool {
+		return p.store(id).current(g.Group) && p.store(id).with(g.Id).GetSourceless() > 0
+	}
+	return !p.whole(g) && (p.Up(g.Group) < Quorum || !slices.ContainsFunc(g.Members, caughtUp) || slices.ContainsFunc(g.Members, sourceless))
 }
 
 // repair replaces the members that cannot hold their group: those that are out, and
@@ -158,10 +171,13 @@ func (p *planner) repair() {
 			if !p.unfit(g, member) {
 				continue
 			}
-			newcomer := p.choose(g, member, p.open, (*store).freeBytes)
-			if newcomer == nil {
-				// A third copy counts for more than the room that is kept for writes under way.
-				newcomer = p.choose(g, member, p.working, (*store).roomBytes)
+			rest, newcomer := others(g.Group, member), p.choose(g, member, p.open, (*store).freeBytes)
+			if newcomer == nil || p.neighbours(newcomer, rest) > 0 {
+				// A third copy, or a third domain, counts for more than the room that is kept for writes under way.
+				tight := p.choose(g, member, p.working, (*store).roomBytes)
+				if newcomer == nil || tight != nil && p.neighbours(tight, rest) < p.neighbours(newcomer, rest) {
+					newcomer = tight
+				}
 			}
 			if newcomer != nil {
 				p.swap(g, member, newcomer)
@@ -180,7 +196,10 @@ func (p *planner) replaceCutOff() {
 		}
 		untried := slices.DeleteFunc(slices.Clone(p.open), func(s *store) bool { return slices.Contains(g.Former, s.Id) })
 		rest, newcomer := others(g.Group, newest.Id), p.choose(g, newest.Id, untried, (*store).freeBytes)
-		if newcomer != nil && slices.ContainsFunc(rest, func(id uint32) bool { return p.store(id).caughtUp(g.Group) }) {
+		if newcomer == nil || p.neighbours(newcomer, rest) > p.neighbours(newest, rest) {
+			continue
+		}
+		if slices.ContainsFunc(rest, func(id uint32) bool { return p.store(id).caughtUp(g.Group) }) {
 			p.swap(g, newest.Id, newcomer)
 		}
 	}
@@ -210,8 +229,12 @@ func (p *planner) groupsWanted() int {
 }
 
 // addGroups forms groups until there are so many. Clients fill all groups alike, so
-// these are dealt out by count, whatever the stores hold already.
+// these are dealt out by count, whatever the stores hold already. It forms no narrow group:
+// that would fill up, and there might never be room to widen it.
 func (p *planner) addGroups(wanted int) {
+	if countDomains(records(p.open)) < p.domainsWanted() {
+		return
+	}
 	for len(p.groups) < wanted {
 		g := &group{Group: &pb.Group{Id: uint32(len(p.groups) + 1)}}
 		for range Replicas {
@@ -236,8 +259,7 @@ func (p *planner) addGroups(wanted int) {
 // addGroupsWithRoom lets writes go on when every group has a full member, though there
 // are stores with room in enough failure domains.
 func (p *planner) addGroupsWithRoom() {
-	if len(p.open) < Replicas || countDomains(records(p.open)) < min(Replicas, countDomains(records(p.working))) ||
-		slices.ContainsFunc(p.groups, func(g *group) bool { return p.HasRoom(g.Group) }) {
+	if len(p.open) < Replicas || slices.ContainsFunc(p.groups, func(g *group) bool { return p.HasRoom(g.Group) }) {
 		return
 	}
 	p.addGroups(min(len(p.groups)+len(p.open), 2*maxGroupsPerStore*len(p.working)/Replicas))
@@ -282,8 +304,26 @@ func (p *planner) drain() {
 	}
 }
 
-// rebalance changes at most one member of each group: to span more failure
-// domains, or else to bring a store nearer to its share.
+// widen gives each narrow group a member in another failure domain. A former
+// member comes first, since it has the least to copy.
+func (p *planner) widen() {
+	for g := range p.paced {
+		if !p.Narrow(g.Group) || !p.whole(g) {
+			continue
+		}
+		crowded := slices.DeleteFunc(slices.Clone(g.Members), func(id uint32) bool { return p.neighbours(p.store(id), g.Members) == 1 })
+		leaver := slices.MaxFunc(crowded, func(a, b uint32) int {
+			return cmp.Compare(p.store(a).burden(-p.weight(g)), p.store(b).burden(-p.weight(g)))
+		})
+		elsewhere := slices.DeleteFunc(slices.Clone(p.open), func(s *store) bool { return p.neighbours(s, g.Members) > 0 })
+		former := slices.DeleteFunc(slices.Clone(elsewhere), func(s *store) bool { return !slices.Contains(g.Former, s.Id) })
+		if newcomer := cmp.Or(p.choose(g, leaver, former, (*store).freeBytes), p.choose(g, leaver, elsewhere, (*store).freeBytes)); newcomer != nil {
+			p.move(g, leaver, newcomer)
+		}
+	}
+}
+
+// rebalance changes at most one member of each group, to bring a store nearer to its share.
 func (p *planner) rebalance() {
 	if len(p.open) == 0 || len(p.groups) == 0 {
 		return
@@ -297,7 +337,6 @@ func (p *planner) rebalance() {
 	// them all, with their coming writes, on a few stores.
 	slight := load / float64(Replicas*len(p.groups)) / 4
 	least := slices.MinFunc(p.open, func(a, b *store) int { return cmp.Compare(a.burden(0), b.burden(0)) }).burden(0)
-	oneDomain := countDomains(records(p.open)) == 1
 	for g := range p.paced {
 		if len(g.Former) > 0 || !p.whole(g) {
 			continue
@@ -308,18 +347,14 @@ func (p *planner) rebalance() {
 			return cmp.Compare(p.store(b).burden(-weight), p.store(a).burden(-weight))
 		}) {
 			leaver, rest := p.store(member), others(g.Group, member)
-			crowded := p.neighbours(leaver, rest)
 			evens := func(before, after float64) bool {
 				return weight >= slight && (leaver.burden(0) > high || before < low) && after*worthMoving < leaver.burden(-weight)
 			}
-			if (crowded == 0 || oneDomain) && !evens(least, least) {
+			if !evens(least, least) {
 				continue
 			}
 			newcomer := p.choose(g, member, p.open, (*store).freeBytes)
-			if newcomer == nil {
-				continue
-			}
-			if near := p.neighbours(newcomer, rest); near < crowded || near == crowded && evens(newcomer.burden(0), newcomer.burden(weight)) {
+			if newcomer != nil && p.neighbours(newcomer, rest) <= p.neighbours(leaver, rest) && evens(newcomer.burden(0), newcomer.burden(weight)) {
 				p.move(g, member, newcomer)
 				break
 			}

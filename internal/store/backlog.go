@@ -50,6 +50,7 @@ type backlog struct {
 type want struct {
 	due   time.Time
 	tries int
+	slow  int // How many of the tries ran out of time on a store that was alive.
 	// sourceless means that at the last try, each store that was up lacked the version.
 	sourceless bool
 }
@@ -178,23 +179,33 @@ func (l *ledger) resumeListing(group uint32) {
 }
 
 // stillWanted crosses off a version that is here by now, and otherwise returns how
-// often it has been tried. It looks under the lock, or it could cross off damage that
+// hard to try. It looks under the lock, or it could cross off damage that
 // has been found since.
-func (l *ledger) stillWanted(id engine.ID, sound func(engine.ID) (bool, error)) (tries int, wanted bool) {
+func (l *ledger) stillWanted(id engine.ID, sound func(engine.ID) (bool, error)) (_ effort, wanted bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	w, wanted := l.backlogs[id.Group].versions()[id]
 	if !wanted {
-		return 0, false
+		return effort{}, false
 	}
 	if ok, _ := sound(id); !ok {
-		return w.tries, true
+		// A first try does not wait for stores that are down, so that many versions
+		// without a source are passed over quickly.
+		return effort{thorough: w.tries > 0, slow: w.slow}, true
 	}
 	l.unwant(id)
 	if l.backlogs[id.Group] == nil {
 		l.tell()
 	}
-	return 0, false
+	return effort{}, false
+}
+
+// neglected reports whether a version of one of the store's own groups is left out of repair.
+func (l *ledger) neglected(id engine.ID) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, wanted := l.backlogs[id.Group].versions()[id]
+	return !wanted && l.roleIn(l.cluster.Group(id.Group)) == member
 }
 
 // dueWanted returns a lane's versions to fetch now, or else how long to wait, at most.
@@ -266,7 +277,10 @@ func (l *ledger) tried(id engine.ID, err error) {
 	if sourceless {
 		pause += time.Duration(b.sourceless) * sourcelessPause
 	}
-	b.set(id, want{due: now.Add(pause), tries: w.tries + 1, sourceless: sourceless})
+	if errors.Is(err, errSlow) {
+		w.slow++
+	}
+	b.set(id, want{due: now.Add(pause), tries: w.tries + 1, slow: w.slow, sourceless: sourceless})
 	b.failures++
 	l.repair[doubtful].ring()
 	l.resumeListing(id.Group)
@@ -290,7 +304,7 @@ func (l *ledger) retry(group uint32) {
 	}
 	for id, w := range b.wanted {
 		if w.tries > 0 {
-			b.set(id, want{})
+			b.set(id, want{slow: w.slow})
 		}
 	}
 	b.failures = 0

@@ -20,7 +20,7 @@ import (
 )
 
 // stamp says whose a directory is. It is one line of text, the same in every
-// format, and kept twice, since nothing else can be trusted without it:
+// format, and kept three times, since nothing else can be trusted without it:
 //
 //	realmfs store format 2 cluster 9f0c... id 3 salt 51e2... crc 1c291ca3
 type stamp struct {
@@ -35,6 +35,10 @@ const (
 	lockFile  = "LOCK"
 	stampFile = "STORE"
 	stampCopy = stampFile + ".copy"
+	// farStamp outlasts damage to the directory in which the other two lie side by side.
+	farStamp = engine.IndexDir + "/" + stampFile
+	// asideSuffix and a number end the names of data that had no stamp.
+	asideSuffix = ".unstamped-"
 )
 
 func (s stamp) encode() []byte {
@@ -53,7 +57,7 @@ type directory struct {
 	path   string
 	lock   io.Closer
 	stamp  stamp // Zero if there is none.
-	copies int   // That are sound, and agree.
+	copies int   // Of stampFile and stampCopy, that are sound and agree.
 }
 
 // openDirectory changes nothing in a directory that it refuses.
@@ -86,37 +90,51 @@ func (d *directory) checkOwn() error {
 	if err != nil {
 		return fmt.Errorf("reading the data directory: %w", err)
 	}
-	if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, stampFile) }) {
+	if far, _ := d.readStampFile(farStamp); far != (stamp{}) || slices.Contains(names, stampFile) || slices.Contains(names, stampCopy) {
 		return nil
 	}
 	for _, name := range names {
+		base, _, _ := strings.Cut(name, asideSuffix)
+		known := slices.Contains(engine.Files(), base) || name == probeFile || strings.HasPrefix(name, stampFile+".")
 		// A store makes its lock first, so its other files never come without one.
-		own := (slices.Contains(engine.Files(), name) || name == probeFile) && slices.Contains(names, lockFile)
-		if !own && name != lockFile && name != "lost+found" {
+		if own := known && slices.Contains(names, lockFile); !own && name != lockFile && name != "lost+found" {
 			return fmt.Errorf("%s holds %q, and is not a store's data directory: give an empty one", d.path, name)
 		}
 	}
 	return nil
 }
 
+// readStampFile returns zero if the file is missing or unsound.
+func (d *directory) readStampFile(name string) (stamp, error) {
+	file, err := d.fs.Open(d.fs.PathJoin(d.path, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return stamp{}, nil
+	} else if err != nil {
+		return stamp{}, err
+	}
+	line, err := io.ReadAll(io.LimitReader(file, 256))
+	if err := errors.Join(err, file.Close()); err != nil {
+		return stamp{}, fmt.Errorf("reading %s in %s: %w", name, d.path, err)
+	}
+	if s, ok := decodeStamp(line); ok {
+		return s, nil
+	}
+	return stamp{}, nil
+}
+
 func (d *directory) readStamp() error {
-	for _, name := range []string{stampFile, stampCopy} {
-		file, err := d.fs.Open(d.fs.PathJoin(d.path, name))
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		line, err := io.ReadAll(io.LimitReader(file, 256))
-		if err := errors.Join(err, file.Close()); err != nil {
-			return fmt.Errorf("reading %s in %s: %w", name, d.path, err)
-		}
-		if s, ok := decodeStamp(line); ok && s == cmp.Or(d.stamp, s) {
-			d.stamp = s
+	var unread error
+	for _, name := range []string{stampFile, stampCopy, farStamp} {
+		s, err := d.readStampFile(name)
+		unread, d.stamp = errors.Join(unread, err), cmp.Or(d.stamp, s)
+		if s != (stamp{}) && s == d.stamp && name != farStamp {
 			d.copies++
 		}
 	}
-	if d.copies > 0 && d.stamp.Format != engine.Format {
+	if d.stamp == (stamp{}) {
+		return unread
+	}
+	if d.stamp.Format != engine.Format {
 		return fmt.Errorf("%s has format %d, and this version of realmfs knows only format %d: "+
 			"run the release that wrote it, or empty the directory and let repair fill it",
 			d.path, d.stamp.Format, engine.Format)
@@ -124,20 +142,40 @@ func (d *directory) readStamp() error {
 	return nil
 }
 
+// setAside moves data that has no stamp out of the way. It cannot be used, since it may be another
+// cluster's, under the same version numbers. It cannot be deleted, since it may be a last copy.
+func (d *directory) setAside(log *slog.Logger) error {
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return err
+	}
+	for _, name := range engine.DataFiles() {
+		if !slices.Contains(names, name) {
+			continue
+		}
+		aside := name + asideSuffix + "1"
+		for n := 2; slices.Contains(names, aside); n++ {
+			aside = fmt.Sprint(name, asideSuffix, n)
+		}
+		if err := d.fs.Rename(d.fs.PathJoin(d.path, name), d.fs.PathJoin(d.path, aside)); err != nil {
+			return fmt.Errorf("setting aside data whose stamp is lost: %w", err)
+		}
+		log.Error("set aside data whose stamp is lost; repair will refill the store: delete it once 'realmfs fsck' finds nothing lost",
+			"path", d.fs.PathJoin(d.path, aside))
+	}
+	return nil
+}
+
 // claim stamps the directory for a cluster, unless it has a stamp.
 func (d *directory) claim(cluster uint64, log *slog.Logger) error {
-	if d.copies > 0 {
+	if d.stamp != (stamp{}) {
+		if d.copies == 0 {
+			return d.writeStamp(d.stamp) // A rebuild of the index would take the last one with it.
+		}
 		return nil
 	}
-	// Data with no stamp may be another cluster's, under the same version numbers.
-	for _, name := range engine.Files() {
-		path := d.fs.PathJoin(d.path, name)
-		if _, err := d.fs.Stat(path); err == nil {
-			log.Warn("discarding data whose stamp is lost; repair will refill the store", "path", path)
-		}
-		if err := d.fs.RemoveAll(path); err != nil {
-			return err
-		}
+	if err := d.setAside(log); err != nil {
+		return err
 	}
 	// The directory itself, and those above it, may be new too.
 	for path := d.path; ; path = d.fs.PathDir(path) {
@@ -157,6 +195,14 @@ func (d *directory) setStore(id uint32) error {
 	s := d.stamp
 	s.Store = id
 	return d.writeStamp(s)
+}
+
+// keepFarStamp needs an engine that is open.
+func (d *directory) keepFarStamp() error {
+	if far, _ := d.readStampFile(farStamp); far == d.stamp {
+		return nil
+	}
+	return durable.WriteFile(d.fs, d.fs.PathJoin(d.path, engine.IndexDir), stampFile, d.stamp.encode())
 }
 
 func (d *directory) writeStamp(s stamp) error {

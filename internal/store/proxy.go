@@ -127,7 +127,7 @@ func (s *store) fetchForProxy(ctx context.Context, id engine.ID) (data []byte, s
 		return own.Data, own.Sums, nil
 	}
 	s.noteDamage(id, err)
-	theirs, err := s.download(ctx, id, s.peers(id.Group))
+	theirs, _, err := s.download(ctx, id, s.peers(id.Group), 0)
 	if err != nil {
 		return nil, nil, err
 	}

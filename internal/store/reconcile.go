@@ -125,8 +125,7 @@ func (s *store) compare(ctx context.Context, after, last engine.ID, named []engi
 		for _, held := range page {
 			if !lacking[held.ID] {
 				unnamed = append(unnamed, held.ID)
-			}
-			if held.Damaged {
+			} else if held.Damaged {
 				damaged = append(damaged, held.ID)
 			}
 			delete(lacking, held.ID)
@@ -165,6 +164,9 @@ func (s *store) sweep(ctx context.Context, ids []engine.ID) error {
 	// The commits may have counted on this store under a map that it has not seen.
 	if err := s.refresh(ctx, verdicts.position); err != nil || s.ledger.role(group) != stranger {
 		return err
+	}
+	if cluster := s.ledger.currentMap(); cluster.Widens(cluster.Group(group), s.id) {
+		return nil // The timeline is about to list this store again.
 	}
 	safe, unanswered := s.heldByMembers(ctx, verdicts.named)
 	return errors.Join(s.drop(safe), unanswered)
@@ -235,6 +237,7 @@ type verdicts struct {
 
 // judge asks about a page of one shard's versions, and drops the released ones. Of those
 // that were given up, it stops wanting what it lacks, and tells the shard of what it has.
+// It keeps a damaged copy of those, which may be all that is left, or not be damaged at all.
 func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
 	position, _ := s.ledger.position()
 	request := &pb.JudgeRequest{Header: &pb.Header{Shard: ids[0].Shard, Position: position}}
@@ -249,7 +252,7 @@ func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
 		return verdicts{}, fmt.Errorf("shard %d gave %d verdicts on %d versions", ids[0].Shard, len(reply.Verdicts), len(ids))
 	}
 	result := verdicts{position: reply.Position}
-	var released []engine.ID
+	var released, givenUp []engine.ID
 	found := &pb.LossRequest{Header: request.Header}
 	for i, verdict := range reply.Verdicts {
 		switch verdict {
@@ -263,13 +266,16 @@ func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
 			case err != nil:
 				return verdicts{}, err
 			case !sound:
-				released = append(released, ids[i])
+				givenUp = append(givenUp, ids[i])
 			default:
 				found.Versions = append(found.Versions, request.Versions[i])
 			}
 		default:
 			result.staged = append(result.staged, ids[i])
 		}
+	}
+	if len(givenUp) > 0 {
+		s.ledger.forget(givenUp)
 	}
 	if len(found.Versions) > 0 {
 		if _, err := askShard(ctx, s, wire.Found, ids[0].Shard, found); err != nil {

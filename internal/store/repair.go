@@ -27,11 +27,16 @@ const (
 	repairRest, endangeredRest = 11, 1
 	// hedgeAfter is how long a peer may be silent before the next is asked too.
 	hedgeAfter = 100 * time.Millisecond
-	fetchLimit = 3 * time.Second
+	// fetchLimit is how long a peer may be silent. One that answers a ping every pingEvery gets twice
+	// as long for each try that it was too slow for: it may have the only copy, on an ailing disk.
+	fetchLimit   = 3 * time.Second
+	pingEvery    = time.Second
+	maxDoublings = 8
 )
 
 var (
 	errUnfetched  = fmt.Errorf("%w, and got none from its group", engine.ErrAbsent)
+	errSlow       = fmt.Errorf("%w in time", errUnfetched)
 	errSourceless = fmt.Errorf("%w, nor has any other store of its group that is up", engine.ErrAbsent)
 )
 
@@ -45,26 +50,37 @@ func (s *store) obtainBase(ctx context.Context, base engine.ID, mapPosition uint
 		if try > 0 {
 			_ = s.refresh(ctx, mapPosition) // The old map may do.
 		}
-		if err = s.fetch(ctx, base, true); !errors.Is(err, engine.ErrAbsent) {
+		if err = s.fetch(ctx, base, effort{thorough: true}); !errors.Is(err, engine.ErrAbsent) {
 			return err
 		}
 	}
 	return err
 }
 
-// fetch copies a version from the group, and asks the stores that are down only if it
-// is to be thorough. It fails with engine.ErrAbsent if no store gave the version.
-func (s *store) fetch(ctx context.Context, id engine.ID, thorough bool) error {
+// effort is how hard a fetch tries.
+type effort struct {
+	thorough bool // It also asks the stores that are down.
+	slow     int  // How many earlier tries have ended with errSlow.
+}
+
+// fetch copies a version from the group. It fails with engine.ErrAbsent if no store gave the version.
+func (s *store) fetch(ctx context.Context, id engine.ID, try effort) error {
 	if err := s.fetches.take(ctx); err != nil {
 		return err
 	}
 	defer s.fetches.give()
 	peers := s.peers(id.Group)
-	if !thorough {
+	if !try.thorough {
 		peers = slices.DeleteFunc(peers, (*pb.Store).GetDown)
 	}
-	c, err := s.download(ctx, id, peers)
-	if err != nil {
+	c, lacking, err := s.download(ctx, id, peers, try.slow)
+	if err != nil && len(lacking) > 0 {
+		var unsalvaged error
+		if c, unsalvaged = s.salvage(ctx, id, lacking, try.slow); !errors.Is(unsalvaged, errSourceless) {
+			err = graver(err, unsalvaged)
+		}
+	}
+	if c == nil {
 		return err
 	}
 	if err := s.keepCopy(ctx, c); err != nil {
@@ -99,54 +115,91 @@ type fetched struct {
 	family engine.ID
 }
 
-// download asks one peer after another, and does not wait long for a silent one.
-func (s *store) download(ctx context.Context, id engine.ID, peers []*pb.Store) (*fetched, error) {
+func newFetched(id engine.ID, about *pb.ReadReply, data []byte, sums []uint32) *fetched {
+	return &fetched{family: idOf(about.Family), whole: &engine.Write{
+		ID: id, Length: about.Length, Ranges: []engine.Range{{Length: about.Length}}, Data: data, Sums: sums,
+		Context: engine.Context{Realm: about.Context.GetRealm(), Sequence: about.Context.GetSequence()}, Repair: true,
+	}}
+}
+
+// download asks one peer after another for a whole version, and does not wait long for
+// a silent one. If it fails, it also returns the peers which said that they have no sound copy.
+func (s *store) download(ctx context.Context, id engine.ID, peers []*pb.Store, slow int) (_ *fetched, lacking []*pb.Store, _ error) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
-		copy    *fetched
-		mayHave bool // The peer is up, and did not say that it lacks the version.
+		peer  *pb.Store
+		reply *pb.ReadReply
+		data  []byte
+		err   error
 	}
 	answers, failure := make(chan answer, len(peers)), errSourceless
 	for waiting := 0; waiting > 0 || len(peers) > 0; {
 		var hedge <-chan time.Time
 		if len(peers) > 0 {
-			peer := peers[0]
+			a := answer{peer: peers[0]}
 			calls.Go(func() {
-				c, err := s.downloadFrom(ctx, id, peer.Address)
-				answers <- answer{c, !peer.Down && !wire.Is(err, pb.Failure_LACKS)}
+				a.reply, a.data, a.err = s.readPeer(ctx, id, engine.Range{Length: realm.ObjectSize}, a.peer, slow)
+				answers <- a
 			})
 			peers, waiting, hedge = peers[1:], waiting+1, time.After(hedgeAfter)
 		}
 		select {
 		case a := <-answers:
 			waiting--
-			if a.copy != nil {
-				return a.copy, nil
-			} else if a.mayHave {
-				failure = errUnfetched
+			switch {
+			case a.err == nil:
+				return newFetched(id, a.reply, a.data, a.reply.Checksums), nil, nil
+			case wire.Is(a.err, pb.Failure_LACKS):
+				lacking = append(lacking, a.peer)
+			case !a.peer.Down:
+				failure = graver(failure, a.err)
 			}
 		case <-hedge:
 		}
 	}
-	return nil, failure
+	return nil, lacking, failure
 }
 
-// downloadFrom fails unless the peer gave the whole version, sound.
-func (s *store) downloadFrom(ctx context.Context, id engine.ID, address string) (*fetched, error) {
-	reply, data, err := wire.Read.CallBulk(ctx, s.node, address, &pb.ReadRequest{Version: versionOf(id), Length: realm.ObjectSize}, nil)
-	if err != nil {
-		return nil, err
+// readPeer fails unless the peer gave all that its copy has of the range, sound.
+func (s *store) readPeer(ctx context.Context, id engine.ID, r engine.Range, peer *pb.Store, slow int) (*pb.ReadReply, []byte, error) {
+	limit := fetchLimit
+	if !peer.Down {
+		limit <<= min(slow, maxDoublings)
 	}
-	if len(data) != int(reply.Length) || len(data) > realm.ObjectSize || !slices.Equal(wire.Checksums(data), reply.Checksums) {
-		return nil, fmt.Errorf("%s sent damaged bytes", address)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	var alive atomic.Bool
+	watcher.Go(func() {
+		defer cancel()
+		s.pingUntilSilent(ctx, peer.Address, &alive)
+	})
+	reply, data, err := wire.Read.CallBulk(ctx, s.node, peer.Address, &pb.ReadRequest{Version: versionOf(id), Offset: r.Offset, Length: r.Length}, nil)
+	switch {
+	case err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) && alive.Load():
+		return nil, nil, errSlow
+	case err != nil:
+		return nil, nil, err
+	case reply.Length > realm.ObjectSize || len(data) != min(int(r.Length), int(reply.Length)-int(r.Offset)) || !slices.Equal(wire.Checksums(data), reply.Checksums):
+		return nil, nil, fmt.Errorf("%s sent damaged bytes", peer.Address)
 	}
-	return &fetched{family: idOf(reply.Family), whole: &engine.Write{
-		ID: id, Length: reply.Length, Ranges: []engine.Range{{Length: reply.Length}}, Data: data, Sums: reply.Checksums,
-		Context: engine.Context{Realm: reply.Context.GetRealm(), Sequence: reply.Context.GetSequence()}, Repair: true,
-	}}, nil
+	return reply, data, nil
+}
+
+// pingUntilSilent returns when a store has not answered for fetchLimit, or the context ends.
+func (s *store) pingUntilSilent(ctx context.Context, address string, answered *atomic.Bool) {
+	for heard := time.Now(); wire.Sleep(ctx, pingEvery) == nil && time.Since(heard) < fetchLimit; {
+		call, cancel := context.WithDeadline(ctx, heard.Add(fetchLimit))
+		if _, err := wire.Ping.Call(call, s.node, address, &pb.Empty{}); err == nil {
+			heard = time.Now()
+			answered.Store(true)
+		}
+		cancel()
+	}
 }
 
 func (s *store) repairLoop(ctx context.Context, in lane) {
@@ -199,13 +252,11 @@ func (s *store) repairSome(ctx context.Context, ids []engine.ID) (got int, faile
 }
 
 func (s *store) repair(ctx context.Context, id engine.ID) error {
-	tries, wanted := s.ledger.stillWanted(id, s.engine.Sound)
+	try, wanted := s.ledger.stillWanted(id, s.engine.Sound)
 	if !wanted {
 		return nil
 	}
-	// A first try does not wait for stores that are down, so that many versions
-	// without a source are passed over quickly.
-	err := s.fetch(ctx, id, tries > 0)
+	err := s.fetch(ctx, id, try)
 	s.ledger.tried(id, err)
 	return err
 }

@@ -40,12 +40,12 @@ func (s *store) scrub(ctx context.Context) error {
 			return err
 		}
 		for _, held := range page {
-			if held.Damaged {
-				continue
-			}
-			size, err := s.engine.Verify(held.ID, &pass)
-			if err != nil && !s.noteDamage(held.ID, err) && !errors.Is(err, engine.ErrAbsent) {
+			size, sound, err := s.check(held, &pass)
+			if err != nil {
 				s.log.Warn("could not scrub", "version", held.ID, "error", err)
+			} else if !sound && held.Damaged && s.ledger.neglected(held.ID) {
+				// It has been given up, but a store may have come back with the blocks that it lacks.
+				_ = s.fetch(ctx, held.ID, effort{})
 			}
 			pace := time.Duration(scrubIdle)
 			if s.engine.Busy() {
@@ -60,4 +60,23 @@ func (s *store) scrub(ctx context.Context) error {
 		}
 		after = page[len(page)-1].ID
 	}
+}
+
+// check reads a version from the disk, and returns how many bytes that took. One that was
+// damaged is read again, since the fault may have lain elsewhere. One that has gone counts as sound.
+func (s *store) check(held engine.Held, pass *engine.Pass) (size int, sound bool, err error) {
+	if !held.Damaged {
+		size, err = s.engine.Verify(held.ID, pass)
+		s.noteDamage(held.ID, err)
+	} else if size, err = s.engine.Reconsider(held.ID); err == nil {
+		s.log.Info("a copy that seemed damaged is sound", "version", held.ID)
+		s.arrived(held.ID)
+	}
+	switch {
+	case errors.Is(err, engine.ErrDamaged):
+		return size, false, nil
+	case errors.Is(err, engine.ErrAbsent):
+		return size, true, nil
+	}
+	return size, err == nil, err
 }

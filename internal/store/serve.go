@@ -212,14 +212,23 @@ func (s *store) read(ctx context.Context, request *pb.ReadRequest, _ []byte) (*p
 		return nil, nil, err
 	}
 	defer s.reads.give()
+	reply, data, err := s.readOwn(id, wanted)
+	if err != nil {
+		return nil, nil, err
+	}
+	s.served.Add(1)
+	reply.Hot = hot
+	return reply, data, nil
+}
+
+func (s *store) readOwn(id engine.ID, wanted engine.Range) (*pb.ReadReply, []byte, error) {
 	piece, err := s.engine.Read(id, wanted)
 	if err != nil {
 		s.noteDamage(id, err)
 		return nil, nil, s.failure(id, err)
 	}
-	s.served.Add(1)
 	reply := &pb.ReadReply{
-		Checksums: piece.Sums, Length: piece.Length, Hot: hot,
+		Checksums: piece.Sums, Length: piece.Length,
 		Context: &pb.Context{Realm: piece.Context.Realm, Sequence: piece.Context.Sequence},
 	}
 	if piece.Family != (engine.ID{}) {
@@ -291,11 +300,12 @@ func (s *store) inventory(ctx context.Context, request *pb.InventoryRequest) (*p
 	var pass engine.Pass
 	start := time.Now()
 	for i, held := range page {
-		if request.Verify && !held.Damaged {
-			_, err = s.engine.Verify(held.ID, &pass)
-			if held.Damaged = s.noteDamage(held.ID, err); err != nil && !held.Damaged && !errors.Is(err, engine.ErrAbsent) {
+		if request.Verify {
+			_, sound, err := s.check(held, &pass)
+			if err != nil {
 				return nil, err
 			}
+			held.Damaged = !sound
 		}
 		version := versionOf(held.ID)
 		reply.Versions = append(reply.Versions, version)

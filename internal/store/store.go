@@ -5,8 +5,9 @@
 //   - A write is acknowledged only once it is durable, under an incarnation that
 //     this run got by joining.
 //   - A version is given up only on its shard's word (R8): it is released, or it is
-//     committed, the store has left its group, and two members have it. So an
-//     acknowledgement stays true for as long as a commit can rely on it.
+//     committed, the store has left its group, two members have it, and the group spans
+//     enough failure domains without this store. So an acknowledgement stays true for as
+//     long as a commit can rely on it.
 //   - After a recovery of the metadata, nothing is given up until an operator agrees.
 //   - The store calls itself caught up with a group only while it has listed what the
 //     shards name of it, and lacks none of that, nor any that it was told to keep.
@@ -197,6 +198,9 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	}
 	if err := dir.setStore(reply.Id); err != nil {
 		return err
+	}
+	if err := dir.keepFarStamp(); err != nil {
+		s.log.Warn("could not write the third stamp", "error", err) // A full disk must not keep the store down.
 	}
 	if err := dir.setEra(reply.Recovery.GetEra()); err != nil {
 		return err

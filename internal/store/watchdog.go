@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/realmfs/realmfs/internal/store/engine"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -78,9 +79,10 @@ func (s *store) probeLoop(ctx context.Context, dir *directory) {
 			continue
 		}
 		s.watchdog.probes.Add(1)
-		// An error is an answer too. The engine deals with those that its own files meet.
-		if err := dir.probe(); err != nil {
-			s.log.Debug("could not probe the disk", "error", err)
+		// An error is an answer too, so the disk is not hung. But it may be failing.
+		if err := dir.probe(); engine.DiskFault(err) {
+			s.damaged.Add(1)
+			s.log.Warn("could not write to the disk", "error", err)
 		}
 		s.watchdog.probes.Add(1)
 	}

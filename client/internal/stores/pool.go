@@ -61,6 +61,8 @@ type Pool struct {
 	writeTime time.Duration        // Moving averages.
 	readTime  time.Duration
 
+	hopes map[versionKey]time.Duration // See lastHope.
+
 	records    map[uint32]record // By store.
 	largeBytes int               // Of the writes above forwardAbove that have no quorum yet.
 

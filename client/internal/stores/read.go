@@ -19,7 +19,10 @@ const (
 	readLimit = 10 * time.Second
 	// lastHope is how long silent stores get once a quorum lacks the version. It
 	// has most likely been replaced, and the caller should look at the map again.
+	// But a slow store may have the only copy, so this doubles while the caller comes back for it.
 	lastHope = time.Second
+	// maxHopes bounds the versions for which that is remembered.
+	maxHopes = 1024
 	// goneAfter is how long repair gets to bring a version back.
 	goneAfter = 30 * time.Second
 )
@@ -64,7 +67,7 @@ func (p *Pool) readFromGroup(ctx context.Context, request *pb.ReadRequest, least
 	hedge := time.NewTimer(delay)
 	defer hedge.Stop()
 
-	failure := ErrGone
+	failure, hope := ErrGone, time.Duration(0)
 	for asked, answered, lacking := 0, 0, 0; answered < len(sources); {
 		if asked < len(sources) {
 			store := sources[asked]
@@ -78,9 +81,12 @@ func (p *Pool) readFromGroup(ctx context.Context, request *pb.ReadRequest, least
 			if a.err == nil || errors.Is(a.err, errRedirected) {
 				return a.data, a.err
 			} else if !wire.Is(a.err, pb.Failure_LACKS) {
-				failure = a.err
+				if failure = a.err; hope > 0 && ctx.Err() != nil && !v.Store(a.store).GetDown() {
+					p.hopeLonger(version, 2*hope)
+				}
 			} else if lacking++; lacking == placement.Quorum {
-				defer time.AfterFunc(lastHope, cancel).Stop()
+				hope = p.hopeFor(version)
+				defer time.AfterFunc(hope, cancel).Stop()
 			}
 		case <-hedge.C:
 			if asked < len(sources) {
@@ -93,17 +99,34 @@ func (p *Pool) readFromGroup(ctx context.Context, request *pb.ReadRequest, least
 	return nil, failure
 }
 
+type versionKey struct{ session, number uint64 }
+
+func (p *Pool) hopeFor(version *pb.Version) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(p.hopes[versionKey{version.GetSession(), version.GetNumber()}], lastHope)
+}
+
+func (p *Pool) hopeLonger(version *pb.Version, hope time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.hopes == nil || len(p.hopes) >= maxHopes {
+		p.hopes = map[versionKey]time.Duration{}
+	}
+	p.hopes[versionKey{version.GetSession(), version.GetNumber()}] = min(hope, readLimit)
+}
+
 // readFrom also records how the store has done.
 func (p *Pool) readFrom(ctx context.Context, v *view, store uint32, request *pb.ReadRequest, least int) answer {
 	data, err := p.ask(ctx, v.Store(store), request, least)
 	if errors.Is(err, errDamaged) {
 		p.judge(store, false)
-		return answer{err: wire.Errorf(pb.Failure_LACKS, "store %d sent damaged bytes", store)}
+		return answer{store: store, err: wire.Errorf(pb.Failure_LACKS, "store %d sent damaged bytes", store)}
 	}
 	if ctx.Err() == nil && !wire.Is(err, pb.Failure_LACKS) {
 		p.judge(store, err == nil || errors.Is(err, errRedirected))
 	}
-	return answer{data: data, err: err}
+	return answer{store: store, data: data, err: err}
 }
 
 // ask makes one call, and checks the bytes.

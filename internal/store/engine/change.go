@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -129,42 +130,50 @@ func (c *change) release(l *layout) {
 // put enters a record's version, in place of any earlier copy. It reports false,
 // and changes nothing, if bytes that the version shares are gone by now.
 func (c *change) put(r *record, at place, header int) bool {
-	own := blobID(at)
-	if r.moved != 0 {
-		own = r.moved
-	}
-	for i := range r.layout.extents {
-		if x := &r.layout.extents[i]; x.blob == ownBlob {
-			x.blob = own
+	own, fresh := r.blobID(at), r.blob(at, header)
+	r.layout.own(own)
+	find := func(id blobID) *blob {
+		if id == own {
+			return fresh
 		}
+		return c.blob(id)
 	}
-	used := uses(r.layout.extents)
-	fresh := &blob{contents: r.contents, at: at, header: uint32(header), origin: r.id}
-	for _, x := range r.layout.extents {
-		b := fresh
-		if x.blob != own {
-			b = c.blob(x.blob)
-		}
-		if b == nil || b.length != x.of || !b.present.covers(used[x.blob]) {
-			return false
-		}
+	if !r.layout.complete(find) {
+		return false
 	}
-	if used[own] != 0 {
-		c.blobs[own] = fresh
-		if r.moved != 0 {
-			c.set(movedKey(at.segment(), own), nil)
-		}
+	if slices.ContainsFunc(r.layout.extents, func(x extent) bool { return x.blob == own }) {
+		c.addBlob(own, fresh)
 	}
-	for id, set := range used {
-		c.use(c.blobs[id], set, +1)
+	c.enter(r.id, r.layout)
+	return true
+}
+
+// complete reports whether all the blocks that a layout needs can be found.
+func (l *layout) complete(find func(blobID) *blob) bool {
+	return !slices.ContainsFunc(l.extents, func(x extent) bool {
+		b := find(x.blob)
+		return b == nil || b.length != x.of || !b.present.covers(blocksOf(x.from, x.Length))
+	})
+}
+
+// addBlob enters a blob, which stays only if it gets a user in this change.
+func (c *change) addBlob(id blobID, b *blob) {
+	if c.blobs[id] = b; b.at != place(id) {
+		c.set(movedKey(b.at.segment(), id), nil)
 	}
-	if old := c.version(r.id); old != nil {
+}
+
+// enter takes a layout that was found complete in this change. It takes the place of any earlier copy of the version.
+func (c *change) enter(id ID, l *layout) {
+	for blob, set := range uses(l.extents) {
+		c.use(c.blobs[blob], set, +1)
+	}
+	if old := c.version(id); old != nil {
 		c.release(old)
 	} else {
 		c.e.head.versions++
 	}
-	c.set(versionKey(r.id), r.layout.appendTo(nil))
-	return true
+	c.set(versionKey(id), l.appendTo(nil))
 }
 
 // move points a blob at its new copy, unless that lacks a block that is in use.
@@ -203,6 +212,16 @@ func (e *Engine) noteDamage(ids ...ID) (int, error) {
 		}
 	})
 	return count, err
+}
+
+// clearDamage takes the mark off a version, if it still has the extents that were found sound.
+func (e *Engine) clearDamage(id ID, checked []extent) error {
+	return e.updateEach([]ID{id}, func(c *change, id ID, l *layout) {
+		if slices.Equal(l.extents, checked) {
+			l.marks &^= markDamaged
+			c.set(versionKey(id), l.appendTo(nil))
+		}
+	})
 }
 
 // While clients write, a long list rests this many times as long as it works. The

@@ -141,7 +141,7 @@ func (e *Engine) tend(ctx context.Context) (compacted bool, err error) {
 func (s *segment) reclaimable() int64 {
 	garbage := s.size - s.footprint()
 	slight := garbage < minGarbage && s.end-s.footprint() < minDead
-	if !s.sealed || slight || float64(s.footprint()) >= worthWhenFull*float64(s.size) {
+	if !s.sealed || s.unread || slight || float64(s.footprint()) >= worthWhenFull*float64(s.size) {
 		return 0
 	}
 	return garbage
@@ -178,6 +178,7 @@ func (e *Engine) survey(full bool) chores {
 		live := float64(s.footprint()) / float64(max(size, 1))
 		ripe := size-s.footprint() >= minGarbage && (s.settled(now) || s.sealed && live < 0.1) || full && s.reclaimable() > 0
 		switch {
+		case s.unread:
 		case !s.sealed:
 			plan.seal = ripe && live < worth || s.footprint() == 0 && now.Sub(s.changed) >= settleFor
 		case s.footprint() == 0:

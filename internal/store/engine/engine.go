@@ -9,6 +9,7 @@
 // Invariants:
 //   - A record enters the index only once it is durable, and a write in the order of the log.
 //   - A segment is removed only once an index that does not need it is durable.
+//   - The segments alone describe every version that has any bytes.
 //   - No byte is returned unless its checksum held.
 //   - After a failed sync nothing is written again.
 //
@@ -46,10 +47,20 @@ const (
 	indexDir    = "index"
 	ballastFile = "ballast"
 	slackFile   = "slack"
+	// rebuildingFile is there for as long as the index is not to be trusted.
+	rebuildingFile = "rebuilding"
+	// unreadSuffix makes the name of a file which says that a segment is unread.
+	unreadSuffix = ".unread"
 )
 
+// IndexDir is a directory of the engine in which its owner may keep a file, until a rebuild.
+const IndexDir = indexDir
+
 // Files lists what an engine keeps in its directory.
-func Files() []string { return []string{indexDir, segmentsDir, ballastFile, slackFile} }
+func Files() []string { return append(DataFiles(), ballastFile, slackFile, rebuildingFile) }
+
+// DataFiles lists those of the Files that hold anything.
+func DataFiles() []string { return []string{indexDir, segmentsDir} }
 
 // Config says where an engine lives. The caller locks the directory.
 type Config struct {
@@ -94,6 +105,7 @@ type segment struct {
 	size    int64 // Taken on the disk.
 	end     int64 // Of the last record, or of the file if that is not known.
 	sealed  bool  // All its records are in the index, and it gets no more.
+	unread  bool  // The disk failed to give a part of it, which may hold records that the index lacks.
 	changed time.Time
 	readers atomic.Int32 // Rises only under Engine.mu, by way of a live blob.
 
@@ -133,9 +145,12 @@ func open(ctx context.Context, config Config) (*Engine, error) {
 	e := &Engine{config: config, segments: map[segmentID]*segment{}, groupSizes: map[uint32]int64{}}
 	e.stopped, e.fail = context.WithCancelCause(context.Background())
 	defer context.AfterFunc(ctx, func() { e.fail(ctx.Err()) })()
-	err := e.openIndex()
+	rebuild, err := e.prepareRebuild()
 	if err == nil {
-		err = e.recover()
+		err = e.openIndex()
+	}
+	if err == nil {
+		err = e.recover(rebuild)
 	}
 	if err != nil {
 		e.fail(err)
@@ -161,7 +176,7 @@ func (e *Engine) Close() error {
 		err = e.db.Close()
 	}
 	if e.indexDamaged.Load() {
-		return e.config.FS.RemoveAll(e.path(indexDir))
+		return e.discardIndex()
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -58,6 +59,14 @@ type record struct {
 	contents
 	id     ID
 	layout *layout
+}
+
+// blobID returns the name of the blob that a record at a place holds.
+func (r *record) blobID(at place) blobID { return cmp.Or(r.moved, blobID(at)) }
+
+// blob returns that blob, without users.
+func (r *record) blob(at place, header int) *blob {
+	return &blob{contents: r.contents, at: at, header: uint32(header), origin: r.id}
 }
 
 // encode returns the header, with room for the checksum that sign fills in.

@@ -93,9 +93,18 @@ type layout struct {
 	extents []extent // Ascending, not overlapping, none empty.
 }
 
-// markDamaged says that some block failed its checksum. The others still serve.
+// markDamaged says that some block failed its checksum, or could not be read. The others still serve.
 // The lowest bit of the marks is no longer used, and may be set on older disks.
 const markDamaged = 1 << 1
+
+// own gives a name to the blob of the layout's own record.
+func (l *layout) own(id blobID) {
+	for i := range l.extents {
+		if x := &l.extents[i]; x.blob == ownBlob {
+			x.blob = id
+		}
+	}
+}
 
 // within returns the parts of the extents that lie in [start, end).
 func within(extents []extent, start, end uint32) []extent {

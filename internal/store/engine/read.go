@@ -4,9 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
-	"io/fs"
 	"math"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -152,6 +151,25 @@ func (e *Engine) Verify(id ID, pass *Pass) (int, error) {
 	if v.marks&markDamaged != 0 {
 		return 0, ErrDamaged
 	}
+	return e.verify(id, v, pass)
+}
+
+// Reconsider reads a version that is marked as damaged, and takes the mark off if all of
+// it is sound after all, as when a cable was at fault. It returns how many bytes it read.
+func (e *Engine) Reconsider(id ID) (int, error) {
+	v, err := e.view(id, Range{0, realm.ObjectSize})
+	if err != nil {
+		return 0, err
+	}
+	defer v.close()
+	size, err := e.verify(id, v, &Pass{})
+	if err != nil {
+		return size, err
+	}
+	return size, e.clearDamage(id, v.extents)
+}
+
+func (e *Engine) verify(id ID, v *view, pass *Pass) (int, error) {
 	size := 0
 	for blobID, set := range v.used {
 		if set &^= pass.sound[blobID]; set == 0 {
@@ -168,10 +186,17 @@ func (e *Engine) Verify(id ID, pass *Pass) (int, error) {
 	return size, nil
 }
 
-// readFailed tells damage from passing trouble, such as too many open files. A
-// damaged version is kept until it is replaced: its other blocks may be the last.
+// DiskFault tells an error of the disk or its file system from passing trouble of the process,
+// and from a lack of space. It lists the latter, because disks fail with a great many errnos.
+func DiskFault(err error) bool {
+	passing := []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EINTR, syscall.EAGAIN}
+	return err != nil && !outOfSpace(err) && !slices.ContainsFunc(passing, func(errno error) bool { return errors.Is(err, errno) })
+}
+
+// readFailed marks a version as damaged, unless the trouble is passing. It is
+// kept until it is replaced: its other blocks may be the last.
 func (e *Engine) readFailed(id ID, cause error) error {
-	if !errors.Is(cause, errChecksum) && !errors.Is(cause, io.EOF) && !errors.Is(cause, fs.ErrNotExist) && !errors.Is(cause, syscall.EIO) {
+	if !DiskFault(cause) {
 		return cause
 	}
 	if _, err := e.noteDamage(id); err != nil {

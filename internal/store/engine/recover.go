@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,9 +15,8 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
-// recover brings the index up to date with the segments. An empty index starts
-// from the first, which rebuilds it.
-func (e *Engine) recover() (err error) {
+// recover brings the index up to date with the segments.
+func (e *Engine) recover(rebuild bool) (err error) {
 	if e.head, err = get(e, e.db, []byte(headKey), decodeHead); err != nil {
 		return err
 	}
@@ -32,17 +30,26 @@ func (e *Engine) recover() (err error) {
 	if err := errors.Join(durable.SyncDir(e.config.FS, e.path(segmentsDir)), durable.SyncDir(e.config.FS, e.config.Dir)); err != nil {
 		return err
 	}
-	from, cut := e.head.next, false
-	e.newest.Store(uint32(from.segment()))
-	for _, id := range slices.Sorted(maps.Keys(e.segments)) {
-		segment := e.segments[id]
+	e.newest.Store(uint32(e.head.next.segment()))
+	cut := false
+	for id, segment := range e.segments {
 		e.newest.Store(max(e.newest.Load(), uint32(id)))
 		e.space.took(segment.size)
 		cut = cut || segment.needed > segment.end
-		if start := max(from, placeAt(id, 0)); start < placeAt(id, segment.end) {
-			if err := e.replay(start, segment.end); err != nil {
-				return fmt.Errorf("replaying %s: %w", e.segmentPath(id), err)
-			}
+	}
+	if rebuild {
+		err = e.rebuild()
+	} else {
+		err = e.replay()
+	}
+	if err != nil {
+		return err
+	}
+	for id, segment := range e.segments {
+		if segment.unread {
+			e.config.Log.Error("keeping a segment that could not all be read, since it may hold a last copy: "+
+				"mend the disk and remove the index to have it read again, or remove the mark once the cluster is healthy",
+				"mark", e.segmentPath(id)+unreadSuffix)
 		}
 	}
 	if cut {
@@ -57,6 +64,7 @@ func (e *Engine) findSegments() error {
 	if err != nil {
 		return err
 	}
+	slices.Sort(names)
 	for _, name := range names {
 		var id segmentID
 		if _, err := fmt.Sscanf(name, "%x.seg", &id); err != nil || id == 0 || name != fs.PathBase(e.segmentPath(id)) {
@@ -67,7 +75,8 @@ func (e *Engine) findSegments() error {
 			return err
 		}
 		end := min(info.Size(), math.MaxInt32)
-		e.segments[id] = &segment{size: max(end, allocated(info)), end: end, sealed: true, changed: time.Now()}
+		_, unread := slices.BinarySearch(names, name+unreadSuffix)
+		e.segments[id] = &segment{size: max(end, allocated(info)), end: end, sealed: true, unread: unread, changed: time.Now()}
 	}
 	return e.scan([]byte{'s'}, []byte{'s' + 1}, func(key, value []byte) (bool, error) {
 		d := decoder{rest: key[1:]}
@@ -81,35 +90,17 @@ func (e *Engine) findSegments() error {
 	})
 }
 
-// replay enters the sound records of one segment. What is not sound is a torn
-// tail, which nobody was told of, or damage, which repair makes up for.
-func (e *Engine) replay(from place, size int64) error {
-	file, err := e.config.FS.Open(e.segmentPath(from.segment()))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	// Only what is on the disk may count: the last run may have been killed before
-	// its sync, or have seen it fail.
-	if err := file.SyncData(); err != nil {
-		return err
-	}
-	forgetCache(file)
-	buffer := make([]byte, maxHeader+realm.ObjectSize)
-	for offset := from.offset(); offset < size; {
-		at := placeAt(from.segment(), offset)
-		r, header, sound, err := e.readRecord(file, at, buffer)
-		if err != nil {
-			return err
-		}
-		if r == nil {
-			offset = roundUp(offset + 1)
+// replay enters the sound records that came after the last checkpoint. What is not sound
+// is a torn tail, which nobody was told of, or damage, which repair makes up for.
+func (e *Engine) replay() error {
+	from := e.head.next
+	for _, id := range slices.Sorted(maps.Keys(e.segments)) {
+		if id < from.segment() {
 			continue
 		}
-		offset += int64(header + r.size(r.present))
-		err = e.update(func(c *change) {
-			c.replay(r, at, header, sound)
-			e.head.next = placeAt(from.segment(), offset)
+		err := e.walk(max(from, placeAt(id, 0)), true, func(c *change, f found) {
+			c.replay(f, from)
+			e.head.next = f.end()
 		})
 		if err != nil {
 			return err
@@ -118,33 +109,105 @@ func (e *Engine) replay(from place, size int64) error {
 	return nil
 }
 
-// readRecord returns nil if no record starts here. It is sound if its blocks are.
-func (e *Engine) readRecord(file vfs.File, at place, buffer []byte) (r *record, header int, sound bool, err error) {
+// replay leaves a blob that was being moved at its old place, since the copy may lack blocks that
+// a later write shares. If that place is gone, the index is older than the last checkpoint.
+func (c *change) replay(f found, from place) {
+	if !f.sound {
+		return
+	}
+	if f.moved == 0 {
+		c.put(f.record, f.at, f.header)
+		return
+	}
+	b := c.blob(f.moved)
+	if b == nil && place(f.moved) >= from || b != nil && c.e.cutOff(b) {
+		c.err = errors.Join(c.err, fmt.Errorf("%w: the index does not know that blob %x has moved", errMalformed, f.moved))
+	}
+}
+
+// cutOff reports whether a blob lies in a segment that is short or gone.
+func (e *Engine) cutOff(b *blob) bool {
+	segment := e.segments[b.at.segment()]
+	return segment == nil || b.at.offset()+int64(b.header)+int64(b.size(b.present)) > segment.end
+}
+
+// found is a record in a segment.
+type found struct {
+	*record
+	at     place
+	header int  // Its length.
+	sound  bool // Its blocks were read, and are.
+}
+
+func (f found) end() place { return f.at + place(f.header+f.size(f.present)) }
+
+// walk makes a change for each record from a place to the end of its segment.
+func (e *Engine) walk(from place, checkBlocks bool, visit func(*change, found)) error {
+	id := from.segment()
+	end := placeAt(id, e.segments[id].end)
+	if from >= end {
+		return nil
+	}
+	file, err := e.config.FS.Open(e.segmentPath(id))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// Only what is on the disk may count: the last run may have been killed before
+	// its sync, or have seen it fail.
+	if err := file.SyncData(); err != nil {
+		return fmt.Errorf("syncing %s: %w", e.segmentPath(id), err)
+	}
+	forgetCache(file)
+	buffer := make([]byte, maxHeader+realm.ObjectSize)
+	for at := from; at < end; {
+		f, err := e.readRecord(file, at, buffer, checkBlocks)
+		if DiskFault(err) {
+			err = e.markUnread(id)
+		}
+		if err != nil {
+			return fmt.Errorf("reading %s: %w", e.segmentPath(id), err)
+		}
+		if f.record == nil {
+			at = placeAt(id, roundUp(at.offset()+1))
+			continue
+		}
+		if err := e.update(func(c *change) { visit(c, f) }); err != nil {
+			return err
+		}
+		at = f.end()
+	}
+	return nil
+}
+
+// markUnread keeps a segment from being taken for garbage, in this run and later ones.
+func (e *Engine) markUnread(id segmentID) error {
+	if e.segments[id].unread {
+		return nil
+	}
+	e.segments[id].unread = true
+	return e.mark(e.path(segmentsDir), e.config.FS.PathBase(e.segmentPath(id))+unreadSuffix)
+}
+
+// readRecord gives no record if none starts here. It may give one with an error, which is then about its blocks.
+func (e *Engine) readRecord(file vfs.File, at place, buffer []byte, checkBlocks bool) (_ found, err error) {
 	read := func(into []byte, offset int64) []byte {
 		n, failure := file.ReadAt(into, offset)
-		if !errors.Is(failure, io.EOF) && !errors.Is(failure, syscall.EIO) {
+		if failure != nil && !errors.Is(failure, io.EOF) {
 			err = failure
 		}
 		return into[:n]
 	}
 	r, header, malformed := decodeRecord(read(buffer[:maxHeader], at.offset()), e.config.Salt, at)
-	if err != nil || malformed != nil {
-		return nil, 0, false, err
+	if malformed != nil {
+		return found{}, err
 	}
-	data := read(buffer[:r.size(r.present)], at.offset()+int64(header))
-	return r, header, len(data) == r.size(r.present) && r.check(data, r.present), err
-}
-
-func (c *change) replay(r *record, at place, header int, sound bool) {
-	switch {
-	case !sound:
-	case r.moved == 0:
-		c.put(r, at, header)
-	case c.blob(r.moved) != nil:
-		// Its old place is still sound. The copy may lack blocks that a later write shares.
-	case r.layout != nil && c.version(r.id) == nil:
-		c.put(r, at, header) // The first record went with its segment.
+	f := found{record: r, at: at, header: header}
+	if checkBlocks {
+		data := read(buffer[:r.size(r.present)], at.offset()+int64(header))
+		f.sound = len(data) == r.size(r.present) && r.check(data, r.present)
 	}
+	return f, err
 }
 
 // markCutOff finds the versions that lay in segments that are short or gone.
@@ -162,7 +225,7 @@ func (e *Engine) markCutOff() error {
 			}
 			v.close()
 			for _, b := range v.blobs {
-				if b.at.offset()+int64(b.header)+int64(b.size(b.present)) > e.segments[b.at.segment()].end {
+				if e.cutOff(b) {
 					lost = append(lost, held.ID)
 				}
 			}

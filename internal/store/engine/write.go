@@ -48,6 +48,11 @@ func (e *Engine) Write(w *Write) (err error) {
 	if !errors.Is(err, ErrAbsent) && !errors.Is(err, ErrDamaged) {
 		return err
 	}
+	if len(w.Data) == 0 && w.Length > 0 {
+		if w, err = e.withLastByte(w); err != nil {
+			return err
+		}
+	}
 	for {
 		var base *layout
 		if w.Base != (ID{}) {
@@ -60,6 +65,22 @@ func (e *Engine) Write(w *Write) (err error) {
 			return err
 		}
 	}
+}
+
+// withLastByte gives a write that brings no bytes one of its own. Compaction keeps a record only for
+// the sake of its blob, and without its record a version would be lost to a rebuild of the index.
+func (e *Engine) withLastByte(w *Write) (*Write, error) {
+	last, own := Range{w.Length - 1, 1}, *w
+	own.Ranges, own.Data = []Range{last}, []byte{0}
+	if w.Keep == w.Length {
+		base, err := e.Read(w.Base, last)
+		if err != nil {
+			return nil, err
+		}
+		copy(own.Data, base.Data)
+	}
+	own.Sums = wire.Checksums(own.Data)
+	return &own, nil
 }
 
 // ErrNameTaken refuses a write that would give a version's name a second meaning.
