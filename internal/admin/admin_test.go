@@ -207,6 +207,7 @@ func TestHealthNeedsEveryCondition(t *testing.T) {
 			}
 		}, "all 2 in rack9; all of that data has three copies elsewhere; start what has stopped, or if it is gone for good: realmfs stores remove --domain rack9"},
 		"store being drained": {func(s *scene) { s.timeline.Map.Stores[0].Draining = true }, "stores undrain s1"},
+		"narrow group":        {func(s *scene) { s.timeline.Map.Stores[3].Domain = "rack9" }, "1 of 1 replica groups span too few failure domains: group 1"},
 		"store removed":       {func(s *scene) { s.timeline.Map.Stores[3].Removed, s.timeline.Map.Stores[3].Down = true, true }, ""},
 		"store never joined":  {func(s *scene) { s.timeline.Map.Stores = s.timeline.Map.Stores[:3] }, "just started"},
 	}, 5*time.Second, func(t *testing.T, s *scene) (bool, []string) {
@@ -239,6 +240,7 @@ func TestFsckTellsDamageFromWorkInProgress(t *testing.T) {
 		"damaged":        {func(s *scene) { s.damaged = []uint64{2} }, "damaged copy of version 7.2"},
 		"leaked":         {func(s *scene) { s.held[2] = []uint64{1, 2, 3} }, "store 3 (s3) keeps version 7.3"},
 		"on an outsider": {func(s *scene) { s.held[3] = []uint64{1} }, "store 4 (s4) keeps version 7.1"},
+		"narrow group":   {func(s *scene) { s.timeline.Map.Stores[3].Domain = "rack9" }, "replica group 1 spans too few failure domains"},
 		"paused store":   {func(s *scene) { s.paused["s1"] = true }, "store 1 (s1) could not be checked"},
 		"bad records":    {func(s *scene) { s.audit = []string{"a wrong count"} }, "shard 1: a wrong count"},
 	}, DefaultPatience+2*time.Second, func(t *testing.T, s *scene) (bool, []string) {
@@ -247,5 +249,16 @@ func TestFsckTellsDamageFromWorkInProgress(t *testing.T) {
 			t.Fatal(err)
 		}
 		return report.Clean, report.Problems
+	})
+}
+
+func TestFsckCountsTheLastCopyOnAnOutsider(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScene()
+		s.held = [][]uint64{{1}, {1}, {1}, {2}}
+		report, err := Fsck(t.Context(), s, metas, FsckOptions{})
+		if err != nil || report.Lost != 0 || report.Leaked != 0 || report.Missing != 3 {
+			t.Fatalf("got %+v, %v", report, err)
+		}
 	})
 }

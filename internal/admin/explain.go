@@ -197,12 +197,17 @@ func (s *survey) explainExposure(cluster *placement.Map) {
 }
 
 func (s *survey) explainMoves(cluster *placement.Map) {
-	repairs := 0
+	repairs, moves := 0, 0
 	for _, group := range cluster.Groups {
-		if len(group.GetFormer()) > 0 {
-			if s.MovingGroups++; cluster.Degraded(group) {
-				repairs++
-			}
+		if len(group.GetFormer()) == 0 {
+			continue
+		}
+		switch s.MovingGroups++; {
+		case cluster.Narrow(group): // It keeps its former members even if nothing moves, and has been named.
+		case cluster.Degraded(group):
+			repairs++
+		default:
+			moves++
 		}
 	}
 	if draining := s.storesThat(func(store StoreReport) bool { return store.Draining && store.Groups > 0 }); len(draining) > 0 {
@@ -220,9 +225,9 @@ func (s *survey) explainMoves(cluster *placement.Map) {
 	if repairs > 0 {
 		s.awaits("%d of %d replica groups are being repaired", repairs, len(cluster.Groups))
 	}
-	if s.MovingGroups > repairs {
+	if moves > 0 {
 		s.Ill(Trouble{
-			What:     fmt.Sprintf("%d of %d replica groups are being moved", s.MovingGroups-repairs, len(cluster.Groups)),
+			What:     fmt.Sprintf("%d of %d replica groups are being moved", moves, len(cluster.Groups)),
 			Response: "the old copies stay until the new ones are complete",
 		})
 	}

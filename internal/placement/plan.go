@@ -151,11 +151,10 @@ func (p *planner) recallFormer() {
 
 // precarious reports whether a copy outside a group may be the last, or the last but one.
 func (p *planner) precarious(g *group) bool {
-	caughtUp := func(id uint32) bool { return p.store(id).caughtUp(g.Group) }
 	sourceless := func(id uint32) bool {
 		return p.store(id).current(g.Group) && p.store(id).with(g.Id).GetSourceless() > 0
 	}
-	return !p.whole(g) && (p.Up(g.Group) < Quorum || !slices.ContainsFunc(g.Members, caughtUp) || slices.ContainsFunc(g.Members, sourceless))
+	return !p.whole(g) && (p.Up(g.Group) < Quorum || slices.ContainsFunc(g.Members, sourceless))
 }
 
 // repair replaces the members that cannot hold their group: those that are out, and

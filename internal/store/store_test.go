@@ -236,7 +236,7 @@ func TestDamagedFilesDoNotKeepAStoreDown(t *testing.T) {
 	cases := map[string]struct {
 		dir, prefix string
 		refilled    uint64
-	}{"index": {"index", "", 0}, "tables": {"index", "0", 0}, "one stamp": {"", stampCopy, 0}, "both stamps": {"", stampFile, 3}}
+	}{"index": {"index", "", 0}, "tables": {"index", "0", 0}, "one stamp": {"", stampCopy, 0}, "both stamps": {"", stampFile, 0}}
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
 			inRig(t, func(r *rig) {

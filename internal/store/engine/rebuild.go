@@ -22,7 +22,7 @@ import (
 // file says so until the new index is durable, since half of one would pass for whole.
 func (e *Engine) prepareRebuild() (bool, error) {
 	disk := e.config.FS
-	names, err := disk.List(e.path("."))
+	names, err := disk.List(e.config.Dir)
 	if err != nil {
 		return false, err
 	}
