@@ -11,8 +11,8 @@ could not be removed, and fsck gave only the version's number. The way out was t
 
 The mark is the top bit of the version's count of names. So it needs no key of its own, costs a commit nothing, and goes with the last name.
 
-**A mistake must be harmless.** An operator may give up while the three stores are only switched off. So a store never drops a sound copy of
-a marked version. It tells the shard, which takes the mark off and has the others fetch it. For the same reason a group
+**A mistake must be harmless.** An operator may give up while the three stores are only switched off. So a store never drops its copy of
+a marked version. If that is sound, it tells the shard, which takes the mark off and has the others fetch it. For the same reason a group
 whose stores are all away gets no new members unless an operator drains them, and that drain is refused while any shard still lists a version in it.
 
 At first that held only for a store that was still in the group. One that had been replaced while it was away dropped the last copy on its return,

@@ -41,9 +41,8 @@ The segments already say what was written, so pebble runs without its write-ahea
 is a checkpoint. Drops are not logged at all. A crash can bring back a released version, but a store
 has everything that it holds judged at each start anyway, since its disk may be an old copy.
 
-Replay is also the way to rebuild a damaged index. Compaction copies a version's description along
-with the bytes that it brought, so most versions come back. One that only borrowed bytes may not,
-and repair fetches it.
+A damaged index is [rebuilt from the segments](bug-store-index-rebuild-discards-sound-bytes.md). Compaction copies a
+version's description along with the bytes that it brought, and every version brings at least one.
 
 ## What is counted
 

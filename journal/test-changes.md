@@ -238,3 +238,9 @@ is still open. The script runs with its old limit in the ordinary suite.
 
 `p5-snapshot-waits-for-writers` follows the new signature of the timeline's `flush`. It still makes every snapshot wait the
 longest time for its writers, and the independent check caught it. The refresh itself has had no second reader.
+
+## A third stamp
+
+In `TestDamagedFilesDoNotKeepAStoreDown`, the case "both stamps" wanted the store to be refilled with three copies, and now wants none: the store
+finds its third stamp, and keeps its data. That is stricter. What the case used to check is now `TestAStoreWithoutAnyStampIsRefilled`,
+with the same demands and the same wait.

@@ -20,9 +20,10 @@ func newFsck() *cobra.Command {
 		Long: `Check a running cluster, which may be in use meanwhile.
 
 Every version that the live tree or a snapshot names must be on three stores with
-the right checksums, and the stores must hold nothing that nobody names. All the
-data is read. Directory entries must agree with their inodes, with the directory
-tree and with the table of snapshots.
+the right checksums, in as many failure domains as the cluster allows, and the
+stores must hold nothing that nobody names. All the data is read. Directory
+entries must agree with their inodes, with the directory tree and with the table
+of snapshots.
 The exit code is 0 only if there is no problem.
 
 fsck changes nothing, but a store repairs a copy that it finds damaged, so a second

@@ -143,7 +143,7 @@ func TestDataWithoutAnyStampIsSetAside(t *testing.T) {
 			time.Sleep(time.Second)
 			r.wantHeld(1, false, versions...)
 			if info, err := r.disks[1].Stat("/data/store/" + aside + "/00000001.seg"); err != nil || info.Size() < 70<<10 {
-				t.Fatalf("the data is not in %s: %v", aside, err)
+				r.t.Fatalf("the data is not in %s: %v", aside, err)
 			}
 		}
 	})
@@ -169,7 +169,28 @@ func TestAStoreWithoutAnyStampIsRefilled(t *testing.T) {
 		r.wantCaughtUp(1, true)
 		r.wantHeld(1, true, versions...)
 		if status := r.status(1); status.Repaired != 3 {
-			t.Fatal(status)
+			r.t.Fatal(status)
+		}
+	})
+}
+
+func TestCopiesThatCannotBeMendedAreLeftInPeaceOnceGivenUp(t *testing.T) {
+	inRig(t, func(r *rig) {
+		versions := r.commit(1, 1, 2, 3)
+		for store := range uint32(3) {
+			r.rot(store+1, "segments", 1000, every)
+		}
+		time.Sleep(time.Minute)
+		r.wantCaughtUp(1, false)
+		r.rule(pb.JudgeReply_GIVEN_UP, versions...)
+		time.Sleep(time.Minute)
+		damaged := r.status(1).Damaged
+		for range 600 {
+			time.Sleep(100 * time.Millisecond)
+			r.wantCaughtUp(1, true)
+		}
+		if status := r.status(1); status.Damaged != damaged || status.Versions != 1 {
+			r.t.Fatal(status)
 		}
 	})
 }

@@ -75,12 +75,9 @@ func (s *store) fetch(ctx context.Context, id engine.ID, try effort) error {
 	}
 	c, lacking, err := s.download(ctx, id, peers, try.slow)
 	if err != nil && len(lacking) > 0 {
-		var unsalvaged error
-		if c, unsalvaged = s.salvage(ctx, id, lacking, try.slow); !errors.Is(unsalvaged, errSourceless) {
-			err = graver(err, unsalvaged)
-		}
+		c, err = s.salvage(ctx, id, lacking, try.slow, err)
 	}
-	if c == nil {
+	if err != nil {
 		return err
 	}
 	if err := s.keepCopy(ctx, c); err != nil {

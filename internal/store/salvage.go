@@ -16,8 +16,8 @@ import (
 type source func(engine.Range) (*pb.ReadReply, []byte, error)
 
 // salvage puts a version together from copies that are each damaged, the store's own among
-// them. It fails with errSourceless only if some byte is sound in none.
-func (s *store) salvage(ctx context.Context, id engine.ID, peers []*pb.Store, slow int) (*fetched, error) {
+// them. If some byte is sound in none, it returns the failure to get a whole copy, or a graver one.
+func (s *store) salvage(ctx context.Context, id engine.ID, peers []*pb.Store, slow int, failure error) (*fetched, error) {
 	sources := []source{func(r engine.Range) (*pb.ReadReply, []byte, error) { return s.readOwn(id, r) }}
 	for _, peer := range peers {
 		sources = append(sources, func(r engine.Range) (*pb.ReadReply, []byte, error) { return s.readPeer(ctx, id, r, peer, slow) })
@@ -25,7 +25,6 @@ func (s *store) salvage(ctx context.Context, id engine.ID, peers []*pb.Store, sl
 	// A read of no bytes tells a damaged copy from none.
 	var copies []source
 	var about *pb.ReadReply
-	failure := errSourceless
 	for _, read := range sources {
 		if reply, _, err := read(engine.Range{}); err == nil {
 			copies, about = append(copies, read), reply

@@ -224,7 +224,10 @@ func (s *store) read(ctx context.Context, request *pb.ReadRequest, _ []byte) (*p
 func (s *store) readOwn(id engine.ID, wanted engine.Range) (*pb.ReadReply, []byte, error) {
 	piece, err := s.engine.Read(id, wanted)
 	if err != nil {
-		s.noteDamage(id, err)
+		// Or the stores' tries at a version that has been given up would set each other off for ever.
+		if !errors.Is(err, engine.ErrStillDamaged) {
+			s.noteDamage(id, err)
+		}
 		return nil, nil, s.failure(id, err)
 	}
 	reply := &pb.ReadReply{

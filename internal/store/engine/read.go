@@ -199,8 +199,10 @@ func (e *Engine) readFailed(id ID, cause error) error {
 	if !DiskFault(cause) {
 		return cause
 	}
-	if _, err := e.noteDamage(id); err != nil {
+	if count, err := e.noteDamage(id); err != nil {
 		return err
+	} else if count == 0 {
+		return fmt.Errorf("%w: %w", ErrStillDamaged, cause)
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, cause)
 }
