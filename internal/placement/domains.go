@@ -42,5 +42,6 @@ func (m *Map) Narrow(group *pb.Group) bool {
 // members' domains. Such a store keeps them, unless it is dead and an operator has drained it.
 func (m *Map) Widens(group *pb.Group, id uint32) bool {
 	store := m.Store(id)
-	return m.Narrow(group) && !(store.GetDraining() && store.GetDown()) && !slices.Contains(m.Domains(group), store.GetDomain())
+	gone := store.GetDraining() && store.GetDown()
+	return m.Narrow(group) && !gone && !slices.Contains(m.Domains(group), store.GetDomain())
 }
