@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -27,10 +26,6 @@ func (r *rig) onDiskCalls(store uint32, kind errorfs.OpKind, suffix string, inje
 
 func TestAGivenUpCopyThatSeemedDamagedIsKeptAndFoundAgain(t *testing.T) {
 	inRig(t, func(r *rig) {
-		serve(r, wire.Found, func(request *pb.LossRequest) *pb.Empty {
-			r.verdicts[idOf(request.Versions[0])] = pb.JudgeReply_NAMED
-			return &pb.Empty{}
-		})
 		versions := r.commit(1, 1)
 		var failing atomic.Bool
 		r.onDiskCalls(1, errorfs.OpFileReadAt, ".seg", func() error {
@@ -65,7 +60,6 @@ func TestCopiesThatAreDamagedInDifferentBlocksRepairEachOther(t *testing.T) {
 	for name, givenUp := range map[string]bool{"at once": false, "after they were given up": true} {
 		t.Run(name, func(t *testing.T) {
 			inRig(t, func(r *rig) {
-				serve(r, wire.Found, func(*pb.LossRequest) *pb.Empty { return &pb.Empty{} })
 				versions := r.commit(1, 1, 2)
 				r.rot(1, "segments", 1000, every)
 				r.rot(2, "segments", 68<<10, every)

@@ -72,6 +72,7 @@ func inRig(t *testing.T, test func(*rig)) {
 		serve(r, wire.Report, r.report)
 		serve(r, wire.Judge, r.judge)
 		serve(r, wire.Named, r.named)
+		serve(r, wire.Found, r.found)
 		stop, err := r.meta.Listen("meta")
 		r.must(err)
 		defer stop()
@@ -119,6 +120,13 @@ func (r *rig) judge(request *pb.JudgeRequest) *pb.JudgeReply {
 		reply.Verdicts = append(reply.Verdicts, verdict)
 	}
 	return reply
+}
+
+func (r *rig) found(request *pb.LossRequest) *pb.Empty {
+	for _, version := range request.Versions {
+		r.verdicts[idOf(version)] = pb.JudgeReply_NAMED
+	}
+	return &pb.Empty{}
 }
 
 // named sends small pages, so that every test turns some.
