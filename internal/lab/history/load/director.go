@@ -57,16 +57,7 @@ type director struct {
 }
 
 func direct(ctx context.Context, c *client, random *rand.Rand) {
-	d := &director{client: c, random: random, id: uniqueID()}
-	d.dirs = append(shotDirs(d.path(shotDir)), d.path("side"))
-	d.name(&history.Event{Kind: history.Mkdir, Path: d.path()})
-	for i, dir := range d.dirs {
-		// Directories are spread over the shards only near the top of the tree.
-		made := d.path(fmt.Sprint("new", i))
-		d.name(&history.Event{Kind: history.Mkdir, Path: made})
-		d.name(&history.Event{Kind: history.Rename, Path: made, To: dir})
-	}
-	d.create(d.path(inkFile))
+	d := newDirector(c, random, append(shotDirs(shotDir), "side"))
 	d.edit(12)
 	for d.steps < stageSteps && !d.failed && ctx.Err() == nil {
 		d.edit(random.IntN(6))
@@ -75,11 +66,50 @@ func direct(ctx context.Context, c *client, random *rand.Rand) {
 			d.edit(2 + random.IntN(6))
 		}
 		pick(random, []func(context.Context){d.rollBackShot, d.rollBackPart, d.rollBackUnderRival, d.clone})(ctx)
-		for len(d.snapshots) > 4 && !d.failed {
-			d.drop(pick(random, d.snapshots))
-		}
+		d.thin()
 		rest(ctx, about(random, 5*pace))
 	}
+	d.bowOut(ctx)
+}
+
+// rehearse rolls a small shot back after every change. It is for slow machines, where
+// direct may need most of a short run for the forty steps before its first rollback.
+func rehearse(ctx context.Context, c *client, random *rand.Rand) {
+	d := newDirector(c, random, shotDirs(shotDir)[:3])
+	d.write(d.path(inkFile))
+	d.keep()
+	for d.steps < stageSteps && !d.failed && ctx.Err() == nil {
+		d.edit(1)
+		d.rollBackShot(ctx)
+		d.thin()
+		rest(ctx, about(random, time.Second/2))
+	}
+	d.bowOut(ctx)
+}
+
+// newDirector makes a stage with some directories, and the ink.
+func newDirector(c *client, random *rand.Rand, dirs []string) *director {
+	d := &director{client: c, random: random, id: uniqueID()}
+	d.name(&history.Event{Kind: history.Mkdir, Path: d.path()})
+	for i, dir := range dirs {
+		// Directories are spread over the shards only near the top of the tree.
+		made := d.path(fmt.Sprint("new", i))
+		d.name(&history.Event{Kind: history.Mkdir, Path: made})
+		d.name(&history.Event{Kind: history.Rename, Path: made, To: d.path(dir)})
+		d.dirs = append(d.dirs, d.path(dir))
+	}
+	d.create(d.path(inkFile))
+	return d
+}
+
+func (d *director) thin() {
+	for len(d.snapshots) > 4 && !d.failed {
+		d.drop(pick(d.random, d.snapshots))
+	}
+}
+
+// bowOut leaves the stage to be inspected and removed.
+func (d *director) bowOut(ctx context.Context) {
 	// What is left must not depend on the snapshots that it came from.
 	for len(d.snapshots) > 1 && !d.failed {
 		d.drop(d.snapshots[0])
@@ -89,7 +119,7 @@ func direct(ctx context.Context, c *client, random *rand.Rand) {
 		stay = remainsStay
 		rest(ctx, time.Second)
 	}
-	c.load.stages.add(d.id.String(), stay)
+	d.load.stages.add(d.id.String(), stay)
 }
 
 func (d *director) path(below ...string) string { return stagePath(d.id.String(), below...) }

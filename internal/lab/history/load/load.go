@@ -173,6 +173,7 @@ func (l *load) runJobs(ctx context.Context) {
 	start(l.mounts, []job{userWriter, lateWriter, publishSeldom, publishAnywhere, clearAreas})
 	start(l.mounts[:1], []job{ringWriter})
 	start(l.mounts, []job{largeWriter})
+	start(l.mounts, []job{rehearse})
 	workers.Wait()
 	l.stragglers.Wait()
 	for _, m := range slices.Concat(l.mounts, l.renderNodes) {
