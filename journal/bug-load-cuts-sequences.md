@@ -1,0 +1,15 @@
+# The judge said that a schedule had let go one of its newest snapshots
+
+**State** Fixed.
+
+**Seen** In two runs of [the refused work](refused-work.md), after forced recoveries.
+
+**Cause** The load recorded only the low 32 bits of a snapshot's sequence. A forced recovery makes sequences jump, so the newest snapshots could count as the oldest.
+
+**Fix** The record keeps all 64 bits, as in that work.
+
+**Test** The story "retention goes by names after the clock was set back" in `internal/lab/history/judge_reels_test.go` now has the sequence 2^32, which the old record could not hold. Those runs were not repeated.
+
+**Cost** Records of the load from before this change lack the sequences, so their snapshots are ordered by name.
+
+**Attack**
