@@ -1,20 +1,21 @@
-# Any local user can make everybody's first `realmfs up` hang
+# Any local user could make everybody's first `realmfs up` hang
 
-**State** Open.
+**State** Fixed.
 
-**Kind** Security (denial of service), on one machine only.
+**Seen** With `flock /tmp/realmfs-ports sleep inf`, root's `up` printed nothing for 40 s. Once, in CI, a cluster [took 56 s to start](bugs.md#a-local-cluster-that-waited-56-s-to-start).
 
-**Promise** docs/security.md, "Other users of a machine", and the README's one command to start a cluster.
+**Cause** All clusters of a machine chose their ports under one lock, on a directory that all users can open. The stall in CI was never reproduced, but that lock is the only wait before the first
+node starts that other processes control. Its holder synced a file, called `stat` on other clusters' paths, and waited for `syscall.ForkLock`. A fork of the same process holds that for as long as
+its child needs to enter its working directory, which may be on a paused mount. Releasing the lock explicitly had mended none of those.
 
-**Needs** An account on the machine, and `flock /tmp/realmfs-ports sleep inf`. Another user's `up` that is stopped at the wrong moment does the same. Clusters that already have their ports are not affected.
+The lock on a cluster's own directory could be taken by any user too, which held up `up` and `down`.
 
-**Seen** Every time. Root's `up` printed nothing for 40 s, ignored SIGTERM, and had to be killed.
+**Fix** There is no shared lock. A block of ports is reserved by the name of a socket while it is claimed, and whoever finds that taken tries another block. A cluster's own lock is on a file with mode 600.
 
-**Cause** `claimPorts` (internal/local/ports.go:52) takes a blocking `flock` (:116) on a directory that all users can open, with no limit and no context. (Line numbers are those of 34e1abb.)
+A user can still claim every block, as any user can listen on every port. `up` then fails at once, and says where the claims are. Ports that are claimed but free are not used instead, since a stopped node needs them again.
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Do without the lock: making the symbolic link is atomic, so try it, and go on to another block at EEXIST. Not tried.
-The trap: a user can also claim every block with links of their own. So fall back to ports that are merely free.
+**Test** `TestAClusterThatIsStuckWhileItClaimsPortsHoldsUpNoOther` and `TestOnlyItsOwnerCanLockACluster` in `internal/local`. With the old locks both hang. The original reproducer now says "right".
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/leads-any-user-stalls-up/run`. It is expected to fail.
+**Cost** A cluster's directory has one more file, `lock`. Clusters in different network namespaces may choose the same ports, which does them no harm.
 
-**Known issue** Any local user can make a first `realmfs up` hang, with a lock. Set `TMPDIR` to a directory of your own.
+**Attack**

@@ -5,6 +5,7 @@
 // over from the one that started it:
 //
 //	cluster.json       the counts and addresses, fixed by the first Up
+//	lock               held while nodes are started or stopped
 //	data/KIND.K        a server's disk, and nothing else
 //	log/KIND.K.log
 //	run/KIND.K.pid     believed only if that process names this node's path
@@ -62,6 +63,7 @@ const (
 
 const (
 	layoutFile    = "cluster.json"
+	lockFile      = "lock"
 	layoutVersion = 1
 	maxNodes      = 4096
 )

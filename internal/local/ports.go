@@ -49,33 +49,44 @@ func claimPorts(count int, owner string, save func(first int) error) error {
 	}
 	defer dir.Close()
 	opened := fmt.Sprint("/proc/self/fd/", dir.Fd())
-	unlock, err := lockDir(opened)
-	if err != nil {
-		return fmt.Errorf("choosing ports: %w", err)
-	}
-	defer unlock()
 	blocks := (count + portBlock - 1) / portBlock
 	outgoing, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Else it is the usual.
-search:
 	for _, start := range rand.Perm(max((endPort(outgoing)-firstPort)/portBlock-blocks+1, 0)) {
-		first := firstPort + start*portBlock
-		var links []string
-		for block := range blocks {
-			port := first + block*portBlock
-			link := filepath.Join(opened, strconv.Itoa(port))
-			if !vacate(link) || !blockIsFree(port) {
-				continue search
-			}
-			links = append(links, link)
+		if claimed, err := claimRun(opened, firstPort+start*portBlock, blocks, owner, save); claimed || err != nil {
+			return err
 		}
-		for _, link := range links {
-			if err := os.Symlink(owner, link); err != nil {
-				return fmt.Errorf("choosing ports: %w", err)
-			}
-		}
-		return save(first)
 	}
 	return fmt.Errorf("no run of %d ports is free: remove the directories of the clusters in %s that you no longer need", count, claims)
+}
+
+// claimRun reports whether some blocks in a row were to be had.
+//
+// A claim looks stale until save has made its owner. So meanwhile each block is reserved by
+// the name of a socket, which nobody waits for: whoever finds it taken tries other blocks.
+func claimRun(claims string, first, blocks int, owner string, save func(first int) error) (bool, error) {
+	var links []string
+	for port := first; port < first+blocks*portBlock; port += portBlock {
+		reservation, err := net.Listen("unix", fmt.Sprint("@realmfs-ports/", port))
+		if errors.Is(err, syscall.EADDRINUSE) {
+			return false, nil
+		} else if err != nil {
+			return false, fmt.Errorf("choosing ports: %w", err)
+		}
+		defer reservation.Close()
+		link := filepath.Join(claims, strconv.Itoa(port))
+		if !vacate(link) || !blockIsFree(port) {
+			return false, nil
+		}
+		links = append(links, link)
+	}
+	for _, link := range links {
+		if err := os.Symlink(owner, link); errors.Is(err, fs.ErrExist) {
+			return false, nil // A cluster in another network namespace has it.
+		} else if err != nil {
+			return false, fmt.Errorf("choosing ports: %w", err)
+		}
+	}
+	return true, save(first)
 }
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
@@ -107,19 +118,20 @@ func blockIsFree(first int) bool {
 	return true
 }
 
-// lockDir waits until no other process holds the directory.
+// lockDir waits until no other process holds a cluster's directory. The lock is on a
+// private file, since any user who can open a file can lock it.
 func lockDir(path string) (unlock func(), err error) {
-	dir, err := os.Open(path)
+	file, err := os.OpenFile(filepath.Join(path, lockFile), os.O_RDONLY|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX); err != nil {
-		dir.Close()
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
+		file.Close()
 		return nil, fmt.Errorf("locking %s: %w", path, err)
 	}
 	return func() {
 		// Closing is not enough, since a child that is being started has a copy of the descriptor.
-		_ = syscall.Flock(int(dir.Fd()), syscall.LOCK_UN)
-		dir.Close()
+		_ = syscall.Flock(int(file.Fd()), syscall.LOCK_UN)
+		file.Close()
 	}, nil
 }

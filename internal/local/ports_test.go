@@ -1,11 +1,51 @@
 package local
 
-import "testing"
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+)
 
 func TestPortsStayBelowThoseOfOutgoingConnections(t *testing.T) {
 	for outgoing, want := range map[string]int{"32768\t60999\n": 32768, "16384\t32767\n": 16384, "1024\t65535\n": usualEnd, "": usualEnd} {
 		if got := endPort([]byte(outgoing)); got != want {
 			t.Errorf("with outgoing ports %q ours end at %d, want %d", outgoing, got, want)
 		}
+	}
+}
+
+func TestAClusterThatIsStuckWhileItClaimsPortsHoldsUpNoOther(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	const count = 4 * portBlock
+	err := claimPorts(count, "not there yet", func(stuck int) error {
+		claims := filepath.Join(os.TempDir(), "realmfs-ports")
+		if claimed, err := claimRun(claims, stuck+portBlock, 1, "other", func(int) error { return nil }); claimed || err != nil {
+			t.Errorf("ports that are being claimed were not passed over: %v", err)
+		}
+		return claimPorts(count, "other", func(int) error { return nil })
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestOnlyItsOwnerCanLockACluster(t *testing.T) {
+	path := t.TempDir()
+	dir, err := os.Open(path) // As any user could.
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX); err != nil {
+		t.Fatal(err)
+	}
+	unlock, err := lockDir(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unlock()
+	if info, err := os.Stat(filepath.Join(path, lockFile)); err != nil || info.Mode().Perm()&0o077 != 0 {
+		t.Errorf("the lock is %v, %v", info, err)
 	}
 }
