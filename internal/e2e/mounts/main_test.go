@@ -255,3 +255,15 @@ func repeat(lasting time.Duration, step func(int) error) func() error {
 		return nil
 	}
 }
+
+// Under pipefail, a command fails with SIGPIPE if it still writes when its reader has left.
+func TestNoScriptLeavesAPipeEarly(t *testing.T) {
+	early := regexp.MustCompile(`[^|]\|\s*(grep +-\w*[qm]|head\b).*`)
+	paths, err := filepath.Glob("testdata/*sh")
+	check(t, err)
+	for _, path := range paths {
+		for _, pipe := range early.FindAllString(read(t, path), -1) {
+			t.Errorf("%s has a reader that may stop before the end: %s", path, pipe)
+		}
+	}
+}

@@ -25,4 +25,4 @@ fails 'no snapshot of that name' realmfs snapshot frames . none
 
 for n in 1004 1005 1007 1008; do echo pixels >render/beauty.$n.dpx; done
 is "Created .snap/done" realmfs snapshot create . done 2>&1
-realmfs snapshot frames . done --range 1001-1009 --json | grep -q '"ready": true'
+realmfs snapshot frames . done --range 1001-1009 --json | grep '"ready": true'

@@ -7,17 +7,17 @@ cd "$A/heron"
 head -c 3000000 /dev/urandom >sq1/frame
 mkdir sq1/.snap/approved
 rm sq1/frame
-realmfs snapshot list sq1 --json | grep -q '"frees_bytes": 3000000'
+realmfs snapshot list sq1 --json | grep '"frees_bytes": 3000000'
 [[ $(realmfs snapshot list sq1 2>&1) == *'partly overwritten, less is freed.' ]]
 fails '(2.9 MiB) is lost' realmfs snapshot delete sq1 approved </dev/null
 
 is 'Held sq1/.snap/approved' as 1001 "$T/realmfs" snapshot hold sq1 approved
-realmfs snapshot list "$B/heron/sq1" | grep -q 'MiB  held$'
+realmfs snapshot list "$B/heron/sq1" | grep 'MiB  held$'
 fails 'not permitted' rmdir "$B/heron/sq1/.snap/approved"
 fails 'it is held by' realmfs snapshot delete sq1 approved --yes
 fails 'only they' as 1002 "$T/realmfs" snapshot release sq1 approved
 fails 'none of that name' realmfs snapshot hold sq1 none
-as 1001 "$T/realmfs" snapshot release sq1 approved --json | grep -q '"held": false'
+as 1001 "$T/realmfs" snapshot release sq1 approved --json | grep '"held": false'
 rmdir sq1/.snap/approved
 
 fails 'from a second to a year' realmfs snapshot schedule add . --every 10ms
@@ -28,8 +28,8 @@ fails 'only root and the owner' as 1001 "$T/realmfs" snapshot schedule add 'sq*'
 is '[]' realmfs snapshot schedule list . --json
 realmfs snapshot schedule add "$A/*/sq*" --every 1h --skip-unchanged --name hourly >/dev/null
 fails 'of that name already' realmfs snapshot schedule add . --every 1h --name hourly
-realmfs snapshot schedule list "$B" | grep -qF '/*/sq*  1h, if changed  last 12, 24 hourly, 7 daily'
-timeout 60 bash -c 'until ls sq1/.snap | grep -q ^hourly-; do sleep 0.1; done'
+realmfs snapshot schedule list "$B" | grep -F '/*/sq*  1h, if changed  last 12, 24 hourly, 7 daily'
+timeout 60 bash -c 'until ls sq1/.snap | grep ^hourly-; do sleep 0.1; done'
 fails 'who added it' as 1001 "$T/realmfs" snapshot schedule remove . hourly
 realmfs snapshot schedule remove . hourly >/dev/null
 is 'There are no schedules.' realmfs snapshot schedule list .

@@ -25,7 +25,7 @@ done
 fails 'permission denied' as 1002 "$T/realmfs" snapshot diff public/sub all
 fails 'permission denied' as 1002 "$T/realmfs" snapshot clone public/sub all public/copy
 fails 'permission denied' as 1002 "$T/realmfs" snapshot rollback public/sub all --yes
-as 1001 "$T/realmfs" snapshot diff public/sub all | grep -q secret
+as 1001 "$T/realmfs" snapshot diff public/sub all | grep secret
 
 # A member of a group that guards the way needs no more than that, and a chmod opens no past.
 is hush as 1002:2000 cat "team/shot/.snap/$all/secret"

@@ -11,8 +11,8 @@ fails 'no such file' realmfs quota set none --bytes 1M
 fails 'has none of its own' realmfs quota remove show
 fails 'that takes root' as 1001 realmfs quota set show --bytes 1M
 
-realmfs quota set show --bytes 4M | grep -q '1.0 MiB  4.0 MiB  25%  3 '
-realmfs quota set show --files 10 --json | grep -q '"bytes": 4194304'
+realmfs quota set show --bytes 4M | grep '1.0 MiB  4.0 MiB  25%  3 '
+realmfs quota set show --files 10 --json | grep '"bytes": 4194304'
 realmfs quota set show/sq2 --files 2
 is 2 grep -c '"path"' <(realmfs quota list . --json)
 is 2 grep -c '"path"' <(as 1001 realmfs quota get "$B/show/sq2" --json)

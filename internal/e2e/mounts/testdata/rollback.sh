@@ -61,7 +61,7 @@ eval "$undo --yes" >/dev/null
 diff later <(describe "$A/shot")
 
 # One file, one that is gone, and a subdirectory.
-realmfs snapshot rollback "$A/shot/render/beauty.1006.exr" approved --yes --json | grep -q '"undo"'
+realmfs snapshot rollback "$A/shot/render/beauty.1006.exr" approved --yes --json | grep '"undo"'
 is $'take 1, 1006\ntake 2, 1007' cat "$B"/shot/render/beauty.100[67].exr
 (cd "$A/shot" && realmfs snapshot rollback empty approved --yes >/dev/null)
 test -f "$B/shot/empty"

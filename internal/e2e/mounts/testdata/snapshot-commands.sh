@@ -21,5 +21,5 @@ fails 'of an ancestor' realmfs snapshot delete "$A/shot/sub" "_review_$(stat -c 
 fails 'pass --yes' realmfs snapshot delete "$A/shot" review </dev/null
 fails 'pass --yes' realmfs snapshot delete "$A/shot" review <<<n
 realmfs snapshot delete "$A/shot" review <<<y
-realmfs snapshot delete "$B/shot" "${path##*/}" --yes --json | grep -q '"sequence"'
+realmfs snapshot delete "$B/shot" "${path##*/}" --yes --json | grep '"sequence"'
 is '' ls "$A/shot/.snap"

@@ -44,7 +44,7 @@ is 'character special file 103 11170' stat -c '%F %t %T' "$B/device"
 # Snapshots are for those who may write to the directory, and keep secrets.
 fails "$denied" as 1001 mkdir "$B/.snap/s"
 fails 'permission denied' as 1001 realmfs snapshot create "$B" s
-as 1002:500 realmfs snapshot create "$B/team" s --json | grep -q '"uid": 1002'
+as 1002:500 realmfs snapshot create "$B/team" s --json | grep '"uid": 1002'
 as 1002:500 rmdir "$A/team/.snap/s"
 mkdir "$A/.snap/s"
 fails "$denied" as 1001 rmdir "$B/.snap/s"
