@@ -238,3 +238,18 @@ is still open. The script runs with its old limit in the ordinary suite.
 
 `p5-snapshot-waits-for-writers` follows the new signature of the timeline's `flush`. It still makes every snapshot wait the
 longest time for its writers, and the independent check caught it. The refresh itself has had no second reader.
+
+## The load rehearses rollbacks
+
+The 40 s test demands three rollbacks, and [the load left their number to the machine's speed](bug-too-few-rollbacks.md). Each mount now has one more director, with a small stage.
+It starts after the old jobs, which keep their random numbers and their steps. Its rollbacks are watched and judged by the same rules. No seed, length, limit or demand has changed.
+One thing is different: the three rollbacks may now be of small stages, so the test no longer fails merely because the large ones were slow to set up.
+
+The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-sequences.md). The rule that uses them is unchanged.
+
+## Two mistakes in the simulation's model
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| `checkDiff` takes a link for one that came with its directory, even if another link of the same file had that path. | It [refused a true diff](bug-diff-lacks-a-removal.md). | The diff must now account for the link that had the path. Before, it could leave that out. |
+| After a lost session, a renderer writes a file once more if no image shows whether its last write survived. | It [guessed, and was wrong](bug-link-count-after-a-second-rollback.md). | What may survive is judged as before, and first. The write keeps the file's bytes, and every later comparison is exact. |

@@ -65,7 +65,7 @@ func (c *Comparison) Changes(ctx context.Context, options Options) ([]Change, er
 	if err != nil {
 		return nil, err
 	}
-	if err := d.pairByPath(ctx, gone, came); err != nil {
+	if err := d.pairByPlace(ctx, gone, came); err != nil {
 		return nil, err
 	}
 	if err := d.compareDirs(ctx); err != nil {
@@ -161,25 +161,28 @@ func (d *differ) pairByInode(ctx context.Context, gone, came []Edge) (_, unpaire
 	return slices.DeleteFunc(gone, func(e Edge) bool { return e.Ino == 0 }), unpaired, nil
 }
 
-// pairByPath finds what was replaced. The rest was added or removed.
-func (d *differ) pairByPath(ctx context.Context, gone, came []Edge) error {
-	arrivals := map[string]Edge{}
-	for _, e := range came {
-		arrivals[e.Path] = e
+// pairByPlace finds what was replaced: under its name, in its directory or in the one that
+// replaced that. An equal path would not do, since a rename may have brought another
+// directory there. The rest was added or removed.
+func (d *differ) pairByPlace(ctx context.Context, gone, came []Edge) error {
+	type place struct {
+		dir  uint64
+		name string
 	}
-	for _, was := range gone {
-		at := was.Path
-		if dir, shared, err := d.New.Locate(ctx, was.Dir); err != nil {
-			return err
-		} else if shared {
-			at = path.Join(dir, was.Name)
-		}
+	arrivals, successors := map[place]Edge{}, map[uint64]uint64{}
+	for _, e := range came {
+		arrivals[place{e.Dir, e.Name}] = e
+	}
+	for _, was := range gone { // A directory comes before what it had.
+		at := place{cmp.Or(successors[was.Dir], was.Dir), was.Name}
 		now, replaced := arrivals[at]
 		if !replaced || now.Type != was.Type {
 			d.add(Removed, was)
 			continue
 		}
-		delete(arrivals, at)
+		if delete(arrivals, at); was.IsDir() {
+			successors[was.Ino] = now.Ino
+		}
 		if alike, err := d.alike(ctx, was, now); err != nil {
 			return err
 		} else if !alike {

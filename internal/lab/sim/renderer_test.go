@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"testing"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
@@ -243,12 +244,11 @@ func (r *renderer) takeStock(ctx context.Context, c *client.Client, silent []*ha
 	if err != nil {
 		return err
 	}
-	r.progress.Lock()
-	defer r.progress.Unlock()
-	last := len(r.history) - 1
-	kept, err := r.match(r.confirmed, last, func(state model) error {
+	fits := func(state model) error {
 		return errors.Join(r.compareHomes(images, state), r.compareJournal(journal, state))
-	})
+	}
+	last := len(r.history) - 1
+	kept, err := r.match(r.confirmed, last, fits)
 	if err != nil {
 		return fmt.Errorf("P4: after a lost session, %w", err)
 	}
@@ -257,14 +257,48 @@ func (r *renderer) takeStock(ctx context.Context, c *client.Client, silent []*ha
 			return fmt.Errorf("P5: write #%d was lost, and its handle gave no error", h.wrote)
 		}
 	}
+	settled, err := r.settle(ctx, c, r.history[r.confirmed:kept+1], fits)
+	if err != nil {
+		return err
+	}
+	r.progress.Lock()
+	defer r.progress.Unlock()
 	r.note("%s carries on from #%d", r.name, kept)
 	r.count("recoveries from a lost session", 1)
 	r.count("calls lost with a session", last-kept)
 	for i := kept; i <= last; i++ {
 		r.history[i] = r.history[kept]
 	}
-	r.model, r.confirmed = r.history[last], last
+	r.model, r.confirmed = settled, last
 	return nil
+}
+
+// settle returns the last of some states, once it no longer matters which of them is true.
+// No image shows whether a write survived that left its file's bytes as they were. But a
+// rollback replaces the file only if it did. So such a file is written once more.
+func (w *worker) settle(ctx context.Context, c *client.Client, states []model, fits func(model) error) (model, error) {
+	settled := states[len(states)-1].clone()
+	doubt := func(i id) bool {
+		return slices.ContainsFunc(states, func(other model) bool {
+			return other.nodes[i] != nil && other.nodes[i].rewrites != settled.nodes[i].rewrites && fits(other) == nil
+		})
+	}
+	view := &worker{homes: w.homes, model: settled, client: c}
+	for _, file := range view.spots(regular) {
+		if !doubt(file.id) {
+			continue
+		}
+		size := len(settled.nodes[file.id].data)
+		if err := view.onNode(file, func(ctx context.Context, ref client.Node) error {
+			_, err := c.SetAttr(ctx, ref, client.AttrChange{Size: new(uint64(size))})
+			return err
+		})(ctx); err != nil {
+			return settled, err
+		}
+		settled.rewrite(file.id, size, 0, nil)
+		w.count("files written again after a lost session", 1)
+	}
+	return settled, nil
 }
 
 // match returns the latest state from first to last that fits.
@@ -278,4 +312,31 @@ func (r *renderer) match(first, last int, fits func(model) error) (int, error) {
 		misfits = append(misfits, fmt.Errorf("#%d: %w", i, err))
 	}
 	return 0, fmt.Errorf("what %s did is none of its states #%d to #%d:\n%w", r.name, first, last, errors.Join(misfits...))
+}
+
+func TestAWriteThatNoImageShowsIsMadeAgainAfterALostSession(t *testing.T) {
+	forSeeds(t, 1, func(t *trial) error {
+		t.boot(Options{Stores: 3})
+		ctx, w := t.t.Context(), newWorker(t, "worker", 0)
+		w.client = t.Connect("mount")
+		if err := errors.Join(w.adopt(ctx, "/", "", true), w.client.FS().WriteFile(ctx, "/empty", nil)); err != nil {
+			return err
+		}
+		top, file := w.homes[0], w.newID()
+		w.model.make(place{top.id, "empty"}, file, syscall.S_IFREG, "")
+		before, err := w.client.CreateSnapshot(ctx, top.node, "before", client.SnapshotOptions{})
+		if err != nil {
+			return err
+		}
+		truncated := w.model.clone() // The cluster never hears of this.
+		truncated.rewrite(file, 0, 0, nil)
+		if _, err := w.settle(ctx, w.client, []model{w.model, truncated}, func(model) error { return nil }); err != nil {
+			return err
+		}
+		changes, err := w.client.Diff(ctx, client.Place{Dir: top.node}, before.Sequence, 0, client.DiffOptions{})
+		if err == nil && len(changes) != 1 {
+			err = fmt.Errorf("the model takes the file for rewritten, and the cluster has the changes %v", changes)
+		}
+		return err
+	})
 }

@@ -277,10 +277,13 @@ func checkDiff(changes []client.Change, old, now tree, top id) error {
 			}
 			continue
 		}
-		if sources[at] = at; was[at] != is[at] {
-			dir, name := path.Split(at)
-			if sources[at] = cmp.Or(said[client.Renamed][at], sources[dir[:len(dir)-1]]+"/"+name); was[sources[at]] == 0 || said[client.Removed][sources[at]] != "" {
-				sources[at] = at
+		sources[at] = at
+		if dir, name := path.Split(at); at != "" {
+			from := cmp.Or(said[client.Renamed][at], sources[dir[:len(dir)-1]]+"/"+name)
+			// A file with several links may come with its directory to a path that another of them had.
+			moved := was[at] != is[at] || was[from] == is[at]
+			if moved && was[from] != 0 && said[client.Removed][from] == "" {
+				sources[at] = from
 			}
 		}
 		used[sources[at]], used[said[client.Renamed][at]] = true, true

@@ -472,6 +472,35 @@ func TestDiffOfAReplacedDirectory(t *testing.T) {
 	})
 }
 
+// A file replaces only what had its name in its own directory, wherever that has moved.
+func TestDiffOfADirectoryThatWasRenamedOverAnother(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/old/f", "one", "x/new/f", "two")
+		first := s.snapshot("x", "first")
+		s.must(s.a.Unlink(s.ctx, "x/old/f"), s.a.Rename(s.ctx, "x/new/f", "x/kept", 0), s.a.Rename(s.ctx, "x/new", "x/old", 0))
+		s.write("x/old/f", "three")
+		const want = "[{renamed kept new/f false} {renamed old new true} {removed old  true} {removed old/f  false} {added old/f  false}]"
+		changes, err := s.boss.Diff(s.ctx, s.dir("x"), first.Sequence, 0, client.DiffOptions{})
+		if got := fmt.Sprint(changes); err != nil || got != want {
+			t.Fatalf("the diff is %s, %v", got, err)
+		}
+	})
+}
+
+func TestCheckDiffFollowsALinkToThePathOfAnother(t *testing.T) {
+	const top, old, renamed, file = 1, 2, 3, 4
+	dir := func(entries map[string]id) *node { return &node{mode: syscall.S_IFDIR, entries: entries} }
+	was := tree{top: dir(map[string]id{"a": old, "b": renamed}), old: dir(map[string]id{"f": file}), renamed: dir(map[string]id{"f": file}), file: {}}
+	now := tree{top: dir(map[string]id{"a": renamed}), renamed: was[renamed], file: was[file]}
+	changes := []client.Change{{Kind: client.Renamed, Path: "a", From: "b"}, {Kind: client.Removed, Path: "a"}, {Kind: client.Removed, Path: "a/f"}}
+	if err := checkDiff(changes, was, now, top); err != nil {
+		t.Errorf("a true diff is refused: %v", err)
+	}
+	if checkDiff(changes[:2], was, now, top) == nil {
+		t.Error("a diff that lacks the removal of one link is accepted")
+	}
+}
+
 // The cost is counted in calls to the shards, of which none may be a listing.
 func TestDiffAndRollbackCostWhatChanged(t *testing.T) {
 	supervise(t, func(s supervised) {

@@ -1,0 +1,21 @@
+# A diff called a file changed, where one was removed and another added
+
+**State** Fixed.
+
+**Seen** Seeds 880477 and 880144 of `TestRestores`: "the removal of ... is missing". Both diffs were against the live tree, which has nothing to do with it.
+
+**Cause** Two, one for each seed.
+
+- 880477 is the system's. A directory `new` was renamed over `old`, whose file `f` had been removed, and then got a new `f`. The diff paired the two by their paths, and said "renamed new to old" and "changed old/f".
+  Everywhere else that means that `new/f` was changed. Had the two been alike, it would have said nothing of either.
+- 880144 is the test's. A file had links in both directories. The diff rightly said that one was removed, and the other came along with its directory. `checkDiff` saw the same inode at the same path, and so took the other link for lost.
+
+**Fix** A file replaces only what had its name in the same directory, or in the one that its directory has replaced (`pairByPlace`). So the diff now says "removed old/f" and "added old/f".
+A rollback does not use this pairing. `checkDiff` [follows such a link](test-changes.md#two-mistakes-in-the-simulations-model).
+
+**Test** `TestDiffOfADirectoryThatWasRenamedOverAnother` and `TestCheckDiffFollowsALinkToThePathOfAnother` in `internal/lab/sim`. Each fails without its fix, and each seed passes with its own fix alone.
+Seeds 880000 to 881499 pass with both.
+
+**Cost** None known.
+
+**Attack**
