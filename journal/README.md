@@ -120,4 +120,15 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A limited credential learns names from outside its subtrees](bug-security-names-leak-from-outside-a-subtree.md) | Open |
 | [Whoever deletes a snapshot can make `realmfs audit` show another name in place of their credential](bug-tools-audit-hides-who-deleted.md) | Fixed |
 | [`realmfs up` takes a directory that another user may write to through an ACL](bug-security-up-trusts-a-directory-with-an-acl.md) | Open |
-| [Any local user can make everybody's first `realmfs up` hang](bug-leads-any-user-stalls-up.md) | Open |
+| [Any local user could make everybody's first `realmfs up` hang](bug-leads-any-user-stalls-up.md) | Fixed |
+
+| Others | State |
+|---|---|
+| [A diff called a file changed, where one was removed and another added](bug-diff-lacks-a-removal.md) | Fixed |
+| [`FuzzConnection` hung about once in 300 runs](bug-fuzz-connection-hangs.md) | Fixed |
+| [The simulation expected another link count after a file's second rollback](bug-link-count-after-a-second-rollback.md) | No bug |
+| [The judge said that a schedule had let go one of its newest snapshots](bug-load-cuts-sequences.md) | Fixed |
+| [A test script sometimes exited with 141](bug-scripts-die-of-sigpipe.md) | Fixed |
+| [The fault test's final reading ran out of its two minutes](bug-slow-final-reading.md) | No bug |
+| [Removing a small tree from a busy mount can take more than 5 s](bug-slow-removal-of-a-tree.md) | Open |
+| [CI refused a sound tree, because the fault test saw fewer than three rollbacks](bug-too-few-rollbacks.md) | Fixed |
