@@ -33,22 +33,6 @@ type DiffOptions struct {
 	Progress func(names uint64)
 }
 
-// FindSnapshot returns the snapshot that holds a directory and has this name in its
-// .snap, or else the newest that has this name in an ancestor's.
-func (c *Client) FindSnapshot(ctx context.Context, dir Node, name string) (Snapshot, error) {
-	snapshot, err := c.findSnapshot(ctx, dir, name)
-	if !errors.Is(err, syscall.ENOENT) || name == "" {
-		return snapshot, err
-	}
-	inherited, err := c.snapshotsNamed(ctx, dir, name)
-	if err != nil {
-		return Snapshot{}, err
-	} else if len(inherited) == 0 {
-		return Snapshot{}, syscall.ENOENT
-	}
-	return inherited[len(inherited)-1], nil
-}
-
 // checkHeld fails with ENOENT unless these snapshots hold the place's directory.
 func (c *Client) checkHeld(ctx context.Context, at Place, sequences ...uint64) error {
 	if at.Dir.ReadOnly() {

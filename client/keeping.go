@@ -16,21 +16,27 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// Hold protects one of a directory's own snapshots from deletion and from expiry.
+// Hold protects one of a directory's own snapshots from deletion and from expiry. Each
+// user has a hold of her own, and the snapshot is protected for as long as it has any.
 func (c *Client) Hold(ctx context.Context, dir Node, name string, uid uint32) (Snapshot, error) {
-	return c.setHold(AsUser(ctx, uid), dir, name, &pb.Hold{Uid: uid})
+	return c.setHold(AsUser(ctx, uid), dir, name, &pb.KeepRequest_SetHold{Hold: &pb.Hold{Uid: uid}})
 }
 
-// Release undoes Hold.
+// Release takes away the holds of all users.
 func (c *Client) Release(ctx context.Context, dir Node, name string) (Snapshot, error) {
-	return c.setHold(ctx, dir, name, nil)
+	return c.setHold(ctx, dir, name, &pb.KeepRequest_SetHold{})
 }
 
-func (c *Client) setHold(ctx context.Context, dir Node, name string, hold *pb.Hold) (Snapshot, error) {
+// ReleaseOwn takes away one user's hold. It fails with EPERM if only others have any.
+func (c *Client) ReleaseOwn(ctx context.Context, dir Node, name string, uid uint32) (Snapshot, error) {
+	return c.setHold(AsUser(ctx, uid), dir, name, &pb.KeepRequest_SetHold{Only: &pb.Hold{Uid: uid}})
+}
+
+func (c *Client) setHold(ctx context.Context, dir Node, name string, change *pb.KeepRequest_SetHold) (Snapshot, error) {
 	if realm.CheckSnapshotName([]byte(name)) != 0 {
 		return Snapshot{}, syscall.ENOENT
 	}
-	change := &pb.KeepRequest_SetHold{Dir: dir.Ino, Name: []byte(name), Hold: hold}
+	change.Dir, change.Name, change.Sequence = dir.Ino, []byte(name), expectedSequence(ctx)
 	reply, err := c.keep(ctx, dir, &pb.KeepRequest{What: &pb.KeepRequest_Hold{Hold: change}})
 	if err != nil {
 		return Snapshot{}, err

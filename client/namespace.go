@@ -161,7 +161,7 @@ func (c *Client) Remove(ctx context.Context, at Place, dir bool) error {
 	if err := c.checkChange(at, syscall.EPERM); err != nil {
 		return err
 	}
-	step := &pb.Step{Op: &pb.Step_Remove{Remove: &pb.Remove{Place: at.encode(), Dir: dir}}}
+	step := &pb.Step{Op: &pb.Step_Remove{Remove: &pb.Remove{Place: at.encode(), Dir: dir, Remover: removerOf(ctx)}}}
 	op := c.operation(step, func() { c.forget(at.key()) }, nil)
 	op.crosses = c.leadsAway(at)
 	return c.submit(ctx, op)
@@ -196,7 +196,7 @@ func (c *Client) Rename(ctx context.Context, from, to Place, flags RenameFlags) 
 		}
 	}
 	step := &pb.Step{Op: &pb.Step_Rename{Rename: &pb.Rename{
-		From: from.encode(), To: to.encode(), NoReplace: flags == NoReplace, Exchange: flags == Exchange,
+		From: from.encode(), To: to.encode(), NoReplace: flags == NoReplace, Exchange: flags == Exchange, Remover: removerOf(ctx),
 	}}}
 	op := c.operation(step, func() { c.forget(from.key()); c.forget(to.key()) }, nil)
 	op.crosses = c.leadsAway(from) || c.leadsAway(to)

@@ -25,3 +25,18 @@ func privilegesToDrop(ctx context.Context) *pb.DropPrivileges {
 	drop, _ := ctx.Value(privilegesKey{}).(*pb.DropPrivileges)
 	return drop
 }
+
+type removerKey struct{}
+
+// ObeySticky makes Remove and Rename fail with EPERM where they would take a name of another
+// user out of another's sticky directory. The shard decides by what has the name when the change
+// is applied. It lets through the inodes, at most two, that the caller has already judged.
+func ObeySticky(ctx context.Context, uid uint32, checked ...uint64) context.Context {
+	return context.WithValue(ctx, removerKey{}, &pb.Remover{Uid: uid, Checked: checked})
+}
+
+// removerOf returns nil unless the context comes from ObeySticky.
+func removerOf(ctx context.Context) *pb.Remover {
+	remover, _ := ctx.Value(removerKey{}).(*pb.Remover)
+	return remover
+}

@@ -28,6 +28,10 @@ var errVoided = fmt.Errorf("the file has been rolled back since it was opened: %
 // RestoreOptions say how to roll back or clone.
 type RestoreOptions struct {
 	UID uint32 // Who asks, and so owns the undo snapshot.
+	// Limited makes a rollback fail with EPERM unless that user, who is in the Groups, owns
+	// the directory, and could make by hand the changes in all that was moved there since.
+	Limited bool
+	Groups  []uint32
 	// UndoName names it, in place of UndoPrefix and the time.
 	UndoName string
 	// Flush is how long the writers in a tree get to commit before it is rolled back, so
@@ -36,6 +40,16 @@ type RestoreOptions struct {
 	// Progress, if set, is told now and then how many names have been dealt with.
 	Progress func(names uint64)
 }
+
+func (o RestoreOptions) user() *pb.User {
+	if !o.Limited {
+		return nil
+	}
+	return &pb.User{Uid: o.UID, Groups: slices.Clone(o.Groups[:min(len(o.Groups), wire.MaxGroups)])}
+}
+
+// Protected is the error of a limited rollback that would change what its user may not.
+type Protected = compare.Protected
 
 // InTheWay is the error of a rollback that would remove a directory which has
 // snapshots of its own. It wraps ENOTEMPTY.
@@ -50,8 +64,8 @@ func (e *InTheWay) Unwrap() error { return syscall.ENOTEMPTY }
 func (c *Client) Rollback(ctx context.Context, at Place, to Snapshot, options RestoreOptions) (undo Snapshot, err error) {
 	place := &pb.Place{Dir: at.Dir.Ino, Name: []byte(at.Name)}
 	for {
-		job := &pb.Restore{Snapshot: &pb.Snapshot{Sequence: to.Sequence, Dir: to.Dir}, Source: place, Target: place}
-		if job.Occupant, err = c.checkRollback(ctx, at, to); err != nil {
+		job := &pb.Restore{Snapshot: &pb.Snapshot{Sequence: to.Sequence, Dir: to.Dir}, Source: place, Target: place, User: options.user()}
+		if job.Occupant, err = c.checkRollback(ctx, at, to, job); err != nil {
 			return Snapshot{}, err
 		}
 		now := time.Now()
@@ -70,7 +84,7 @@ func (c *Client) Rollback(ctx context.Context, at Place, to Snapshot, options Re
 
 // checkRollback finds what the servers would refuse, before any writer has had its
 // lease voided for nothing. It returns the inode that is at the place now, or 0.
-func (c *Client) checkRollback(ctx context.Context, at Place, to Snapshot) (occupant uint64, err error) {
+func (c *Client) checkRollback(ctx context.Context, at Place, to Snapshot, job *pb.Restore) (occupant uint64, err error) {
 	if err := c.checkSource(ctx, at, to); err != nil {
 		return 0, err
 	}
@@ -81,6 +95,9 @@ func (c *Client) checkRollback(ctx context.Context, at Place, to Snapshot) (occu
 		}
 	}
 	return occupant, c.compare(ctx, at, to.Sequence, 0, func(ctx context.Context, difference *compare.Comparison) error {
+		if err := difference.CheckRights(ctx, job.Target, job.User); err != nil {
+			return err
+		}
 		return difference.Came(ctx, func(e compare.Edge) error {
 			if !e.IsDir() {
 				return nil

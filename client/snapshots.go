@@ -23,7 +23,7 @@ type Snapshot struct {
 	Created   time.Time
 	UID       uint32
 	Held      bool   // It cannot be deleted,
-	HeldBy    uint32 // by this user's wish.
+	HeldBy    uint32 // by this user's wish, and perhaps by that of later ones.
 	Scheduled bool   // A schedule took it.
 }
 
@@ -47,6 +47,20 @@ type userKey struct{}
 // call has no other place for that.
 func AsUser(ctx context.Context, uid uint32) context.Context {
 	return context.WithValue(ctx, userKey{}, &uid)
+}
+
+type sequenceKey struct{}
+
+// OnlySnapshot keeps a deletion, a hold or a release to the snapshot that the caller has
+// seen. If another has taken its name, the call fails with ENOENT.
+func OnlySnapshot(ctx context.Context, sequence uint64) context.Context {
+	return context.WithValue(ctx, sequenceKey{}, sequence)
+}
+
+// expectedSequence returns 0 unless the context comes from OnlySnapshot.
+func expectedSequence(ctx context.Context) uint64 {
+	sequence, _ := ctx.Value(sequenceKey{}).(uint64)
+	return sequence
 }
 
 // SnapshotOptions say how to take a snapshot.
@@ -95,7 +109,7 @@ func (c *Client) DeleteSnapshot(ctx context.Context, dir Node, name string) erro
 	c.mu.Unlock()
 	reply, err := c.withTicket(ctx, dir, name, func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
 		return ask(ctx, c, wire.DeleteSnapshot, realm.Timeline,
-			&pb.DeleteSnapshotRequest{Ticket: ticket, Dir: dir.Ino, Name: []byte(name), Surrendered: token})
+			&pb.DeleteSnapshotRequest{Ticket: ticket, Dir: dir.Ino, Name: []byte(name), Sequence: expectedSequence(ctx), Surrendered: token})
 	})
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -218,7 +218,7 @@ func (c *creation) takeIfSafe() (client.Snapshot, *frames.Report, error) {
 	if err == nil && report.Ready {
 		return snapshot, report, nil
 	}
-	if err := syscall.Rmdir(c.dir + "/" + realm.SnapDir + "/" + snapshot.Name); err != nil {
+	if err := control.DeleteSnapshot(c.dir, snapshot); err != nil && !errors.Is(err, syscall.ENOENT) {
 		return snapshot, nil, fmt.Errorf("%q was taken and failed its check, so do not review it; deleting it failed too: %s",
 			snapshot.Name, explainSnapshotError(err).Error())
 	}

@@ -42,7 +42,7 @@ list is left out.`,
 			if to := expandSnapshotPath(args[2:]); len(to) == 2 && to[0] == args[0] {
 				args[2] = to[1]
 			}
-			subject, snapshots, err := findSubject(args[0], args[1:]...)
+			subject, snapshots, err := findSubject(cmd, args[0], args[1:]...)
 			var changes []client.Change
 			if err == nil {
 				snapshots = append(snapshots, client.Snapshot{}) // The live tree.

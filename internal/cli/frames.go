@@ -88,12 +88,13 @@ may still be listed.`,
 }
 
 func surveyFrames(cmd *cobra.Command, dir, name string, wanted *frames.Range) (*frames.Report, error) {
-	snapshot, err := control.FindSnapshot(dir, name)
+	snapshot, err := findSnapshot(control.Subject{Dir: dir}, name)
 	if errors.Is(err, syscall.ENOENT) && isMounted(dir) {
 		return nil, errNoSnapshot
 	} else if err != nil {
 		return nil, err
 	}
+	tellChoice(cmd, dir, name, snapshot)
 	progress, erase := showProgress(cmd, "Checking", 0)
 	defer erase()
 	shown := time.Now()

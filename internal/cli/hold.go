@@ -16,7 +16,8 @@ func newSnapshotHold(asJSON *bool) *cobra.Command {
 		Use:   "hold PATH NAME",
 		Short: "Protect a snapshot from deletion",
 		Long: `Protect a snapshot, such as one that was approved. Until it is released, nobody
-can delete it, not even root with rmdir, and no schedule lets it expire.`,
+can delete it, not even root with rmdir, and no schedule lets it expire. Each user's
+hold counts by itself.`,
 		Example: "  realmfs snapshot hold shots/010 approved",
 		Args:    cobra.ExactArgs(2),
 		RunE:    changeHold(asJSON, "hold", "Held", control.Hold),
@@ -27,21 +28,25 @@ func newSnapshotRelease(asJSON *bool) *cobra.Command {
 	return &cobra.Command{
 		Use:   "release PATH NAME",
 		Short: "Take the hold off a snapshot",
-		Long: `Take the hold off a snapshot, which whoever held it, the directory's owner and
-root may do. If a schedule took it, that may now let it expire.`,
+		Long: `Take your hold off a snapshot. The directory's owner and root take off everybody's.
+Once it has none, a schedule that took it may let it expire.`,
 		Example: "  realmfs snapshot release shots/010 approved",
 		Args:    cobra.ExactArgs(2),
 		RunE:    changeHold(asJSON, "release", "Released", control.Release),
 	}
 }
 
-func changeHold(asJSON *bool, verb, done string, change func(dir, name string) (client.Snapshot, error)) func(*cobra.Command, []string) error {
+func changeHold(asJSON *bool, verb, done string, change func(string, client.Snapshot) (client.Snapshot, error)) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		dir, name := args[0], args[1]
 		snapshot, err := ownSnapshot(dir, name)
 		if holder := snapshot.HeldBy; err == nil {
-			if snapshot, err = change(dir, name); errors.Is(err, syscall.EPERM) {
+			snapshot, err = change(dir, snapshot)
+			switch err = explainGone(err); {
+			case errors.Is(err, syscall.EPERM):
 				err = fmt.Errorf("it is held by %s, and only they, the directory's owner and root may", userName(holder))
+			case errors.Is(err, syscall.EUSERS):
+				err = errors.New("it is held by as many users as it can be, so yours was not added")
 			}
 		}
 		if err != nil {
@@ -51,7 +56,11 @@ func changeHold(asJSON *bool, verb, done string, change func(dir, name string) (
 		if *asJSON {
 			return printJSON(cmd, report)
 		}
-		cmd.Println(done, report.Path)
+		if verb == "release" && snapshot.Held {
+			cmd.Printf("Released your hold on %s, which %s still holds\n", report.Path, userName(snapshot.HeldBy))
+		} else {
+			cmd.Println(done, report.Path)
+		}
 		return nil
 	}
 }

@@ -94,7 +94,7 @@ func rollBack(cmd *cobra.Command, paths []string, name string, yes bool) ([]rest
 	for i, path := range paths {
 		r := &planned[i]
 		var err error
-		r.subject, r.to, err = findSource(path, name)
+		r.subject, r.to, err = findSource(cmd, path, name)
 		if err == nil && !yes {
 			err = r.preview(cmd, path, name)
 		}
@@ -143,8 +143,8 @@ func (r *rollback) preview(cmd *cobra.Command, path, name string) error {
 }
 
 // findSource is findSubject, for something that the snapshot must have.
-func findSource(path, name string) (control.Subject, client.Snapshot, error) {
-	subject, snapshots, err := findSubject(path, name)
+func findSource(cmd *cobra.Command, path, name string) (control.Subject, client.Snapshot, error) {
+	subject, snapshots, err := findSubject(cmd, path, name)
 	if err != nil {
 		return subject, client.Snapshot{}, err
 	}
@@ -185,7 +185,7 @@ such as the top one, nor clone another user's file that you may not both read an
 }
 
 func clone(cmd *cobra.Command, path, name, destination string) (*restoreReport, error) {
-	subject, from, err := findSource(path, name)
+	subject, from, err := findSource(cmd, path, name)
 	if err != nil {
 		return nil, err
 	}
@@ -208,6 +208,9 @@ func explainRestoreError(err error) error {
 	if blocked, ok := errors.AsType[*client.InTheWay](err); ok {
 		return fmt.Errorf("that would remove %q, which has snapshots of its own; delete those, or move it elsewhere", blocked.Path)
 	}
+	if protected, ok := errors.AsType[*client.Protected](err); ok {
+		return fmt.Errorf("that would change %q, which was moved there since the snapshot and which you may not change; move it away, or ask root", protected.Path)
+	}
 	switch {
 	case errors.Is(err, syscall.ENOTEMPTY):
 		return errors.New("that would remove a directory which has snapshots of its own")
@@ -222,7 +225,7 @@ func explainRestoreError(err error) error {
 	case errors.Is(err, syscall.EPERM):
 		return errors.New("only root and the owner of the directory may do that")
 	case errors.Is(err, syscall.EROFS):
-		return errors.New("either that path is in .snap (give the live one), or the mount's credential is limited to reading")
+		return errors.New("either that path is in .snap (give the live one), or the mount is read-only, or its credential is limited to reading")
 	}
 	return explainDenial(err)
 }

@@ -184,8 +184,15 @@ func deleteSnapshot(cmd *cobra.Command, dir, name string, yes bool) (report snap
 			return report, errors.New("not confirmed; answer y, or pass --yes")
 		}
 	}
-	// Not report.Path, in which Join has resolved any ".." without the kernel.
-	return report, syscall.Rmdir(dir + "/" + realm.SnapDir + "/" + name)
+	return report, explainGone(control.DeleteSnapshot(dir, snapshot))
+}
+
+// explainGone is for a change to a snapshot that was there a moment ago.
+func explainGone(err error) error {
+	if errors.Is(err, syscall.ENOENT) {
+		return errors.New("it has been deleted meanwhile; if there is one of that name now, that is another, and was left alone")
+	}
+	return err
 }
 
 func explainSnapshotError(err error) error {
@@ -206,7 +213,7 @@ func explainSnapshotError(err error) error {
 func explainDenial(err error) error {
 	switch {
 	case errors.Is(err, syscall.EROFS):
-		return errors.New("either that path is in .snap (give the live directory), or the mount's credential is limited to reading")
+		return errors.New("either that path is in .snap (give the live directory), or the mount is read-only, or its credential is limited to reading")
 	case errors.Is(err, syscall.EACCES):
 		return fmt.Errorf("%w, by the directory's mode or by the role or subtrees of the mount's credential", err)
 	}

@@ -7,6 +7,9 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/control"
@@ -26,11 +29,16 @@ func splitPath(path string) control.Subject {
 // findSubject takes a path for the directory that it leads to, if the snapshots
 // hold that. Otherwise it is a name in its parent: a file, or what has since been
 // removed or replaced.
-func findSubject(path string, names ...string) (subject control.Subject, snapshots []client.Snapshot, err error) {
+func findSubject(cmd *cobra.Command, path string, names ...string) (subject control.Subject, snapshots []client.Snapshot, err error) {
+	defer func() {
+		for i := 0; err == nil && i < len(names); i++ {
+			tellChoice(cmd, subject.Dir, names[i], snapshots[i])
+		}
+	}()
 	find := func() error {
-		snapshots = nil
+		snapshots, subject.Ino = nil, identify(subject.Dir).Ino
 		for _, name := range names {
-			snapshot, err := control.FindSnapshot(subject.Dir, name)
+			snapshot, err := findSnapshot(subject, name)
 			if err != nil {
 				return err
 			}
@@ -55,6 +63,52 @@ func findSubject(path string, names ...string) (subject control.Subject, snapsho
 		err = errNoSnapshot
 	}
 	return subject, snapshots, err
+}
+
+// findSnapshot explains an ambiguous name.
+func findSnapshot(subject control.Subject, name string) (client.Snapshot, error) {
+	snapshot, err := subject.FindSnapshot(name)
+	ambiguous, ok := errors.AsType[*client.Ambiguous](err)
+	if !ok {
+		return snapshot, err
+	}
+	text, advice := "that is ambiguous, and could mean:", ""
+	for _, c := range ambiguous.Candidates {
+		s, what := c.Snapshot, "this directory"
+		if c.Predecessor {
+			what, advice = "what had its path then", " To roll back to what had the path, first move this directory aside."
+		}
+		text += fmt.Sprintf("\n  %s in %s, taken of %s by %s at %s",
+			what, printable(s.Name), takenOf(subject.Dir, s), userName(s.UID), s.Created.Local().Format(time.DateTime))
+	}
+	return snapshot, fmt.Errorf("%s\nGive a name in that form to mean this directory, %s, wherever it was then.%s", text, printable(subject.Dir), advice)
+}
+
+// tellChoice says whose snapshot a name has led to, unless it is in the directory's own .snap.
+func tellChoice(cmd *cobra.Command, dir, name string, s client.Snapshot) {
+	if asJSON, _ := cmd.Flags().GetBool("json"); !asJSON && s.Name != name {
+		cmd.PrintErrf("Using the snapshot %s of %s.\n", printable(name), takenOf(dir, s))
+	}
+}
+
+// takenOf names the directory on which a snapshot was taken, by its path if it is still above dir.
+func takenOf(dir string, s client.Snapshot) string {
+	path, err := filepath.EvalSymlinks(dir)
+	if err == nil {
+		path, err = filepath.Abs(path)
+	}
+	for mount := identify(dir).Dev; err == nil && path != "/"; path = filepath.Dir(path) {
+		if above := identify(path); above.Dev == mount && above.Ino == s.Dir {
+			return printable(path)
+		}
+	}
+	return fmt.Sprint("the directory with inode ", s.Dir)
+}
+
+// identify returns zeros for a path that leads nowhere, which whoever uses it will find out.
+func identify(path string) (stat syscall.Stat_t) {
+	_ = syscall.Stat(path, &stat)
+	return stat
 }
 
 func isMounted(dir string) bool {

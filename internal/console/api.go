@@ -188,11 +188,11 @@ func (c *console) create(ctx context.Context, l *link, r *http.Request) (any, er
 }
 
 func (c *console) hold(ctx context.Context, s subject) (any, error) {
-	return changed(s.Hold(ctx, s.dir, s.Name, c.UID))
+	return changed(s.Hold(client.OnlySnapshot(ctx, s.Sequence), s.dir, s.Name, c.UID))
 }
 
 func (c *console) release(ctx context.Context, s subject) (any, error) {
-	return changed(s.Release(client.AsUser(ctx, c.UID), s.dir, s.Name))
+	return changed(s.Release(client.OnlySnapshot(client.AsUser(ctx, c.UID), s.Sequence), s.dir, s.Name))
 }
 
 func (c *console) rollback(ctx context.Context, s subject) (any, error) {

@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	version    = 4
+	version    = 5
 	bufferSize = 16000 // An ioctl's number has 14 bits for it.
 	pageSize   = 24    // So many snapshots fit, with the longest names.
 
@@ -38,6 +38,8 @@ const (
 var (
 	// ErrNotMounted means that no realmfs mount serves a path.
 	ErrNotMounted = errors.New("not a directory in a realmfs mount")
+	// ErrReplaced means that a path no longer leads to the directory of its Subject.
+	ErrReplaced = errors.New("another directory has taken its place meanwhile, and was left alone")
 	// ErrOtherVersion means that the mount is of another release.
 	ErrOtherVersion = errors.New("the mount and this command speak different versions of their protocol: " +
 		"use the realmfs that made the mount, or mount again with this one")
@@ -62,11 +64,21 @@ const (
 	opCounters operation = "counters"
 )
 
+// changes lists the operations that only read, so that a new one needs a writable mount by default.
+func (op operation) changes() bool {
+	return !slices.Contains([]operation{
+		opList, opCounters, opFind, opDiff, opOffer, opProgress, opFetch,
+		opNextSchedule, opExclusive, opEntries, opFrameRange, opQuotas, opQuotasBelow,
+	}, op)
+}
+
 // message is a request or a reply. Each operation uses a few of its fields. Names
 // travel as bytes, since JSON would mend those that are not UTF-8.
 type message struct {
+	dir uint64 // If set, it is sent only to the directory with this inode.
+
 	Operation operation
-	Groups    uint64 // The token under which the caller has proved its groups.
+	Proof     uint64 // The token of the caller's claims.
 	Name      []byte // Of a snapshot, or in the directory.
 	More      bool   // The reply is a page, and not the last.
 
@@ -74,15 +86,19 @@ type message struct {
 	After     uint64   // List the snapshots with a higher sequence.
 	Snapshot  snapshot `json:",omitzero"`
 	Snapshots []snapshot
-	Counters  *client.Counters
+	// The Snapshots that answer opFind are the candidates for an ambiguous name. So many
+	// of them, which come first, are predecessors.
+	Predecessors int
+	Counters     *client.Counters
 
 	// For the Desk.
-	Token    uint64
-	From, To uint64 // Sequences.
-	Offset   int
-	Chunk    []byte
-	Names    uint64
-	InTheWay []byte
+	Token     uint64
+	From, To  uint64 // Sequences.
+	Offset    int
+	Chunk     []byte
+	Names     uint64
+	InTheWay  []byte
+	Protected []byte
 
 	Numbers  []uint64        // Sequences, or their bytes.
 	Schedule client.Schedule `json:",omitzero"`
@@ -105,8 +121,9 @@ func (s snapshot) unpack() client.Snapshot {
 
 // Directory is the mount's side: an open directory, as its caller may use it.
 type Directory interface {
-	// UseGroups gives the caller the groups that were proved under a token.
-	UseGroups(token uint64)
+	// UseProof gives the caller the groups that were proved under a token. It reports
+	// whether the way to this directory was proved to be writable.
+	UseProof(token uint64) (writable bool)
 	CreateSnapshot(name string, options client.SnapshotOptions) (client.Snapshot, error)
 	Snapshots() ([]client.Snapshot, error)
 	Counters() client.Counters
@@ -120,16 +137,20 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 	if decode(request, &in) != nil || in.Flush < 0 || len(in.Numbers) > maxSequences {
 		return syscall.EINVAL
 	}
-	dir.UseGroups(in.Groups)
+	if writable := dir.UseProof(in.Proof); !writable && in.Operation.changes() {
+		return errUnproved
+	}
 	switch name := string(in.Name); in.Operation {
 	case opCreate:
 		out.Snapshot.Snapshot, err = dir.CreateSnapshot(name, client.SnapshotOptions{Flush: in.Flush})
 	case opFind:
-		out.Snapshot.Snapshot, err = dir.FindSnapshot(name)
+		err = serveFind(name, &out, dir)
+	case opDelete:
+		err = dir.DeleteSnapshot(name, in.From)
 	case opHold:
-		out.Snapshot.Snapshot, err = dir.Hold(name)
+		out.Snapshot.Snapshot, err = dir.Hold(name, in.From)
 	case opRelease:
-		out.Snapshot.Snapshot, err = dir.Release(name)
+		out.Snapshot.Snapshot, err = dir.Release(name, in.From)
 	case opList:
 		err = serveList(in, &out, dir)
 	case opCounters:
@@ -231,7 +252,35 @@ func exchange(dir string, in message, out *message) error {
 	} else if fs.Type != unix.FUSE_SUPER_MAGIC {
 		return ErrNotMounted
 	}
-	in.Groups = proveGroups(file)
+	if err := checkIdentity(file, in.dir); err != nil {
+		return err
+	}
+	for {
+		var readOnly error
+		in.Proof, readOnly = prove(file, in.Operation.changes())
+		if err := send(file, in, out); !errors.Is(err, errUnproved) {
+			return err
+		} else if readOnly != nil {
+			return readOnly
+		}
+		// The mount keeps only a user's latest proofs, and her other commands have pushed this one out.
+	}
+}
+
+// checkIdentity makes sure that an open directory is the expected one, unless that is 0.
+func checkIdentity(dir *os.File, ino uint64) error {
+	if ino == 0 {
+		return nil
+	}
+	var stat unix.Stat_t
+	err := unix.Fstat(int(dir.Fd()), &stat)
+	if err == nil && stat.Ino != ino {
+		return ErrReplaced
+	}
+	return err
+}
+
+func send(file *os.File, in message, out *message) error {
 	buffer := make([]byte, bufferSize)
 	if err := encode(buffer, in); err != nil {
 		return err

@@ -32,7 +32,7 @@ func (visitor) Snapshots() (all []client.Snapshot, _ error) {
 }
 
 func (visitor) Counters() client.Counters { return client.Counters{} }
-func (visitor) UseGroups(uint64)          {}
+func (visitor) UseProof(uint64) bool      { return true }
 
 // Any user can send any bytes to a mount that belongs to root.
 func FuzzEveryMessageGetsAReplyOrEINVAL(f *testing.F) {

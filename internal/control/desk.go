@@ -90,6 +90,8 @@ func (d *Desk) work(key folderKey, in message, out *message, dir Reviewer) (err 
 		out.Snapshot.Snapshot, err = dir.Rollback(name, in.From, f.names.Store)
 		if blocked, ok := errors.AsType[*client.InTheWay](err); ok {
 			out.InTheWay, err = []byte(blocked.Path[:min(len(blocked.Path), chunkSize)]), nil
+		} else if protected, ok := errors.AsType[*client.Protected](err); ok {
+			out.Protected, err = []byte(protected.Path[:min(len(protected.Path), chunkSize)]), nil
 		}
 	case in.Operation == opOffer:
 		source = new(Source)

@@ -30,8 +30,9 @@ func (visitor) Rollback(string, uint64, func(uint64)) (client.Snapshot, error) {
 	return client.Snapshot{}, &client.InTheWay{Path: strings.Repeat("deep/", bufferSize)}
 }
 
-func (visitor) Hold(string) (client.Snapshot, error)                 { return largest(1), nil }
-func (visitor) Release(string) (client.Snapshot, error)              { return largest(1), nil }
+func (visitor) DeleteSnapshot(string, uint64) error                  { return nil }
+func (visitor) Hold(string, uint64) (client.Snapshot, error)         { return largest(1), nil }
+func (visitor) Release(string, uint64) (client.Snapshot, error)      { return largest(1), nil }
 func (visitor) AddSchedule(client.Schedule) (client.Schedule, error) { return client.Schedule{}, nil }
 func (visitor) RemoveSchedule(uint64) error                          { return nil }
 func (visitor) Schedules() ([]client.Schedule, error)                { return nil, nil }

@@ -58,10 +58,20 @@ func FrameRange(dir string, sequence uint64) (string, error) {
 // Snapshot it looks at the live tree, which it does not read at one instant.
 func Survey(dir string, snapshot client.Snapshot, options frames.Options) (*frames.Report, error) {
 	tree := mountedTree{live: dir, top: dir, sequence: snapshot.Sequence}
-	if snapshot.Sequence != 0 {
-		tree.top += "/" + realm.SnapDir + "/" + snapshot.Name
+	if snapshot.Sequence == 0 {
+		return frames.Survey(tree, options)
 	}
-	return frames.Survey(tree, options)
+	tree.top += "/" + realm.SnapDir + "/" + snapshot.Name
+	report, err := frames.Survey(tree, options)
+	if err != nil {
+		return nil, err
+	}
+	// The frames were read by way of its name. If it still has that, it has had it all along.
+	now, err := FindSnapshot(dir, snapshot.Name)
+	if err == nil && now.Sequence != snapshot.Sequence {
+		err = errors.New("another snapshot took its name during the check")
+	}
+	return report, err
 }
 
 // mountedTree is a frames.Tree in a mount.

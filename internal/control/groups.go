@@ -3,9 +3,11 @@ package control
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -16,35 +18,64 @@ import (
 // command proves those before it sends a message. For each group it opens a made-up file in
 // .snap that only the group may write. The kernel checks that right, and passes on only the
 // opens that it allows. The file's name holds a token, which the message repeats.
+//
+// Nor does the kernel hold an ioctl to a mount's being read-only, and a mount cannot see how it has
+// been bound or remounted. So before a change, a command opens one more such file for writing.
 
-// Claim says that whoever knows the token belongs to the group.
+// Claim says that whoever knows the token belongs to the group, or else that she has
+// reached the directory through a mount that is not read-only.
 type Claim struct {
-	Group uint32
-	Token uint64
+	Group    uint32
+	Writable bool
+	Token    uint64
 }
+
+const (
+	// Noted is a mount's answer to the open of a claim. The kernel never gives it.
+	Noted = syscall.EALREADY
+	// errUnproved is its answer to a change without the proof.
+	errUnproved = syscall.ENOKEY
+)
 
 // A claim cannot be a snapshot's name, which would have a second underscore.
 const (
-	claimPrefix = "_group:"
-	claimFormat = claimPrefix + "%d:%x"
+	groupPrefix    = "_group:"
+	groupFormat    = groupPrefix + "%d:%x"
+	writablePrefix = "_writable:"
+	writableFormat = writablePrefix + "%x"
 )
 
-func (c Claim) name() string { return fmt.Sprintf(claimFormat, c.Group, c.Token) }
+func (c Claim) name() string {
+	if c.Writable {
+		return fmt.Sprintf(writableFormat, c.Token)
+	}
+	return fmt.Sprintf(groupFormat, c.Group, c.Token)
+}
 
 // ParseClaim returns the claim that a name in .snap makes, if any.
 func ParseClaim(name string) (c Claim, ok bool) {
-	if !strings.HasPrefix(name, claimPrefix) { // Every lookup comes here, and scanning is slow.
+	var err error
+	switch { // Every lookup comes here, and scanning is slow.
+	case strings.HasPrefix(name, groupPrefix):
+		_, err = fmt.Sscanf(name, groupFormat, &c.Group, &c.Token)
+	case strings.HasPrefix(name, writablePrefix):
+		c.Writable = true
+		_, err = fmt.Sscanf(name, writableFormat, &c.Token)
+	default:
 		return Claim{}, false
 	}
-	_, err := fmt.Sscanf(name, claimFormat, &c.Group, &c.Token)
 	return c, err == nil && c.name() == name
 }
 
-// proveGroups returns the token. A proof that fails only leaves the caller with fewer rights.
-func proveGroups(dir *os.File) uint64 {
-	groups, _ := os.Getgroups()
-	if os.Geteuid() == 0 || len(groups) == 0 {
-		return 0
+// prove returns the token, and for a change why the mount could not be proved writable. A
+// group's proof that fails only leaves the caller with fewer rights.
+func prove(dir *os.File, change bool) (token uint64, readOnly error) {
+	var groups []int
+	if os.Geteuid() != 0 {
+		groups, _ = os.Getgroups()
+	}
+	if !change && len(groups) == 0 {
+		return 0, nil
 	}
 	snap, err := unix.Openat(int(dir.Fd()), realm.SnapDir, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 	if err == nil {
@@ -54,13 +85,25 @@ func proveGroups(dir *os.File) uint64 {
 	}
 	var random [8]byte
 	rand.Read(random[:])
-	token := binary.BigEndian.Uint64(random[:])
-	for _, group := range groups {
-		// A mount takes note of the open, and then refuses it.
-		fd, err := unix.Openat(snap, Claim{uint32(group), token}.name(), unix.O_WRONLY|unix.O_CLOEXEC, 0)
-		if err == nil {
-			_ = unix.Close(fd) // This is some other file system.
-		}
+	token = binary.BigEndian.Uint64(random[:])
+	if change {
+		readOnly = Claim{Writable: true, Token: token}.make(snap)
 	}
-	return token
+	for _, group := range groups {
+		_ = Claim{Group: uint32(group), Token: token}.make(snap)
+	}
+	return token, readOnly
+}
+
+// make returns nil if a mount has taken note of the claim.
+func (c Claim) make(dir int) error {
+	fd, err := unix.Openat(dir, c.name(), unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	switch {
+	case err == nil:
+		_ = unix.Close(fd) // This is some other file system.
+		return ErrNotMounted
+	case errors.Is(err, Noted):
+		return nil
+	}
+	return err
 }

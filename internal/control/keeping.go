@@ -14,6 +14,7 @@ const (
 )
 
 const (
+	opDelete         operation = "delete"
 	opHold           operation = "hold"
 	opRelease        operation = "release"
 	opAddSchedule    operation = "add-schedule"
@@ -38,8 +39,10 @@ func (m *message) schedule() client.Schedule {
 
 // Keeper is the part of a Directory for holds, schedules, quotas, space and frames.
 type Keeper interface {
-	Hold(name string) (client.Snapshot, error)
-	Release(name string) (client.Snapshot, error)
+	// These three take a sequence as client.OnlySnapshot does.
+	DeleteSnapshot(name string, sequence uint64) error
+	Hold(name string, sequence uint64) (client.Snapshot, error)
+	Release(name string, sequence uint64) (client.Snapshot, error)
 	AddSchedule(client.Schedule) (client.Schedule, error)
 	RemoveSchedule(id uint64) error
 	Schedules() ([]client.Schedule, error)
@@ -69,15 +72,22 @@ func serveSchedules(in message, out *message, dir Keeper) (err error) {
 	return err
 }
 
+// DeleteSnapshot is client.Client.DeleteSnapshot, for whoever could do it with rmdir. Like
+// Hold and Release, it fails with ENOENT if another snapshot has taken this one's name.
+func DeleteSnapshot(dir string, s client.Snapshot) error {
+	_, err := call(dir, message{Operation: opDelete, Name: []byte(s.Name), From: s.Sequence})
+	return err
+}
+
 // Hold is client.Client.Hold, for whoever may write to the directory.
-func Hold(dir, name string) (client.Snapshot, error) {
-	out, err := call(dir, message{Operation: opHold, Name: []byte(name)})
+func Hold(dir string, s client.Snapshot) (client.Snapshot, error) {
+	out, err := call(dir, message{Operation: opHold, Name: []byte(s.Name), From: s.Sequence})
 	return out.Snapshot.unpack(), err
 }
 
-// Release is client.Client.Release, for root, the hold's owner and the directory's.
-func Release(dir, name string) (client.Snapshot, error) {
-	out, err := call(dir, message{Operation: opRelease, Name: []byte(name)})
+// Release is client.Client.Release for root and the directory's owner, and ReleaseOwn for others.
+func Release(dir string, s client.Snapshot) (client.Snapshot, error) {
+	out, err := call(dir, message{Operation: opRelease, Name: []byte(s.Name), From: s.Sequence})
 	return out.Snapshot.unpack(), err
 }
 

@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"encoding/gob"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -13,7 +14,11 @@ import (
 const progressEvery = 200 * time.Millisecond
 
 // Subject is a directory in a mount, or one name in it if that is not empty.
-type Subject struct{ Dir, Name string }
+type Subject struct {
+	Dir, Name string
+	// Ino, if set, is the directory's. Should the path lead elsewhere, the error is ErrReplaced.
+	Ino uint64
+}
 
 // watch is call, and meanwhile tells progress, unless that is nil.
 func watch(dir string, in message, progress func(names uint64)) (message, error) {
@@ -38,16 +43,42 @@ func watch(dir string, in message, progress func(names uint64)) (message, error)
 	return call(dir, in)
 }
 
-// FindSnapshot is client.Client.FindSnapshot.
+func serveFind(name string, out *message, dir Reviewer) (err error) {
+	out.Snapshot.Snapshot, err = dir.FindSnapshot(name)
+	ambiguous, ok := errors.AsType[*client.Ambiguous](err)
+	if !ok {
+		return err
+	}
+	for _, c := range ambiguous.Candidates[:min(len(ambiguous.Candidates), pageSize)] {
+		if out.Snapshots = append(out.Snapshots, snapshot{c.Snapshot, []byte(c.Snapshot.Name)}); c.Predecessor {
+			out.Predecessors++
+		}
+	}
+	return nil
+}
+
+// FindSnapshot is Subject.FindSnapshot, for whichever directory has the path.
 func FindSnapshot(dir, name string) (client.Snapshot, error) {
-	out, err := call(dir, message{Operation: opFind, Name: []byte(name)})
-	return out.Snapshot.unpack(), err
+	return Subject{Dir: dir}.FindSnapshot(name)
+}
+
+// FindSnapshot is client.Client.FindSnapshot, for the subject's directory.
+func (s Subject) FindSnapshot(name string) (client.Snapshot, error) {
+	out, err := call(s.Dir, message{dir: s.Ino, Operation: opFind, Name: []byte(name)})
+	if err != nil || len(out.Snapshots) == 0 {
+		return out.Snapshot.unpack(), err
+	}
+	ambiguous := &client.Ambiguous{}
+	for i, found := range out.Snapshots {
+		ambiguous.Candidates = append(ambiguous.Candidates, client.Candidate{Snapshot: found.unpack(), Predecessor: i < out.Predecessors})
+	}
+	return client.Snapshot{}, ambiguous
 }
 
 // Diff is client.Client.Diff. It leaves out what is in directories that the caller
 // may not list.
 func (s Subject) Diff(from, to uint64, progress func(names uint64)) (changes []client.Change, err error) {
-	in := message{Operation: opDiff, Token: rand.Uint64(), Name: []byte(s.Name), From: from, To: to}
+	in := message{dir: s.Ino, Operation: opDiff, Token: rand.Uint64(), Name: []byte(s.Name), From: from, To: to}
 	if _, err := watch(s.Dir, in, progress); err != nil {
 		return nil, err
 	}
@@ -66,9 +97,11 @@ func (s Subject) Diff(from, to uint64, progress func(names uint64)) (changes []c
 
 // Rollback is client.Client.Rollback, for root and the directory's owner.
 func (s Subject) Rollback(to uint64, progress func(names uint64)) (undo client.Snapshot, err error) {
-	out, err := watch(s.Dir, message{Operation: opRollback, Token: rand.Uint64(), Name: []byte(s.Name), From: to}, progress)
+	out, err := watch(s.Dir, message{dir: s.Ino, Operation: opRollback, Token: rand.Uint64(), Name: []byte(s.Name), From: to}, progress)
 	if len(out.InTheWay) > 0 {
 		err = &client.InTheWay{Path: string(out.InTheWay)}
+	} else if len(out.Protected) > 0 {
+		err = &client.Protected{Path: string(out.Protected)}
 	}
 	return out.Snapshot.unpack(), err
 }
@@ -76,7 +109,7 @@ func (s Subject) Rollback(to uint64, progress func(names uint64)) (undo client.S
 // Clone is client.Client.Clone. Both must be in one mount, or it gives EXDEV.
 func (s Subject) Clone(from uint64, destination Subject, progress func(names uint64)) error {
 	token := rand.Uint64()
-	_, err := call(s.Dir, message{Operation: opOffer, Token: token, Name: []byte(s.Name), From: from})
+	_, err := call(s.Dir, message{dir: s.Ino, Operation: opOffer, Token: token, Name: []byte(s.Name), From: from})
 	if err == nil {
 		_, err = watch(destination.Dir, message{Operation: opClone, Token: token, Name: []byte(destination.Name)}, progress)
 	}

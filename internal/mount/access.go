@@ -50,9 +50,12 @@ type proofs struct {
 type proof struct {
 	token  uint64
 	groups []uint32
+	// writable is the directory that was reached through a writable mount, or 0. A container
+	// may have one directory that it may change, and another of the same mount that it may not.
+	writable uint64
 }
 
-func (p *proofs) add(uid uint32, claim control.Claim) {
+func (p *proofs) add(uid uint32, dir client.Node, claim control.Claim) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.byUser == nil {
@@ -61,38 +64,49 @@ func (p *proofs) add(uid uint32, claim control.Claim) {
 	all := p.byUser[uid]
 	i := slices.IndexFunc(all, func(other *proof) bool { return other.token == claim.Token })
 	if i < 0 {
-		p.byUser[uid] = append(all[max(0, len(all)-maxProofs+1):], &proof{claim.Token, []uint32{claim.Group}})
+		all = append(all[max(0, len(all)-maxProofs+1):], &proof{token: claim.Token})
+		p.byUser[uid], i = all, len(all)-1
+	}
+	if claim.Writable {
+		all[i].writable = dir.Ino
 	} else if !slices.Contains(all[i].groups, claim.Group) {
 		all[i].groups = append(all[i].groups, claim.Group)
 	}
 }
 
-func (p *proofs) take(uid uint32, token uint64) []uint32 {
+func (p *proofs) take(uid uint32, token uint64) proof {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	all := p.byUser[uid]
 	i := slices.IndexFunc(all, func(other *proof) bool { return other.token == token })
 	if i < 0 {
-		return nil
+		return proof{}
 	}
-	groups := all[i].groups
+	taken := *all[i]
 	p.byUser[uid] = slices.Delete(all, i, i+1)
 	if len(all) == 1 {
 		delete(p.byUser, uid)
 	}
-	return groups
+	return taken
 }
 
-// enterClaim answers a lookup with a file that only the claim's group may open.
-func (t *table) enterClaim(at place, claim control.Claim, out *fuse.EntryOut) {
+// enterClaim answers a lookup with a file that only the claim's group may open, or only its maker.
+func (t *table) enterClaim(at place, claim control.Claim, who fuse.Owner, out *fuse.EntryOut) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	attr := client.Attr{Node: at.dir.id, Mode: syscall.S_IFREG | syscall.S_IWGRP, GID: claim.Group, Links: 1}
+	if claim.Writable {
+		attr.Mode, attr.UID, attr.GID = syscall.S_IFREG|syscall.S_IWUSR, who.Uid, who.Gid
+	}
 	n := t.newNodeLocked(attr)
 	n.claim = &claim
 	t.enterLocked(at, n, attr, out)
 	out.SetAttrTimeout(forever)
 }
 
-// UseGroups implements control.Directory.
-func (r controlled) UseGroups(token uint64) { r.caller.groups = r.proofs.take(r.caller.Uid, token) }
+// UseProof implements control.Directory.
+func (r controlled) UseProof(token uint64) (writable bool) {
+	proved := r.proofs.take(r.caller.Uid, token)
+	r.caller.groups = proved.groups
+	return proved.writable == r.node.id.Ino
+}

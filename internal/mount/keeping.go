@@ -16,27 +16,35 @@ func (r controlled) here() client.Node { return r.node.id }
 
 func (r controlled) isRootOr(uid uint32) bool { return r.caller.Uid == 0 || r.caller.Uid == uid }
 
-func (r controlled) Hold(name string) (client.Snapshot, error) {
+// DeleteSnapshot asks for what rmdir in .snap does.
+func (r controlled) DeleteSnapshot(name string, sequence uint64) error {
+	dir, err := r.dir(fuse.W_OK | fuse.X_OK)
+	if err != nil {
+		return err
+	} else if dir.Mode&syscall.S_ISVTX != 0 && !r.isRootOr(dir.UID) {
+		return syscall.EPERM
+	}
+	return r.client.DeleteSnapshot(client.OnlySnapshot(client.AsUser(r.ctx, r.caller.Uid), sequence), r.here(), name)
+}
+
+func (r controlled) Hold(name string, sequence uint64) (client.Snapshot, error) {
 	if _, err := r.dir(fuse.W_OK | fuse.X_OK); err != nil {
 		return client.Snapshot{}, err
 	}
-	return r.client.Hold(r.ctx, r.here(), name, r.caller.Uid)
+	return r.client.Hold(client.OnlySnapshot(r.ctx, sequence), r.here(), name, r.caller.Uid)
 }
 
 // Release takes more than the right to write, or a hold would keep nobody from deleting.
-func (r controlled) Release(name string) (client.Snapshot, error) {
+func (r controlled) Release(name string, sequence uint64) (client.Snapshot, error) {
 	dir, err := r.dir(fuse.X_OK)
 	if err != nil {
 		return client.Snapshot{}, err
 	}
-	snapshot, err := r.FindSnapshot(name)
-	if err != nil || !snapshot.Held {
-		return snapshot, err
+	ctx := client.OnlySnapshot(r.ctx, sequence)
+	if r.isRootOr(dir.UID) {
+		return r.client.Release(client.AsUser(ctx, r.caller.Uid), r.here(), name)
 	}
-	if !r.isRootOr(dir.UID) && !r.isRootOr(snapshot.HeldBy) {
-		return client.Snapshot{}, syscall.EPERM
-	}
-	return r.client.Release(client.AsUser(r.ctx, r.caller.Uid), r.here(), name)
+	return r.client.ReleaseOwn(ctx, r.here(), name, r.caller.Uid)
 }
 
 func (r controlled) AddSchedule(s client.Schedule) (client.Schedule, error) {

@@ -21,7 +21,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	at := place{r.node, name}
 	claim, isClaim := control.ParseClaim(name)
 	if isClaim && r.node.id.SnapDir {
-		f.table.enterClaim(at, claim, out)
+		f.table.enterClaim(at, claim, in.Owner, out)
 		return fuse.OK
 	}
 	attr, err := f.client.Lookup(r.ctx, at.byID())
@@ -30,6 +30,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	}
 	if err == nil {
 		err = r.found(at, attr, out)
+		r.noteTold(at, attr)
 	}
 	if !isGone(err) {
 		return r.status(err)
@@ -39,7 +40,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		return fuse.ENOENT
 	}
 	if isClaim { // A snapshot has no .snap to make claims in.
-		f.table.enterClaim(at, claim, out)
+		f.table.enterClaim(at, claim, in.Owner, out)
 		return fuse.OK
 	}
 	*out = fuse.EntryOut{} // An answer without a node is an absence that the kernel may keep.

@@ -57,7 +57,7 @@ func (f *fileSystem) remove(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	defer r.end()
 	at := place{r.node, name}
 	victim := f.table.dentry(at)
-	err := f.client.Remove(r.ctx, at.byID(), dir)
+	err := f.client.Remove(r.asRemover(victim), at.byID(), dir)
 	if err == nil {
 		f.table.move(victim, place{})
 	}
@@ -73,7 +73,7 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 	if flags == 0 && from.byID() == to.byID() && f.table.spare(target) {
 		return fuse.Status(syscall.ESTALE)
 	}
-	if err := f.client.Rename(r.ctx, from.byID(), to.byID(), flags); err != nil {
+	if err := f.client.Rename(r.asRemover(source, target), from.byID(), to.byID(), flags); err != nil {
 		return r.status(err)
 	}
 	if flags != client.Exchange {

@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/control"
 )
 
 // lockedPatience is how long a create may wait for another client's write lease. The kernel
@@ -27,7 +28,8 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 	defer r.end()
 	if r.node.claim != nil {
 		if in.Flags&syscall.O_ACCMODE == syscall.O_WRONLY {
-			f.proofs.add(in.Uid, *r.node.claim)
+			f.proofs.add(in.Uid, r.node.id, *r.node.claim)
+			return fuse.Status(control.Noted)
 		}
 		return fuse.EROFS
 	}

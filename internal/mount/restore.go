@@ -83,7 +83,10 @@ func (r controlled) Rollback(name string, to uint64, progress func(uint64)) (cli
 		return client.Snapshot{}, err
 	}
 	defer r.forgetAttr(r.node)
-	return r.client.Rollback(r.ctx, r.at(name), snapshot, client.RestoreOptions{UID: r.caller.Uid, Flush: client.RollbackFlush, Progress: progress})
+	return r.client.Rollback(r.ctx, r.at(name), snapshot, client.RestoreOptions{
+		UID: r.caller.Uid, Limited: r.caller.Uid != 0, Groups: append([]uint32{r.caller.Gid}, r.caller.groups...),
+		Flush: client.RollbackFlush, Progress: progress,
+	})
 }
 
 // Offer asks for what reading the source through .snap would. The clone keeps all

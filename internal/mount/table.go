@@ -58,6 +58,8 @@ type dentry struct {
 	child *node
 	// checked is the state in which the child's other names were last found to be true.
 	checked linkState
+	// toldTo is the last thread that was given this answer, or 0 (sticky.go).
+	toldTo uint32
 }
 
 func (d *dentry) isLatest() bool { return d.dir.children[d.name] == d }

@@ -7,8 +7,8 @@
 //     moved and names are changed.
 //  4. One more entry lets them in.
 //
-// Most refusals come before anything is built. A restore that is aborted, or that turns
-// out to be too deep for its target, has its copies discarded instead of switching.
+// A restore can be refused or aborted only while it is building. Its copies, which an
+// earlier leader may have made, are then discarded.
 //
 // The package keeps no state. It works out a list of edits for each group
 // from snapshots alone, so a new leader works out the same lists, and each group
@@ -18,7 +18,6 @@ package restore
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -60,7 +59,7 @@ func Run(ctx context.Context, router *wire.Router, timeline Timeline, job *pb.Re
 		err = build(ctx)
 	}
 	if reason, ok := errors.AsType[refused](err); ok {
-		return timeline.Step(ctx, &pb.RestoreStep{Restore: job.Number, Stage: pb.Restore_OVER, Errno: uint32(reason.Errno)})
+		return timeline.Step(ctx, &pb.RestoreStep{Restore: job.Number, Errno: uint32(reason.Errno)})
 	} else if err != nil {
 		return err
 	}
@@ -86,11 +85,15 @@ func Discard(ctx context.Context, router *wire.Router, position, restore uint64,
 	return calls.Wait()
 }
 
+// checkHeld has nothing to say of a restore that is switching, which has passed it before.
 func (p *plan) checkHeld(ctx context.Context) error {
+	if p.job.Stage != pb.Restore_BUILDING {
+		return nil
+	}
 	shard := realm.Ino(p.job.Source.Dir).Shard()
-	reply, err := wire.Snapshots.Ask(ctx, p.out.router, shard, &pb.SnapshotsRequest{Header: p.out.header(shard), Dir: p.job.Source.Dir})
-	held := slices.ContainsFunc(reply.GetSnapshots(), func(s *pb.Snapshot) bool { return s.Sequence == p.job.Snapshot.Sequence })
-	if wire.Is(err, pb.Failure_MALFORMED) || err == nil && !held {
+	reply, err := wire.Snapshots.Ask(ctx, p.out.router, shard,
+		&pb.SnapshotsRequest{Header: p.out.header(shard), Dir: p.job.Source.Dir, Sequence: p.job.Snapshot.Sequence})
+	if wire.Is(err, pb.Failure_MALFORMED) || err == nil && len(reply.Snapshots) == 0 {
 		return refused{syscall.ENOENT}
 	}
 	return err
@@ -145,6 +148,9 @@ func (p *plan) rollBack(ctx context.Context) error {
 			return refused{syscall.ESTALE}
 		}
 	}
+	if err := p.checkRights(ctx, difference); err != nil {
+		return err
+	}
 	r := &rollback{plan: p, Comparison: difference, present: map[uint64]bool{}, leaving: map[uint64]uint64{}}
 	// This comes first because it may refuse, and sends nothing.
 	if err := r.Came(ctx, func(e compare.Edge) error { return r.takeAway(ctx, e) }); err != nil {
@@ -159,6 +165,18 @@ func (p *plan) rollBack(ctx context.Context) error {
 	})
 	for _, dir := range r.Dirs {
 		p.later(attributes, dir, &pb.Edit{What: &pb.Edit_Attributes{Attributes: dir}})
+	}
+	return err
+}
+
+// checkRights judges by the undo snapshot and the frozen tree, so nothing can be moved in afterwards.
+func (p *plan) checkRights(ctx context.Context, difference *compare.Comparison) error {
+	if p.job.Stage != pb.Restore_BUILDING {
+		return nil
+	}
+	err := difference.CheckRights(ctx, p.job.Target, p.job.User)
+	if errors.Is(err, syscall.EPERM) {
+		return refused{syscall.EPERM}
 	}
 	return err
 }

@@ -332,7 +332,13 @@ func (l *leader) snapshots(ctx context.Context, request *pb.SnapshotsRequest) (r
 		if request.For != nil && wire.Trusted(s.Holder) {
 			s.Holder = wire.DecodeHolder(request.For)
 		}
-		reply.Snapshots = slices.DeleteFunc(r.Holders(dir, request.Name), func(snapshot *pb.Snapshot) bool {
+		var holders []*pb.Snapshot
+		if request.Sequence == 0 {
+			holders = r.Holders(dir, request.Name)
+		} else if holder := r.Holder(dir, realm.Position(request.Sequence)); holder != nil {
+			holders = append(holders, holder)
+		}
+		reply.Snapshots = slices.DeleteFunc(holders, func(snapshot *pb.Snapshot) bool {
 			return !s.hasDir(dir, realm.Position(snapshot.Sequence))
 		})
 		return nil

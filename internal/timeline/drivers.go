@@ -167,12 +167,17 @@ func (l *leader) restore(ctx context.Context, request *pb.RestoreRequest) (*pb.S
 		return nil, err
 	}
 	request.Restore = askedRestore(request.Restore)
-	if err := l.guardRestore(ctx, request); err != nil {
+	// A refusal goes through the log too, so that a ticket has one answer. A repeat of
+	// this request may be carried out meanwhile, and be the very reason for the refusal.
+	err := l.guardRestore(ctx, request)
+	if err == nil {
+		err = l.flush(ctx, request.Ticket, request.Restore.Target.Dir, time.Duration(request.FlushNanoseconds))
+	}
+	errno, _ := errors.AsType[syscall.Errno](err)
+	if err != nil && !wire.Is(err, pb.Failure_REFUSED) {
 		return nil, err
 	}
-	if err := l.flush(ctx, request.Ticket, request.Restore.Target.Dir, time.Duration(request.FlushNanoseconds)); err != nil {
-		return nil, err
-	}
+	request.Refusal = uint32(errno)
 	command := &pb.TimelineCommand{What: &pb.TimelineCommand_Restore{Restore: request}}
 	if _, err := propose[pb.SnapshotOutcome](ctx, l, command); err != nil && !wire.Is(err, pb.Failure_FENCED) {
 		return nil, err

@@ -103,7 +103,10 @@ func (l *leader) guardRestore(ctx context.Context, request *pb.RestoreRequest) e
 	}
 	shard := realm.Ino(job.Source.Dir).Shard()
 	holders, err := wire.Snapshots.Ask(ctx, l.router, shard,
-		&pb.SnapshotsRequest{Header: &pb.Header{Shard: uint32(shard), Position: position}, Dir: job.Source.Dir, For: wire.EncodeHolder(caller)})
+		&pb.SnapshotsRequest{
+			Header: &pb.Header{Shard: uint32(shard), Position: position},
+			Dir:    job.Source.Dir, Sequence: job.Snapshot.Sequence, For: wire.EncodeHolder(caller),
+		})
 	if err != nil {
 		return err
 	}
@@ -127,7 +130,7 @@ func askedRestore(job *pb.Restore) *pb.Restore {
 		Source: &pb.Place{Dir: job.Source.Dir, Name: job.Source.Name}, Target: &pb.Place{Dir: job.Target.Dir, Name: job.Target.Name},
 	}
 	if job.Undo != nil {
-		plain.Undo = asked(job.Undo)
+		plain.Undo, plain.User = asked(job.Undo), job.User
 	}
 	return plain
 }

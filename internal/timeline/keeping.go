@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -38,23 +39,54 @@ func (u update) keep(request *pb.KeepRequest) *pb.SnapshotOutcome {
 	}
 }
 
-// setHold tells the shards too, since it is they who list snapshots. A second hold
-// leaves the first one's owner in place.
+// maxHolds is how many users may hold one snapshot.
+const maxHolds = 64
+
+// setHold tells the shards too, since it is they who list snapshots.
 func (u update) setHold(request *pb.KeepRequest_SetHold) *pb.SnapshotOutcome {
 	if u.outside(request.Dir) {
 		return refusal(syscall.EACCES)
 	}
 	key := snapshotKeys.Uint(request.Dir).Bytes(request.Name)
 	snapshot := kv.Get[pb.Snapshot](u.state, key)
-	if snapshot == nil {
+	if !isMeant(snapshot, request.Sequence) {
 		return refusal(syscall.ENOENT)
 	}
-	if (snapshot.Hold == nil) != (request.Hold == nil) {
-		snapshot.Hold = request.Hold
+	var before []*pb.Hold
+	if snapshot.Hold != nil {
+		before = append([]*pb.Hold{snapshot.Hold}, snapshot.LaterHolds...)
+	}
+	after, errno := changeHolds(before, request)
+	if errno != 0 {
+		return refusal(errno)
+	}
+	if len(after) != len(before) {
+		if snapshot.Hold, snapshot.LaterHolds = nil, nil; len(after) > 0 {
+			snapshot.Hold, snapshot.LaterHolds = after[0], after[1:]
+		}
 		kv.Put(u.state, key, snapshot)
 		u.emit(&pb.Event{What: &pb.Event_Held{Held: snapshot}})
 	}
 	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: u.milestone(u.state, request.Dir)}
+}
+
+// changeHolds keeps one hold for each user, oldest first.
+func changeHolds(holds []*pb.Hold, request *pb.KeepRequest_SetHold) ([]*pb.Hold, syscall.Errno) {
+	hers := cmp.Or(request.Hold, request.Only)
+	i := slices.IndexFunc(holds, func(hold *pb.Hold) bool { return hold.Uid == hers.GetUid() })
+	switch {
+	case request.Hold != nil && i >= 0:
+		return holds, 0
+	case request.Hold != nil && len(holds) >= maxHolds:
+		return nil, syscall.EUSERS
+	case request.Hold != nil:
+		return append(holds, &pb.Hold{Uid: hers.Uid}), 0
+	case request.Only == nil || len(holds) == 0:
+		return nil, 0
+	case i < 0:
+		return nil, syscall.EPERM
+	}
+	return slices.Concat(holds[:i], holds[i+1:]), 0
 }
 
 func (u update) addSchedule(s *pb.Schedule) *pb.SnapshotOutcome {

@@ -41,7 +41,7 @@ var errRecovering = wire.Unavailable("the cluster is recovering from a loss of m
 
 // servedInRecovery lists what the shards, the meta nodes and an operator need meanwhile.
 func servedInRecovery(method uint16) bool {
-	served := []uint16{wire.Follow.ID, wire.Spread.ID, wire.TimelineStatus.ID, wire.Roster.ID, wire.ReportMeta.ID, wire.Arrange.ID}
+	served := []uint16{wire.Follow.ID, wire.Spread.ID, wire.Arrival.ID, wire.TimelineStatus.ID, wire.Roster.ID, wire.ReportMeta.ID, wire.Arrange.ID}
 	return slices.Contains(served, method)
 }
 

@@ -85,6 +85,8 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 	job := request.Restore
 	from := storedSnapshot(u.state, job.Snapshot)
 	switch {
+	case request.Refusal != 0:
+		return refusal(syscall.Errno(request.Refusal))
 	case u.outside(job.Target.Dir):
 		return refusal(syscall.EACCES)
 	case from == nil || readDir(u.state, job.Target.Dir) == nil:
@@ -131,6 +133,13 @@ func (u update) stepRestore(step *pb.RestoreStep) any {
 	if job == nil || job.Aborted {
 		return wire.Refused(syscall.ECANCELED)
 	}
+	if step.Errno != 0 {
+		if job.Stage != pb.Restore_BUILDING {
+			return wire.Unavailable("it is switching names, and can no longer be refused (%v)", syscall.Errno(step.Errno))
+		}
+		u.abortRestore(job, syscall.Errno(step.Errno))
+		return wire.Refused(syscall.ECANCELED)
+	}
 	if step.Stage == pb.Restore_SWITCHING && job.Stage == pb.Restore_BUILDING {
 		depth, _ := u.distance(job.Target.Dir, uint64(realm.Root))
 		if depth+int(step.Levels) > realm.MaxDepth {
@@ -152,7 +161,7 @@ func (u update) stepRestore(step *pb.RestoreStep) any {
 	}
 	if kv.Put(u.state, restoreKeys.Uint(job.Number), job); job.Stage == pb.Restore_OVER {
 		u.forgetRestore(job)
-		u.answerRestore(job, step.Errno)
+		u.answerRestore(job, 0)
 	}
 	return &pb.Empty{}
 }

@@ -77,13 +77,19 @@ func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
 	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: &pb.Milestone{Position: snapshot.Sequence, Shards: dir.Shards}}
 }
 
+// isMeant reports whether what has a name, which may be nil, is the snapshot that a request
+// expects. Names are used again, and sequences are not. With the sequence 0, any will do.
+func isMeant(snapshot *pb.Snapshot, sequence uint64) bool {
+	return snapshot != nil && (sequence == 0 || sequence == snapshot.Sequence)
+}
+
 func (u update) deleteSnapshot(request *pb.DeleteSnapshotRequest) *pb.SnapshotOutcome {
 	if u.outside(request.Dir) {
 		return refusal(syscall.EACCES)
 	}
 	key := snapshotKeys.Uint(request.Dir).Bytes(request.Name)
 	snapshot := kv.Get[pb.Snapshot](u.state, key)
-	if snapshot == nil {
+	if !isMeant(snapshot, request.Sequence) {
 		return refusal(syscall.ENOENT)
 	}
 	if snapshot.Hold != nil {

@@ -86,6 +86,9 @@ func (u update) levelsBelow(ino uint64) int {
 // placeDir stores a new or a moved directory. With the parent 0 it is out of sight.
 func (u update) placeDir(ino uint64, dir *pb.TimelineDir, parent uint64, name []byte) {
 	from := dir.Parent
+	if from != 0 && parent != 0 && parent != from {
+		dir.Moved = u.describeMove(ino, parent)
+	}
 	dir.Parent, dir.Name = parent, name
 	kv.Put(u.state, dirKeys.Uint(ino), dir)
 	if parent != from {

@@ -24,6 +24,8 @@ const (
 	MaxVersionsPerPage = 4096
 	// MaxSnapshotsPerPage is how many snapshots one call to Exclusive may ask about.
 	MaxSnapshotsPerPage = 256
+	// MaxGroups is how many of a user's groups count in a rollback.
+	MaxGroups = 1024
 	// MaxQuotas bounds what the shards tell each other.
 	MaxQuotas = 10000
 
@@ -77,6 +79,8 @@ var (
 	// Spread asks the timeline which shards may hold something below a directory,
 	// now or in a snapshot.
 	Spread = Method[pb.Place, pb.Milestone]{ID: 55, Who: Everyone}
+	// Arrival asks the timeline since when a directory has been below another.
+	Arrival = Method[pb.ArrivalRequest, pb.ArrivalReply]{ID: 127, Who: Supervisors, Work: searchWork}
 	// Restore asks the timeline for a rollback or a clone.
 	Restore = Method[pb.RestoreRequest, pb.SnapshotReply]{ID: 56, Who: Supervisors, Work: timelineWork}
 	// AbortRestore gives up a rollback or a clone that has not begun to switch names.

@@ -37,7 +37,9 @@ var fieldLimits = map[protoreflect.FullName]int{
 	"realmfs.CommitRequest.steps":      MaxSteps,
 	"realmfs.Header.surrendered":       8 * MaxSteps,
 	"realmfs.Relayed.message":          MaxMessage,
+	"realmfs.Remover.checked":          2,
 	"realmfs.Staged.holders":           16,
+	"realmfs.User.groups":              MaxGroups,
 }
 
 // maxOpenFiles is more than a message has room for, unless their numbers are very small.

@@ -51,12 +51,12 @@ func (Requests) Snapshots(dir string) (map[string]history.Entry, error) {
 }
 
 func (Requests) Hold(dir, snapshot string) error {
-	_, err := control.Hold(dir, snapshot)
+	_, err := control.Hold(dir, client.Snapshot{Name: snapshot})
 	return err
 }
 
 func (Requests) Release(dir, snapshot string) error {
-	_, err := control.Release(dir, snapshot)
+	_, err := control.Release(dir, client.Snapshot{Name: snapshot})
 	return err
 }
 

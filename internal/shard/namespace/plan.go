@@ -7,6 +7,7 @@ package namespace
 
 import (
 	"bytes"
+	"errors"
 	"maps"
 	"slices"
 	"syscall"
@@ -201,12 +202,33 @@ func (p *Plan) remove(op *pb.Remove, view View) error {
 	if err != nil {
 		return err
 	}
+	if err := checkSticky(op.Remover, op.Place, entry, view); err != nil {
+		return err
+	}
 	if err := sameSort(op.Dir, entry); err != nil {
 		return err
 	}
 	p.setEntry(op.Place, entry, nil)
 	p.relink(entry.Ino, op.Place, nil)
 	return nil
+}
+
+// checkSticky judges what has a name now, which need not be what the user's kernel saw there.
+// The victim may be nil. If it is gone by now, the shards will find the plan outdated.
+func checkSticky(who *pb.Remover, place *pb.Place, victim *pb.Entry, view View) error {
+	if who == nil || victim == nil || slices.Contains(who.Checked, victim.Ino) {
+		return nil
+	}
+	inode, err := view.Inode(realm.Ino(place.Dir))
+	if err == nil && inode.Mode&syscall.S_ISVTX != 0 && inode.Uid != who.Uid {
+		if inode, err = view.Inode(realm.Ino(victim.Ino)); err == nil && inode.Uid != who.Uid {
+			return wire.Refused(syscall.EPERM)
+		}
+	}
+	if errors.Is(err, syscall.ESTALE) {
+		return nil
+	}
+	return err
 }
 
 // sameSort checks that the victim is a directory exactly if one is expected.
@@ -243,6 +265,12 @@ func (p *Plan) rename(op *pb.Rename, view View) error {
 		return nil
 	case source.Ino == op.To.Dir:
 		return wire.Refused(syscall.EINVAL) // The timeline finds the longer loops.
+	}
+	if err := checkSticky(op.Remover, op.From, source, view); err != nil {
+		return err
+	}
+	if err := checkSticky(op.Remover, op.To, target, view); err != nil {
+		return err
 	}
 	p.setEntry(op.To, target, source)
 	p.relink(source.Ino, op.From, op.To)

@@ -142,6 +142,11 @@ func (r Reader) Holders(dir realm.Ino, name []byte) []*pb.Snapshot {
 	return holders
 }
 
+// Holder returns a snapshot if it is live and holds a directory, and otherwise nil.
+func (r Reader) Holder(dir realm.Ino, sequence realm.Position) *pb.Snapshot {
+	return r.snapshots[r.DirHolder(dir, realm.Span{Born: sequence - 1, Died: sequence})]
+}
+
 // DirHolder returns the newest live snapshot in a span that holds a directory, or 0.
 func (r Reader) DirHolder(dir realm.Ino, span realm.Span) realm.Position {
 	return r.table.Newest(r, dir, span)

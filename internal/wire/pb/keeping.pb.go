@@ -1013,7 +1013,9 @@ type KeepRequest_SetHold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
 	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Hold          *Hold                  `protobuf:"bytes,3,opt,name=hold,proto3" json:"hold,omitempty"` // Unset to release.
+	Hold          *Hold                  `protobuf:"bytes,3,opt,name=hold,proto3" json:"hold,omitempty"`          // Unset to release.
+	Only          *Hold                  `protobuf:"bytes,4,opt,name=only,proto3" json:"only,omitempty"`          // In a release: the one hold that goes. If unset, all do.
+	Sequence      uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"` // As in DeleteSnapshotRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1067,6 +1069,20 @@ func (x *KeepRequest_SetHold) GetHold() *Hold {
 		return x.Hold
 	}
 	return nil
+}
+
+func (x *KeepRequest_SetHold) GetOnly() *Hold {
+	if x != nil {
+		return x.Only
+	}
+	return nil
+}
+
+func (x *KeepRequest_SetHold) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 type CatalogReply_Realm struct {
@@ -1276,16 +1292,18 @@ const file_keeping_proto_rawDesc = "" +
 	"\x0eskip_unchanged\x18\t \x01(\bR\rskipUnchanged\x12\x10\n" +
 	"\x03uid\x18\n" +
 	" \x01(\rR\x03uid\x12\x12\n" +
-	"\x04path\x18\v \x01(\fR\x04path\"\x87\x02\n" +
+	"\x04path\x18\v \x01(\fR\x04path\"\xc7\x02\n" +
 	"\vKeepRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x122\n" +
 	"\x04hold\x18\x02 \x01(\v2\x1c.realmfs.KeepRequest.SetHoldH\x00R\x04hold\x12%\n" +
 	"\x03add\x18\x03 \x01(\v2\x11.realmfs.ScheduleH\x00R\x03add\x12\x18\n" +
-	"\x06remove\x18\x04 \x01(\x04H\x00R\x06remove\x1aR\n" +
+	"\x06remove\x18\x04 \x01(\x04H\x00R\x06remove\x1a\x91\x01\n" +
 	"\aSetHold\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12!\n" +
-	"\x04hold\x18\x03 \x01(\v2\r.realmfs.HoldR\x04holdB\x06\n" +
+	"\x04hold\x18\x03 \x01(\v2\r.realmfs.HoldR\x04hold\x12!\n" +
+	"\x04only\x18\x04 \x01(\v2\r.realmfs.HoldR\x04only\x12\x1a\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequenceB\x06\n" +
 	"\x04what\"\x85\x01\n" +
 	"\tKeepReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
@@ -1420,13 +1438,14 @@ var file_keeping_proto_depIdxs = []int32{
 	21, // 12: realmfs.Deed.credential:type_name -> realmfs.Holder
 	11, // 13: realmfs.DeedsReply.deeds:type_name -> realmfs.Deed
 	22, // 14: realmfs.KeepRequest.SetHold.hold:type_name -> realmfs.Hold
-	19, // 15: realmfs.CatalogReply.Realm.snapshots:type_name -> realmfs.Snapshot
-	23, // 16: realmfs.ExclusiveReply.Share.version:type_name -> realmfs.Version
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 15: realmfs.KeepRequest.SetHold.only:type_name -> realmfs.Hold
+	19, // 16: realmfs.CatalogReply.Realm.snapshots:type_name -> realmfs.Snapshot
+	23, // 17: realmfs.ExclusiveReply.Share.version:type_name -> realmfs.Version
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_keeping_proto_init() }

@@ -333,7 +333,8 @@ type Restore struct {
 	Target   *Place                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"` // the target, which in a rollback is also the source.
 	// The inode that the target must be, or 0 if its name must be free.
 	Occupant uint64    `protobuf:"varint,4,opt,name=occupant,proto3" json:"occupant,omitempty"`
-	Undo     *Snapshot `protobuf:"bytes,5,opt,name=undo,proto3" json:"undo,omitempty"` // Only in a rollback. The timeline gives it a directory and a sequence.
+	Undo     *Snapshot `protobuf:"bytes,5,opt,name=undo,proto3" json:"undo,omitempty"`   // Only in a rollback. The timeline gives it a directory and a sequence.
+	User     *User     `protobuf:"bytes,270,opt,name=user,proto3" json:"user,omitempty"` // Whose rights limit a rollback. Unset if nobody's do.
 	// The rest is the timeline's.
 	Number uint64        `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	Stage  Restore_Stage `protobuf:"varint,7,opt,name=stage,proto3,enum=realmfs.Restore_Stage" json:"stage,omitempty"`
@@ -422,6 +423,13 @@ func (x *Restore) GetUndo() *Snapshot {
 	return nil
 }
 
+func (x *Restore) GetUser() *User {
+	if x != nil {
+		return x.User
+	}
+	return nil
+}
+
 func (x *Restore) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
@@ -506,6 +514,7 @@ type RestoreRequest struct {
 	Ticket           *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Restore          *Restore               `protobuf:"bytes,2,opt,name=restore,proto3" json:"restore,omitempty"`
 	FlushNanoseconds int64                  `protobuf:"varint,100,opt,name=flush_nanoseconds,json=flushNanoseconds,proto3" json:"flush_nanoseconds,omitempty"` // Of a rollback, as in CreateSnapshotRequest.
+	Refusal          uint32                 `protobuf:"varint,270,opt,name=refusal,proto3" json:"refusal,omitempty"`                                           // Set by the leader: an errno that becomes the ticket's answer.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -557,6 +566,13 @@ func (x *RestoreRequest) GetRestore() *Restore {
 func (x *RestoreRequest) GetFlushNanoseconds() int64 {
 	if x != nil {
 		return x.FlushNanoseconds
+	}
+	return 0
+}
+
+func (x *RestoreRequest) GetRefusal() uint32 {
+	if x != nil {
+		return x.Refusal
 	}
 	return 0
 }
@@ -874,7 +890,7 @@ type RestoreStep struct {
 	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	Edits         []*TreeEdit            `protobuf:"bytes,3,rep,name=edits,proto3" json:"edits,omitempty"`
 	Stage         Restore_Stage          `protobuf:"varint,4,opt,name=stage,proto3,enum=realmfs.Restore_Stage" json:"stage,omitempty"` // Afterwards, unless it is further already.
-	Errno         uint32                 `protobuf:"varint,5,opt,name=errno,proto3" json:"errno,omitempty"`                            // With OVER: it is refused, and nothing has been built.
+	Errno         uint32                 `protobuf:"varint,5,opt,name=errno,proto3" json:"errno,omitempty"`                            // It is refused, which it can be only while it is building.
 	Wide          bool                   `protobuf:"varint,6,opt,name=wide,proto3" json:"wide,omitempty"`
 	Levels        uint32                 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"` // With SWITCHING: see Restore.
 	unknownFields protoimpl.UnknownFields
@@ -1171,6 +1187,157 @@ func (x *Bookmark) GetName() []byte {
 	return nil
 }
 
+// User is somebody other than root, on a mount's word.
+type User struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Groups        []uint32               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"` // She may belong to others too.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *User) Reset() {
+	*x = User{}
+	mi := &file_restore_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *User) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*User) ProtoMessage() {}
+
+func (x *User) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use User.ProtoReflect.Descriptor instead.
+func (*User) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *User) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *User) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type ArrivalRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
+	Top           uint64                 `protobuf:"varint,2,opt,name=top,proto3" json:"top,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArrivalRequest) Reset() {
+	*x = ArrivalRequest{}
+	mi := &file_restore_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArrivalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArrivalRequest) ProtoMessage() {}
+
+func (x *ArrivalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArrivalRequest.ProtoReflect.Descriptor instead.
+func (*ArrivalRequest) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ArrivalRequest) GetDir() uint64 {
+	if x != nil {
+		return x.Dir
+	}
+	return 0
+}
+
+func (x *ArrivalRequest) GetTop() uint64 {
+	if x != nil {
+		return x.Top
+	}
+	return 0
+}
+
+type ArrivalReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The directory has been below the top since this position, or since it was made if that is
+	// later. After several moves the position may be too high, but it is never too low.
+	Position      uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArrivalReply) Reset() {
+	*x = ArrivalReply{}
+	mi := &file_restore_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArrivalReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArrivalReply) ProtoMessage() {}
+
+func (x *ArrivalReply) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArrivalReply.ProtoReflect.Descriptor instead.
+func (*ArrivalReply) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ArrivalReply) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type ChangedInodes_Pair struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Was           *Inode                 `protobuf:"bytes,1,opt,name=was,proto3" json:"was,omitempty"`
@@ -1181,7 +1348,7 @@ type ChangedInodes_Pair struct {
 
 func (x *ChangedInodes_Pair) Reset() {
 	*x = ChangedInodes_Pair{}
-	mi := &file_restore_proto_msgTypes[14]
+	mi := &file_restore_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1360,7 @@ func (x *ChangedInodes_Pair) String() string {
 func (*ChangedInodes_Pair) ProtoMessage() {}
 
 func (x *ChangedInodes_Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[14]
+	mi := &file_restore_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1401,7 @@ type ChangedEntries_Pair struct {
 
 func (x *ChangedEntries_Pair) Reset() {
 	*x = ChangedEntries_Pair{}
-	mi := &file_restore_proto_msgTypes[15]
+	mi := &file_restore_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1413,7 @@ func (x *ChangedEntries_Pair) String() string {
 func (*ChangedEntries_Pair) ProtoMessage() {}
 
 func (x *ChangedEntries_Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[15]
+	mi := &file_restore_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1461,7 @@ type Edit_Copy struct {
 
 func (x *Edit_Copy) Reset() {
 	*x = Edit_Copy{}
-	mi := &file_restore_proto_msgTypes[16]
+	mi := &file_restore_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1473,7 @@ func (x *Edit_Copy) String() string {
 func (*Edit_Copy) ProtoMessage() {}
 
 func (x *Edit_Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[16]
+	mi := &file_restore_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1514,7 @@ type Edit_Name struct {
 
 func (x *Edit_Name) Reset() {
 	*x = Edit_Name{}
-	mi := &file_restore_proto_msgTypes[17]
+	mi := &file_restore_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1526,7 @@ func (x *Edit_Name) String() string {
 func (*Edit_Name) ProtoMessage() {}
 
 func (x *Edit_Name) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[17]
+	mi := &file_restore_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1575,7 @@ type Edit_Link struct {
 
 func (x *Edit_Link) Reset() {
 	*x = Edit_Link{}
-	mi := &file_restore_proto_msgTypes[18]
+	mi := &file_restore_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1587,7 @@ func (x *Edit_Link) String() string {
 func (*Edit_Link) ProtoMessage() {}
 
 func (x *Edit_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[18]
+	mi := &file_restore_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,13 +1656,14 @@ const file_restore_proto_rawDesc = "" +
 	"\x04Pair\x12 \n" +
 	"\x03was\x18\x01 \x01(\v2\x0e.realmfs.EntryR\x03was\x12 \n" +
 	"\x03now\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x03now\x12\x14\n" +
-	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xb1\x04\n" +
+	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xd5\x04\n" +
 	"\aRestore\x12-\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12&\n" +
 	"\x06source\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x06source\x12&\n" +
 	"\x06target\x18\x03 \x01(\v2\x0e.realmfs.PlaceR\x06target\x12\x1a\n" +
 	"\boccupant\x18\x04 \x01(\x04R\boccupant\x12%\n" +
-	"\x04undo\x18\x05 \x01(\v2\x11.realmfs.SnapshotR\x04undo\x12\x16\n" +
+	"\x04undo\x18\x05 \x01(\v2\x11.realmfs.SnapshotR\x04undo\x12\"\n" +
+	"\x04user\x18\x8e\x02 \x01(\v2\r.realmfs.UserR\x04user\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12,\n" +
 	"\x05stage\x18\a \x01(\x0e2\x16.realmfs.Restore.StageR\x05stage\x12'\n" +
 	"\x06ticket\x18\b \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12\x12\n" +
@@ -1512,11 +1680,12 @@ const file_restore_proto_rawDesc = "" +
 	"\x05Stage\x12\f\n" +
 	"\bBUILDING\x10\x00\x12\r\n" +
 	"\tSWITCHING\x10\x01\x12\b\n" +
-	"\x04OVER\x10\x02\"\x92\x01\n" +
+	"\x04OVER\x10\x02\"\xad\x01\n" +
 	"\x0eRestoreRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12*\n" +
 	"\arestore\x18\x02 \x01(\v2\x10.realmfs.RestoreR\arestore\x12+\n" +
-	"\x11flush_nanoseconds\x18d \x01(\x03R\x10flushNanoseconds\"\x82\x03\n" +
+	"\x11flush_nanoseconds\x18d \x01(\x03R\x10flushNanoseconds\x12\x19\n" +
+	"\arefusal\x18\x8e\x02 \x01(\rR\arefusal\"\x82\x03\n" +
 	"\x04Edit\x12(\n" +
 	"\x04copy\x18\x01 \x01(\v2\x12.realmfs.Edit.CopyH\x00R\x04copy\x12(\n" +
 	"\x04name\x18\x02 \x01(\v2\x12.realmfs.Edit.NameH\x00R\x04name\x12(\n" +
@@ -1576,7 +1745,15 @@ const file_restore_proto_rawDesc = "" +
 	"\bBookmark\x12\x16\n" +
 	"\x06inodes\x18\x01 \x01(\bR\x06inodes\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\fR\x04nameB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x04name\x18\x03 \x01(\fR\x04name\"0\n" +
+	"\x04User\x12\x10\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\"4\n" +
+	"\x0eArrivalRequest\x12\x10\n" +
+	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x10\n" +
+	"\x03top\x18\x02 \x01(\x04R\x03top\"*\n" +
+	"\fArrivalReply\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bpositionB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_restore_proto_rawDescOnce sync.Once
@@ -1591,7 +1768,7 @@ func file_restore_proto_rawDescGZIP() []byte {
 }
 
 var file_restore_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_restore_proto_goTypes = []any{
 	(Restore_Stage)(0),          // 0: realmfs.Restore.Stage
 	(TreeEdit_Kind)(0),          // 1: realmfs.TreeEdit.Kind
@@ -1609,51 +1786,55 @@ var file_restore_proto_goTypes = []any{
 	(*DiscardRequest)(nil),      // 13: realmfs.DiscardRequest
 	(*DiscardReply)(nil),        // 14: realmfs.DiscardReply
 	(*Bookmark)(nil),            // 15: realmfs.Bookmark
-	(*ChangedInodes_Pair)(nil),  // 16: realmfs.ChangedInodes.Pair
-	(*ChangedEntries_Pair)(nil), // 17: realmfs.ChangedEntries.Pair
-	(*Edit_Copy)(nil),           // 18: realmfs.Edit.Copy
-	(*Edit_Name)(nil),           // 19: realmfs.Edit.Name
-	(*Edit_Link)(nil),           // 20: realmfs.Edit.Link
-	(*Header)(nil),              // 21: realmfs.Header
-	(*Snapshot)(nil),            // 22: realmfs.Snapshot
-	(*Place)(nil),               // 23: realmfs.Place
-	(*Ticket)(nil),              // 24: realmfs.Ticket
-	(*Inode)(nil),               // 25: realmfs.Inode
-	(*Entry)(nil),               // 26: realmfs.Entry
+	(*User)(nil),                // 16: realmfs.User
+	(*ArrivalRequest)(nil),      // 17: realmfs.ArrivalRequest
+	(*ArrivalReply)(nil),        // 18: realmfs.ArrivalReply
+	(*ChangedInodes_Pair)(nil),  // 19: realmfs.ChangedInodes.Pair
+	(*ChangedEntries_Pair)(nil), // 20: realmfs.ChangedEntries.Pair
+	(*Edit_Copy)(nil),           // 21: realmfs.Edit.Copy
+	(*Edit_Name)(nil),           // 22: realmfs.Edit.Name
+	(*Edit_Link)(nil),           // 23: realmfs.Edit.Link
+	(*Header)(nil),              // 24: realmfs.Header
+	(*Snapshot)(nil),            // 25: realmfs.Snapshot
+	(*Place)(nil),               // 26: realmfs.Place
+	(*Ticket)(nil),              // 27: realmfs.Ticket
+	(*Inode)(nil),               // 28: realmfs.Inode
+	(*Entry)(nil),               // 29: realmfs.Entry
 }
 var file_restore_proto_depIdxs = []int32{
-	21, // 0: realmfs.ChangesRequest.header:type_name -> realmfs.Header
-	16, // 1: realmfs.ChangedInodes.pairs:type_name -> realmfs.ChangedInodes.Pair
-	17, // 2: realmfs.ChangedEntries.pairs:type_name -> realmfs.ChangedEntries.Pair
-	22, // 3: realmfs.Restore.snapshot:type_name -> realmfs.Snapshot
-	23, // 4: realmfs.Restore.source:type_name -> realmfs.Place
-	23, // 5: realmfs.Restore.target:type_name -> realmfs.Place
-	22, // 6: realmfs.Restore.undo:type_name -> realmfs.Snapshot
-	0,  // 7: realmfs.Restore.stage:type_name -> realmfs.Restore.Stage
-	24, // 8: realmfs.Restore.ticket:type_name -> realmfs.Ticket
-	24, // 9: realmfs.RestoreRequest.ticket:type_name -> realmfs.Ticket
-	5,  // 10: realmfs.RestoreRequest.restore:type_name -> realmfs.Restore
-	18, // 11: realmfs.Edit.copy:type_name -> realmfs.Edit.Copy
-	19, // 12: realmfs.Edit.name:type_name -> realmfs.Edit.Name
-	20, // 13: realmfs.Edit.link:type_name -> realmfs.Edit.Link
-	21, // 14: realmfs.EditsRequest.header:type_name -> realmfs.Header
-	7,  // 15: realmfs.EditsRequest.edits:type_name -> realmfs.Edit
-	1,  // 16: realmfs.TreeEdit.kind:type_name -> realmfs.TreeEdit.Kind
-	10, // 17: realmfs.RestoreStep.edits:type_name -> realmfs.TreeEdit
-	0,  // 18: realmfs.RestoreStep.stage:type_name -> realmfs.Restore.Stage
-	21, // 19: realmfs.DiscardRequest.header:type_name -> realmfs.Header
-	15, // 20: realmfs.DiscardRequest.from:type_name -> realmfs.Bookmark
-	15, // 21: realmfs.DiscardReply.next:type_name -> realmfs.Bookmark
-	25, // 22: realmfs.ChangedInodes.Pair.was:type_name -> realmfs.Inode
-	25, // 23: realmfs.ChangedInodes.Pair.now:type_name -> realmfs.Inode
-	26, // 24: realmfs.ChangedEntries.Pair.was:type_name -> realmfs.Entry
-	26, // 25: realmfs.ChangedEntries.Pair.now:type_name -> realmfs.Entry
-	26, // 26: realmfs.Edit.Name.entry:type_name -> realmfs.Entry
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	24, // 0: realmfs.ChangesRequest.header:type_name -> realmfs.Header
+	19, // 1: realmfs.ChangedInodes.pairs:type_name -> realmfs.ChangedInodes.Pair
+	20, // 2: realmfs.ChangedEntries.pairs:type_name -> realmfs.ChangedEntries.Pair
+	25, // 3: realmfs.Restore.snapshot:type_name -> realmfs.Snapshot
+	26, // 4: realmfs.Restore.source:type_name -> realmfs.Place
+	26, // 5: realmfs.Restore.target:type_name -> realmfs.Place
+	25, // 6: realmfs.Restore.undo:type_name -> realmfs.Snapshot
+	16, // 7: realmfs.Restore.user:type_name -> realmfs.User
+	0,  // 8: realmfs.Restore.stage:type_name -> realmfs.Restore.Stage
+	27, // 9: realmfs.Restore.ticket:type_name -> realmfs.Ticket
+	27, // 10: realmfs.RestoreRequest.ticket:type_name -> realmfs.Ticket
+	5,  // 11: realmfs.RestoreRequest.restore:type_name -> realmfs.Restore
+	21, // 12: realmfs.Edit.copy:type_name -> realmfs.Edit.Copy
+	22, // 13: realmfs.Edit.name:type_name -> realmfs.Edit.Name
+	23, // 14: realmfs.Edit.link:type_name -> realmfs.Edit.Link
+	24, // 15: realmfs.EditsRequest.header:type_name -> realmfs.Header
+	7,  // 16: realmfs.EditsRequest.edits:type_name -> realmfs.Edit
+	1,  // 17: realmfs.TreeEdit.kind:type_name -> realmfs.TreeEdit.Kind
+	10, // 18: realmfs.RestoreStep.edits:type_name -> realmfs.TreeEdit
+	0,  // 19: realmfs.RestoreStep.stage:type_name -> realmfs.Restore.Stage
+	24, // 20: realmfs.DiscardRequest.header:type_name -> realmfs.Header
+	15, // 21: realmfs.DiscardRequest.from:type_name -> realmfs.Bookmark
+	15, // 22: realmfs.DiscardReply.next:type_name -> realmfs.Bookmark
+	28, // 23: realmfs.ChangedInodes.Pair.was:type_name -> realmfs.Inode
+	28, // 24: realmfs.ChangedInodes.Pair.now:type_name -> realmfs.Inode
+	29, // 25: realmfs.ChangedEntries.Pair.was:type_name -> realmfs.Entry
+	29, // 26: realmfs.ChangedEntries.Pair.now:type_name -> realmfs.Entry
+	29, // 27: realmfs.Edit.Name.entry:type_name -> realmfs.Entry
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_restore_proto_init() }
@@ -1676,7 +1857,7 @@ func file_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restore_proto_rawDesc), len(file_restore_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

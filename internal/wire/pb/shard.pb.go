@@ -69,7 +69,7 @@ func (x Lock_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Lock_Kind.Descriptor instead.
 func (Lock_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{34, 0}
+	return file_shard_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type JudgeReply_Verdict int32
@@ -122,7 +122,7 @@ func (x JudgeReply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use JudgeReply_Verdict.Descriptor instead.
 func (JudgeReply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{37, 0}
+	return file_shard_proto_rawDescGZIP(), []int{38, 0}
 }
 
 // Header opens every request to a shard. The shard catches up with `position`,
@@ -1026,8 +1026,9 @@ type SnapshotsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
-	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"` // If set, only those with this name.
-	For           *Holder                `protobuf:"bytes,70,opt,name=for,proto3" json:"for,omitempty"`  // From a server: answer as to this caller.
+	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`            // If set, only those with this name.
+	For           *Holder                `protobuf:"bytes,70,opt,name=for,proto3" json:"for,omitempty"`             // From a server: answer as to this caller.
+	Sequence      uint64                 `protobuf:"varint,270,opt,name=sequence,proto3" json:"sequence,omitempty"` // If set, only this one.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1088,6 +1089,13 @@ func (x *SnapshotsRequest) GetFor() *Holder {
 		return x.For
 	}
 	return nil
+}
+
+func (x *SnapshotsRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 type SnapshotsReply struct {
@@ -2520,17 +2528,71 @@ func (x *Link) GetPlace() *Place {
 	return nil
 }
 
+// Remover is a user who may take only her own names out of another's sticky directory.
+type Remover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Checked       []uint64               `protobuf:"varint,2,rep,packed,name=checked,proto3" json:"checked,omitempty"` // Inodes whose names her kernel has already allowed her to take.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remover) Reset() {
+	*x = Remover{}
+	mi := &file_shard_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remover) ProtoMessage() {}
+
+func (x *Remover) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remover.ProtoReflect.Descriptor instead.
+func (*Remover) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Remover) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *Remover) GetChecked() []uint64 {
+	if x != nil {
+		return x.Checked
+	}
+	return nil
+}
+
 type Remove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Place         *Place                 `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
 	Dir           bool                   `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
+	Remover       *Remover               `protobuf:"bytes,270,opt,name=remover,proto3" json:"remover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2604,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2617,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{30}
+	return file_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Remove) GetPlace() *Place {
@@ -2572,19 +2634,27 @@ func (x *Remove) GetDir() bool {
 	return false
 }
 
+func (x *Remove) GetRemover() *Remover {
+	if x != nil {
+		return x.Remover
+	}
+	return nil
+}
+
 type Rename struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          *Place                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	To            *Place                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	NoReplace     bool                   `protobuf:"varint,3,opt,name=no_replace,json=noReplace,proto3" json:"no_replace,omitempty"`
 	Exchange      bool                   `protobuf:"varint,4,opt,name=exchange,proto3" json:"exchange,omitempty"`
+	Remover       *Remover               `protobuf:"bytes,270,opt,name=remover,proto3" json:"remover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rename) Reset() {
 	*x = Rename{}
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2666,7 @@ func (x *Rename) String() string {
 func (*Rename) ProtoMessage() {}
 
 func (x *Rename) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2679,7 @@ func (x *Rename) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rename.ProtoReflect.Descriptor instead.
 func (*Rename) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{31}
+	return file_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Rename) GetFrom() *Place {
@@ -2640,6 +2710,13 @@ func (x *Rename) GetExchange() bool {
 	return false
 }
 
+func (x *Rename) GetRemover() *Remover {
+	if x != nil {
+		return x.Remover
+	}
+	return nil
+}
+
 // SetAttr needs no lease. Sizes change through FileChange.
 type SetAttr struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2656,7 +2733,7 @@ type SetAttr struct {
 
 func (x *SetAttr) Reset() {
 	*x = SetAttr{}
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2745,7 @@ func (x *SetAttr) String() string {
 func (*SetAttr) ProtoMessage() {}
 
 func (x *SetAttr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2758,7 @@ func (x *SetAttr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAttr.ProtoReflect.Descriptor instead.
 func (*SetAttr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{32}
+	return file_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetAttr) GetIno() uint64 {
@@ -2746,7 +2823,7 @@ type SetXattr struct {
 
 func (x *SetXattr) Reset() {
 	*x = SetXattr{}
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2835,7 @@ func (x *SetXattr) String() string {
 func (*SetXattr) ProtoMessage() {}
 
 func (x *SetXattr) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[33]
+	mi := &file_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2848,7 @@ func (x *SetXattr) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetXattr.ProtoReflect.Descriptor instead.
 func (*SetXattr) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{33}
+	return file_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetXattr) GetIno() uint64 {
@@ -2825,7 +2902,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2914,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[34]
+	mi := &file_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +2927,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{34}
+	return file_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Lock) GetKind() Lock_Kind {
@@ -2914,7 +2991,7 @@ type SetLock struct {
 
 func (x *SetLock) Reset() {
 	*x = SetLock{}
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2926,7 +3003,7 @@ func (x *SetLock) String() string {
 func (*SetLock) ProtoMessage() {}
 
 func (x *SetLock) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[35]
+	mi := &file_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2939,7 +3016,7 @@ func (x *SetLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
 func (*SetLock) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{35}
+	return file_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetLock) GetIno() uint64 {
@@ -2974,7 +3051,7 @@ type JudgeRequest struct {
 
 func (x *JudgeRequest) Reset() {
 	*x = JudgeRequest{}
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2986,7 +3063,7 @@ func (x *JudgeRequest) String() string {
 func (*JudgeRequest) ProtoMessage() {}
 
 func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[36]
+	mi := &file_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2999,7 +3076,7 @@ func (x *JudgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeRequest.ProtoReflect.Descriptor instead.
 func (*JudgeRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{36}
+	return file_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *JudgeRequest) GetHeader() *Header {
@@ -3026,7 +3103,7 @@ type JudgeReply struct {
 
 func (x *JudgeReply) Reset() {
 	*x = JudgeReply{}
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3115,7 @@ func (x *JudgeReply) String() string {
 func (*JudgeReply) ProtoMessage() {}
 
 func (x *JudgeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[37]
+	mi := &file_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3128,7 @@ func (x *JudgeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeReply.ProtoReflect.Descriptor instead.
 func (*JudgeReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{37}
+	return file_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *JudgeReply) GetPosition() uint64 {
@@ -3084,7 +3161,7 @@ type NamedRequest struct {
 
 func (x *NamedRequest) Reset() {
 	*x = NamedRequest{}
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3096,7 +3173,7 @@ func (x *NamedRequest) String() string {
 func (*NamedRequest) ProtoMessage() {}
 
 func (x *NamedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[38]
+	mi := &file_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3109,7 +3186,7 @@ func (x *NamedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedRequest.ProtoReflect.Descriptor instead.
 func (*NamedRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{38}
+	return file_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *NamedRequest) GetHeader() *Header {
@@ -3151,7 +3228,7 @@ type NamedReply struct {
 
 func (x *NamedReply) Reset() {
 	*x = NamedReply{}
-	mi := &file_shard_proto_msgTypes[39]
+	mi := &file_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3240,7 @@ func (x *NamedReply) String() string {
 func (*NamedReply) ProtoMessage() {}
 
 func (x *NamedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[39]
+	mi := &file_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3253,7 @@ func (x *NamedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedReply.ProtoReflect.Descriptor instead.
 func (*NamedReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{39}
+	return file_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NamedReply) GetPosition() uint64 {
@@ -3209,7 +3286,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3221,7 +3298,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[40]
+	mi := &file_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3234,7 +3311,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{40}
+	return file_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ShardStatusRequest) GetHeader() *Header {
@@ -3268,7 +3345,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3357,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3370,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{41}
+	return file_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ShardStatus) GetPosition() uint64 {
@@ -3392,7 +3469,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3404,7 +3481,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3417,7 +3494,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{42}
+	return file_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AuditRequest) GetHeader() *Header {
@@ -3439,7 +3516,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3528,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3541,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{43}
+	return file_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AuditReply) GetPosition() uint64 {
@@ -3508,7 +3585,7 @@ type LossRequest struct {
 
 func (x *LossRequest) Reset() {
 	*x = LossRequest{}
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3597,7 @@ func (x *LossRequest) String() string {
 func (*LossRequest) ProtoMessage() {}
 
 func (x *LossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3610,7 @@ func (x *LossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRequest.ProtoReflect.Descriptor instead.
 func (*LossRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{44}
+	return file_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LossRequest) GetHeader() *Header {
@@ -3563,7 +3640,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3652,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3665,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{45}
+	return file_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LocateRequest) GetHeader() *Header {
@@ -3622,7 +3699,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3634,7 +3711,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +3724,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{46}
+	return file_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LocateReply) GetUses() []*LocateReply_Use {
@@ -3676,7 +3753,7 @@ type CrossingsRequest struct {
 
 func (x *CrossingsRequest) Reset() {
 	*x = CrossingsRequest{}
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3688,7 +3765,7 @@ func (x *CrossingsRequest) String() string {
 func (*CrossingsRequest) ProtoMessage() {}
 
 func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3701,7 +3778,7 @@ func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsRequest.ProtoReflect.Descriptor instead.
 func (*CrossingsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{47}
+	return file_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CrossingsRequest) GetHeader() *Header {
@@ -3729,7 +3806,7 @@ type CrossingsReply struct {
 
 func (x *CrossingsReply) Reset() {
 	*x = CrossingsReply{}
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3741,7 +3818,7 @@ func (x *CrossingsReply) String() string {
 func (*CrossingsReply) ProtoMessage() {}
 
 func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3754,7 +3831,7 @@ func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply.ProtoReflect.Descriptor instead.
 func (*CrossingsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{48}
+	return file_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CrossingsReply) GetPosition() uint64 {
@@ -3789,7 +3866,7 @@ type ListReply_Map struct {
 
 func (x *ListReply_Map) Reset() {
 	*x = ListReply_Map{}
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +3878,7 @@ func (x *ListReply_Map) String() string {
 func (*ListReply_Map) ProtoMessage() {}
 
 func (x *ListReply_Map) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3918,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +3930,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +3970,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3905,7 +3982,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4023,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4035,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4012,7 +4089,7 @@ type LocateReply_Use struct {
 
 func (x *LocateReply_Use) Reset() {
 	*x = LocateReply_Use{}
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +4101,7 @@ func (x *LocateReply_Use) String() string {
 func (*LocateReply_Use) ProtoMessage() {}
 
 func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +4114,7 @@ func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply_Use.ProtoReflect.Descriptor instead.
 func (*LocateReply_Use) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{46, 0}
+	return file_shard_proto_rawDescGZIP(), []int{47, 0}
 }
 
 func (x *LocateReply_Use) GetSnapshot() uint64 {
@@ -4107,7 +4184,7 @@ type CrossingsReply_Crossing struct {
 
 func (x *CrossingsReply_Crossing) Reset() {
 	*x = CrossingsReply_Crossing{}
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4119,7 +4196,7 @@ func (x *CrossingsReply_Crossing) String() string {
 func (*CrossingsReply_Crossing) ProtoMessage() {}
 
 func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4132,7 +4209,7 @@ func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply_Crossing.ProtoReflect.Descriptor instead.
 func (*CrossingsReply_Crossing) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{48, 0}
+	return file_shard_proto_rawDescGZIP(), []int{49, 0}
 }
 
 func (x *CrossingsReply_Crossing) GetDir() uint64 {
@@ -4236,12 +4313,13 @@ const file_shard_proto_rawDesc = "" +
 	"\x04maps\x18\a \x03(\v2\x16.realmfs.ListReply.MapR\x04maps\x1aB\n" +
 	"\x03Map\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12)\n" +
-	"\aobjects\x18\x02 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\x84\x01\n" +
+	"\aobjects\x18\x02 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\xa1\x01\n" +
 	"\x10SnapshotsRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12!\n" +
-	"\x03for\x18F \x01(\v2\x0f.realmfs.HolderR\x03for\"]\n" +
+	"\x03for\x18F \x01(\v2\x0f.realmfs.HolderR\x03for\x12\x1b\n" +
+	"\bsequence\x18\x8e\x02 \x01(\x04R\bsequence\"]\n" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\"{\n" +
@@ -4361,16 +4439,21 @@ const file_shard_proto_rawDesc = "" +
 	"\x05lease\x18\a \x01(\bR\x05lease\">\n" +
 	"\x04Link\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12$\n" +
-	"\x05place\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x05place\"@\n" +
+	"\x05place\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x05place\"5\n" +
+	"\aRemover\x12\x10\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x18\n" +
+	"\achecked\x18\x02 \x03(\x04R\achecked\"m\n" +
 	"\x06Remove\x12$\n" +
 	"\x05place\x18\x01 \x01(\v2\x0e.realmfs.PlaceR\x05place\x12\x10\n" +
-	"\x03dir\x18\x02 \x01(\bR\x03dir\"\x87\x01\n" +
+	"\x03dir\x18\x02 \x01(\bR\x03dir\x12+\n" +
+	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xb4\x01\n" +
 	"\x06Rename\x12\"\n" +
 	"\x04from\x18\x01 \x01(\v2\x0e.realmfs.PlaceR\x04from\x12\x1e\n" +
 	"\x02to\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x02to\x12\x1d\n" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x12\x1a\n" +
-	"\bexchange\x18\x04 \x01(\bR\bexchange\"\xf2\x01\n" +
+	"\bexchange\x18\x04 \x01(\bR\bexchange\x12+\n" +
+	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xf2\x01\n" +
 	"\aSetAttr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x17\n" +
 	"\x04mode\x18\x02 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
@@ -4504,7 +4587,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
@@ -4538,131 +4621,134 @@ var file_shard_proto_goTypes = []any{
 	(*Staged)(nil),                  // 29: realmfs.Staged
 	(*Make)(nil),                    // 30: realmfs.Make
 	(*Link)(nil),                    // 31: realmfs.Link
-	(*Remove)(nil),                  // 32: realmfs.Remove
-	(*Rename)(nil),                  // 33: realmfs.Rename
-	(*SetAttr)(nil),                 // 34: realmfs.SetAttr
-	(*SetXattr)(nil),                // 35: realmfs.SetXattr
-	(*Lock)(nil),                    // 36: realmfs.Lock
-	(*SetLock)(nil),                 // 37: realmfs.SetLock
-	(*JudgeRequest)(nil),            // 38: realmfs.JudgeRequest
-	(*JudgeReply)(nil),              // 39: realmfs.JudgeReply
-	(*NamedRequest)(nil),            // 40: realmfs.NamedRequest
-	(*NamedReply)(nil),              // 41: realmfs.NamedReply
-	(*ShardStatusRequest)(nil),      // 42: realmfs.ShardStatusRequest
-	(*ShardStatus)(nil),             // 43: realmfs.ShardStatus
-	(*AuditRequest)(nil),            // 44: realmfs.AuditRequest
-	(*AuditReply)(nil),              // 45: realmfs.AuditReply
-	(*LossRequest)(nil),             // 46: realmfs.LossRequest
-	(*LocateRequest)(nil),           // 47: realmfs.LocateRequest
-	(*LocateReply)(nil),             // 48: realmfs.LocateReply
-	(*CrossingsRequest)(nil),        // 49: realmfs.CrossingsRequest
-	(*CrossingsReply)(nil),          // 50: realmfs.CrossingsReply
-	(*ListReply_Map)(nil),           // 51: realmfs.ListReply.Map
-	(*AttendReply_NewContext)(nil),  // 52: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),      // 53: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),           // 54: realmfs.Staged.Holder
-	(*LocateReply_Use)(nil),         // 55: realmfs.LocateReply.Use
-	(*CrossingsReply_Crossing)(nil), // 56: realmfs.CrossingsReply.Crossing
-	(*Place)(nil),                   // 57: realmfs.Place
-	(*Entry)(nil),                   // 58: realmfs.Entry
-	(*Inode)(nil),                   // 59: realmfs.Inode
-	(*Object)(nil),                  // 60: realmfs.Object
-	(*Holder)(nil),                  // 61: realmfs.Holder
-	(*Snapshot)(nil),                // 62: realmfs.Snapshot
-	(*Context)(nil),                 // 63: realmfs.Context
-	(*Quota)(nil),                   // 64: realmfs.Quota
-	(*Xattr)(nil),                   // 65: realmfs.Xattr
-	(*Version)(nil),                 // 66: realmfs.Version
+	(*Remover)(nil),                 // 32: realmfs.Remover
+	(*Remove)(nil),                  // 33: realmfs.Remove
+	(*Rename)(nil),                  // 34: realmfs.Rename
+	(*SetAttr)(nil),                 // 35: realmfs.SetAttr
+	(*SetXattr)(nil),                // 36: realmfs.SetXattr
+	(*Lock)(nil),                    // 37: realmfs.Lock
+	(*SetLock)(nil),                 // 38: realmfs.SetLock
+	(*JudgeRequest)(nil),            // 39: realmfs.JudgeRequest
+	(*JudgeReply)(nil),              // 40: realmfs.JudgeReply
+	(*NamedRequest)(nil),            // 41: realmfs.NamedRequest
+	(*NamedReply)(nil),              // 42: realmfs.NamedReply
+	(*ShardStatusRequest)(nil),      // 43: realmfs.ShardStatusRequest
+	(*ShardStatus)(nil),             // 44: realmfs.ShardStatus
+	(*AuditRequest)(nil),            // 45: realmfs.AuditRequest
+	(*AuditReply)(nil),              // 46: realmfs.AuditReply
+	(*LossRequest)(nil),             // 47: realmfs.LossRequest
+	(*LocateRequest)(nil),           // 48: realmfs.LocateRequest
+	(*LocateReply)(nil),             // 49: realmfs.LocateReply
+	(*CrossingsRequest)(nil),        // 50: realmfs.CrossingsRequest
+	(*CrossingsReply)(nil),          // 51: realmfs.CrossingsReply
+	(*ListReply_Map)(nil),           // 52: realmfs.ListReply.Map
+	(*AttendReply_NewContext)(nil),  // 53: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),      // 54: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),           // 55: realmfs.Staged.Holder
+	(*LocateReply_Use)(nil),         // 56: realmfs.LocateReply.Use
+	(*CrossingsReply_Crossing)(nil), // 57: realmfs.CrossingsReply.Crossing
+	(*Place)(nil),                   // 58: realmfs.Place
+	(*Entry)(nil),                   // 59: realmfs.Entry
+	(*Inode)(nil),                   // 60: realmfs.Inode
+	(*Object)(nil),                  // 61: realmfs.Object
+	(*Holder)(nil),                  // 62: realmfs.Holder
+	(*Snapshot)(nil),                // 63: realmfs.Snapshot
+	(*Context)(nil),                 // 64: realmfs.Context
+	(*Quota)(nil),                   // 65: realmfs.Quota
+	(*Xattr)(nil),                   // 66: realmfs.Xattr
+	(*Version)(nil),                 // 67: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	3,  // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
 	2,  // 1: realmfs.RenewRequest.header:type_name -> realmfs.Header
 	4,  // 2: realmfs.RenewReply.leases:type_name -> realmfs.Leases
 	2,  // 3: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	57, // 4: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	58, // 5: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	59, // 6: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	60, // 7: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	58, // 4: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	59, // 5: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	60, // 6: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	61, // 7: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	4,  // 8: realmfs.LookupReply.leases:type_name -> realmfs.Leases
-	59, // 9: realmfs.LookupReply.dir:type_name -> realmfs.Inode
+	60, // 9: realmfs.LookupReply.dir:type_name -> realmfs.Inode
 	12, // 10: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
 	2,  // 11: realmfs.StatRequest.header:type_name -> realmfs.Header
-	59, // 12: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	60, // 13: realmfs.StatReply.objects:type_name -> realmfs.Object
+	60, // 12: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	61, // 13: realmfs.StatReply.objects:type_name -> realmfs.Object
 	4,  // 14: realmfs.StatReply.leases:type_name -> realmfs.Leases
 	12, // 15: realmfs.StatReply.listings:type_name -> realmfs.ListReply
 	2,  // 16: realmfs.ListRequest.header:type_name -> realmfs.Header
-	58, // 17: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	59, // 18: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	59, // 19: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	59, // 17: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	60, // 18: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	60, // 19: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	4,  // 20: realmfs.ListReply.leases:type_name -> realmfs.Leases
-	51, // 21: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
+	52, // 21: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
 	2,  // 22: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	61, // 23: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	62, // 24: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	62, // 23: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	63, // 24: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,  // 25: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	59, // 26: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	60, // 27: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	63, // 28: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	64, // 29: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	60, // 26: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	61, // 27: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	64, // 28: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	65, // 29: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
 	2,  // 30: realmfs.AttendRequest.header:type_name -> realmfs.Header
 	2,  // 31: realmfs.FinishedRequest.header:type_name -> realmfs.Header
 	19, // 32: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
 	4,  // 33: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	52, // 34: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	53, // 34: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
 	2,  // 35: realmfs.CommitRequest.header:type_name -> realmfs.Header
 	24, // 36: realmfs.CommitRequest.steps:type_name -> realmfs.Step
 	25, // 37: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	53, // 38: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	54, // 38: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
 	26, // 39: realmfs.Step.changes:type_name -> realmfs.Changes
 	30, // 40: realmfs.Step.make:type_name -> realmfs.Make
 	31, // 41: realmfs.Step.link:type_name -> realmfs.Link
-	32, // 42: realmfs.Step.remove:type_name -> realmfs.Remove
-	33, // 43: realmfs.Step.rename:type_name -> realmfs.Rename
-	34, // 44: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
-	35, // 45: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
-	37, // 46: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	59, // 47: realmfs.Outcome.inodes:type_name -> realmfs.Inode
-	36, // 48: realmfs.Outcome.conflict:type_name -> realmfs.Lock
+	33, // 42: realmfs.Step.remove:type_name -> realmfs.Remove
+	34, // 43: realmfs.Step.rename:type_name -> realmfs.Rename
+	35, // 44: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
+	36, // 45: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
+	38, // 46: realmfs.Step.set_lock:type_name -> realmfs.SetLock
+	60, // 47: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	37, // 48: realmfs.Outcome.conflict:type_name -> realmfs.Lock
 	27, // 49: realmfs.Changes.files:type_name -> realmfs.FileChange
 	16, // 50: realmfs.Changes.claims:type_name -> realmfs.Claims
 	29, // 51: realmfs.FileChange.objects:type_name -> realmfs.Staged
 	28, // 52: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	60, // 53: realmfs.Staged.object:type_name -> realmfs.Object
-	54, // 54: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	57, // 55: realmfs.Make.place:type_name -> realmfs.Place
-	57, // 56: realmfs.Link.place:type_name -> realmfs.Place
-	57, // 57: realmfs.Remove.place:type_name -> realmfs.Place
-	57, // 58: realmfs.Rename.from:type_name -> realmfs.Place
-	57, // 59: realmfs.Rename.to:type_name -> realmfs.Place
-	28, // 60: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	65, // 61: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
-	0,  // 62: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
-	36, // 63: realmfs.SetLock.lock:type_name -> realmfs.Lock
-	2,  // 64: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	66, // 65: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
-	1,  // 66: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	2,  // 67: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	66, // 68: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	66, // 69: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 70: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 71: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,  // 72: realmfs.LossRequest.header:type_name -> realmfs.Header
-	66, // 73: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,  // 74: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	66, // 75: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	55, // 76: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,  // 77: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	56, // 78: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	60, // 79: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	63, // 80: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	64, // 81: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	58, // 82: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	61, // 53: realmfs.Staged.object:type_name -> realmfs.Object
+	55, // 54: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	58, // 55: realmfs.Make.place:type_name -> realmfs.Place
+	58, // 56: realmfs.Link.place:type_name -> realmfs.Place
+	58, // 57: realmfs.Remove.place:type_name -> realmfs.Place
+	32, // 58: realmfs.Remove.remover:type_name -> realmfs.Remover
+	58, // 59: realmfs.Rename.from:type_name -> realmfs.Place
+	58, // 60: realmfs.Rename.to:type_name -> realmfs.Place
+	32, // 61: realmfs.Rename.remover:type_name -> realmfs.Remover
+	28, // 62: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
+	66, // 63: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	0,  // 64: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
+	37, // 65: realmfs.SetLock.lock:type_name -> realmfs.Lock
+	2,  // 66: realmfs.JudgeRequest.header:type_name -> realmfs.Header
+	67, // 67: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	1,  // 68: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
+	2,  // 69: realmfs.NamedRequest.header:type_name -> realmfs.Header
+	67, // 70: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	67, // 71: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	2,  // 72: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 73: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,  // 74: realmfs.LossRequest.header:type_name -> realmfs.Header
+	67, // 75: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,  // 76: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	67, // 77: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	56, // 78: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,  // 79: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	57, // 80: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	61, // 81: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	64, // 82: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	65, // 83: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	59, // 84: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -4682,14 +4768,14 @@ func file_shard_proto_init() {
 		(*Step_SetLock)(nil),
 	}
 	file_shard_proto_msgTypes[25].OneofWrappers = []any{}
-	file_shard_proto_msgTypes[32].OneofWrappers = []any{}
+	file_shard_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

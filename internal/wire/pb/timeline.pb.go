@@ -733,6 +733,7 @@ type DeleteSnapshotRequest struct {
 	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
 	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Surrendered   uint64                 `protobuf:"fixed64,180,opt,name=surrendered,proto3" json:"surrendered,omitempty"` // A token under which the caller no longer relies on any promise.
+	Sequence      uint64                 `protobuf:"varint,270,opt,name=sequence,proto3" json:"sequence,omitempty"`        // If set, another snapshot that has the name counts as none.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -791,6 +792,13 @@ func (x *DeleteSnapshotRequest) GetName() []byte {
 func (x *DeleteSnapshotRequest) GetSurrendered() uint64 {
 	if x != nil {
 		return x.Surrendered
+	}
+	return 0
+}
+
+func (x *DeleteSnapshotRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
 	}
 	return 0
 }
@@ -2019,12 +2027,13 @@ const file_timeline_proto_rawDesc = "" +
 	"\x15CreateSnapshotRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12+\n" +
-	"\x11flush_nanoseconds\x18\x03 \x01(\x03R\x10flushNanoseconds\"\x89\x01\n" +
+	"\x11flush_nanoseconds\x18\x03 \x01(\x03R\x10flushNanoseconds\"\xa6\x01\n" +
 	"\x15DeleteSnapshotRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12!\n" +
-	"\vsurrendered\x18\xb4\x01 \x01(\x06R\vsurrendered\"\x90\x01\n" +
+	"\vsurrendered\x18\xb4\x01 \x01(\x06R\vsurrendered\x12\x1b\n" +
+	"\bsequence\x18\x8e\x02 \x01(\x04R\bsequence\"\x90\x01\n" +
 	"\rSnapshotReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12\x18\n" +

@@ -882,9 +882,10 @@ type Snapshot struct {
 	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Created       int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
 	Uid           uint32                 `protobuf:"varint,5,opt,name=uid,proto3" json:"uid,omitempty"`
-	Hold          *Hold                  `protobuf:"bytes,50,opt,name=hold,proto3" json:"hold,omitempty"`              // While it is set, the snapshot cannot be deleted.
-	Schedule      uint64                 `protobuf:"varint,51,opt,name=schedule,proto3" json:"schedule,omitempty"`     // The one that took it, and may let it expire, or 0.
-	Shards        []uint32               `protobuf:"varint,140,rep,packed,name=shards,proto3" json:"shards,omitempty"` // Those that may hold a part of it. A recovery needs to know.
+	Hold          *Hold                  `protobuf:"bytes,50,opt,name=hold,proto3" json:"hold,omitempty"`                                // While it is set, the snapshot cannot be deleted.
+	Schedule      uint64                 `protobuf:"varint,51,opt,name=schedule,proto3" json:"schedule,omitempty"`                       // The one that took it, and may let it expire, or 0.
+	Shards        []uint32               `protobuf:"varint,140,rep,packed,name=shards,proto3" json:"shards,omitempty"`                   // Those that may hold a part of it. A recovery needs to know.
+	LaterHolds    []*Hold                `protobuf:"bytes,270,rep,name=later_holds,json=laterHolds,proto3" json:"later_holds,omitempty"` // Of other users. The first takes the place of a hold that is released.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +972,13 @@ func (x *Snapshot) GetSchedule() uint64 {
 func (x *Snapshot) GetShards() []uint32 {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *Snapshot) GetLaterHolds() []*Hold {
+	if x != nil {
+		return x.LaterHolds
 	}
 	return nil
 }
@@ -2077,7 +2085,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\"-\n" +
 	"\x05Place\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\xd0\x01\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\x81\x02\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -2086,7 +2094,9 @@ const file_types_proto_rawDesc = "" +
 	"\x03uid\x18\x05 \x01(\rR\x03uid\x12!\n" +
 	"\x04hold\x182 \x01(\v2\r.realmfs.HoldR\x04hold\x12\x1a\n" +
 	"\bschedule\x183 \x01(\x04R\bschedule\x12\x17\n" +
-	"\x06shards\x18\x8c\x01 \x03(\rR\x06shards\"\x18\n" +
+	"\x06shards\x18\x8c\x01 \x03(\rR\x06shards\x12/\n" +
+	"\vlater_holds\x18\x8e\x02 \x03(\v2\r.realmfs.HoldR\n" +
+	"laterHolds\"\x18\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\"\x81\x01\n" +
 	"\x06Holder\x12\x12\n" +
@@ -2220,19 +2230,20 @@ var file_types_proto_depIdxs = []int32{
 	4,  // 3: realmfs.Inode.context:type_name -> realmfs.Context
 	24, // 4: realmfs.Inode.cuts:type_name -> realmfs.Inode.Cut
 	12, // 5: realmfs.Snapshot.hold:type_name -> realmfs.Hold
-	13, // 6: realmfs.Session.holder:type_name -> realmfs.Holder
-	15, // 7: realmfs.MapChange.stores:type_name -> realmfs.Store
-	16, // 8: realmfs.MapChange.groups:type_name -> realmfs.Group
-	20, // 9: realmfs.Cluster.crews:type_name -> realmfs.Crew
-	1,  // 10: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
-	23, // 11: realmfs.Recovery.stopped:type_name -> realmfs.RestoreTrace
-	21, // 12: realmfs.Crew.seats:type_name -> realmfs.Seat
-	10, // 13: realmfs.RestoreTrace.target:type_name -> realmfs.Place
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 6: realmfs.Snapshot.later_holds:type_name -> realmfs.Hold
+	13, // 7: realmfs.Session.holder:type_name -> realmfs.Holder
+	15, // 8: realmfs.MapChange.stores:type_name -> realmfs.Store
+	16, // 9: realmfs.MapChange.groups:type_name -> realmfs.Group
+	20, // 10: realmfs.Cluster.crews:type_name -> realmfs.Crew
+	1,  // 11: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
+	23, // 12: realmfs.Recovery.stopped:type_name -> realmfs.RestoreTrace
+	21, // 13: realmfs.Crew.seats:type_name -> realmfs.Seat
+	10, // 14: realmfs.RestoreTrace.target:type_name -> realmfs.Place
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }

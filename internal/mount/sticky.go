@@ -1,0 +1,39 @@
+package mount
+
+import (
+	"context"
+
+	"github.com/realmfs/realmfs/client"
+)
+
+// The kernel applies the rule for sticky directories to what its lookup found, and another mount
+// can give the name to somebody else's file just afterwards. So the shard applies the rule again.
+// It spares what the kernel is known to have judged, since only the kernel sees capabilities.
+
+// noteTold follows a lookup. A thread's last one of a name is what the kernel judges its call by.
+func (r *request) noteTold(at place, attr client.Attr) {
+	if r.caller.Uid == 0 {
+		return
+	}
+	r.table.mu.Lock()
+	defer r.table.mu.Unlock()
+	if d := at.dir.children[at.name]; d != nil && d.child.id == attr.Node {
+		d.toldTo = r.caller.Pid
+	}
+}
+
+// asRemover returns the context for taking away some names, whose latest answers may be nil.
+func (r *request) asRemover(names ...*dentry) context.Context {
+	if r.caller.Uid == 0 {
+		return r.ctx
+	}
+	r.table.mu.Lock()
+	defer r.table.mu.Unlock()
+	var checked []uint64
+	for _, d := range names {
+		if d != nil && d.toldTo != 0 && d.toldTo == r.caller.Pid { // Threads outside our pid namespace are all 0.
+			checked = append(checked, d.child.id.Ino)
+		}
+	}
+	return client.ObeySticky(r.ctx, r.caller.Uid, checked...)
+}
