@@ -238,3 +238,13 @@ is still open. The script runs with its old limit in the ordinary suite.
 
 `p5-snapshot-waits-for-writers` follows the new signature of the timeline's `flush`. It still makes every snapshot wait the
 longest time for its writers, and the independent check caught it. The refresh itself has had no second reader.
+
+## Changes that came with the fixes to rollbacks
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| `TestResumedCloneIsFinishedOrLeavesNothing` is no longer expected to fail, and runs with the heavy tests. | [Its bug](bug-leads-refused-clone-leaves-its-copies.md) is fixed. | It is stricter: the clone must succeed, and a failed set-up fails the test. |
+| `TestEachRoleMayCallTheseMethodsOnly` lets supervisors call `Arrival`. | It is a new call, [for a rollback's rights](bug-security-rollback-destroys-protected-files.md). | The lists are still exact. |
+| The load's `Hold` and `Release` pass a snapshot in place of a name. | The signatures changed. | They give no sequence, and so go by name as before. |
+
+These have had no second reader yet.

@@ -27,13 +27,17 @@ func (r *request) asRemover(names ...*dentry) context.Context {
 	if r.caller.Uid == 0 {
 		return r.ctx
 	}
+	return client.ObeySticky(r.ctx, r.caller.Uid, r.judged(names...)...)
+}
+
+// judged returns the inodes that the kernel is known to have checked for this call.
+func (r *request) judged(names ...*dentry) (checked []uint64) {
 	r.table.mu.Lock()
 	defer r.table.mu.Unlock()
-	var checked []uint64
 	for _, d := range names {
 		if d != nil && d.toldTo != 0 && d.toldTo == r.caller.Pid { // Threads outside our pid namespace are all 0.
 			checked = append(checked, d.child.id.Ino)
 		}
 	}
-	return client.ObeySticky(r.ctx, r.caller.Uid, checked...)
+	return checked
 }

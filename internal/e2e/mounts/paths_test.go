@@ -41,6 +41,7 @@ var pathScenarios = []scenario{
 	{"two clients rename one name", testClaimsByRename},
 	{"one file, open under its old name and its new one", testOneFileUnderTwoNames},
 	{"a descriptor's first listing is the latest", testFirstListing},
+	{"a stranger renames onto a new file in a sticky directory", testStickyRace},
 	{"exclusive creates", testExclusiveCreates},
 	{"saves by rename", testSavesByRename},
 	{"stat sees the latest close", testStatSeesLatestClose},

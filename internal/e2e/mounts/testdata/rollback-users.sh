@@ -29,3 +29,14 @@ fails "another user's" as 1001 "$T/realmfs" snapshot clone "$A/theirs/file" s "$
 as 1001 "$T/realmfs" snapshot clone "$A/theirs/shared" s "$A/open/shared" >/dev/null
 as 1001 "$T/realmfs" snapshot clone "$A/theirs/own" s "$A/sticky/own" >/dev/null
 realmfs snapshot clone "$A/theirs/own" s "$A/sticky/by-root" >/dev/null
+
+# Owning a directory gives no rights in what is moved into it.
+mkdir -m 777 "$A/open/sq12"
+mkdir -m 700 "$A/open/sq12/published"
+echo approved >"$A/open/sq12/published/frame"
+as 1001 mkdir "$A/open/mine" "$A/open/mine/.snap/empty"
+as 1001 mv "$A/open/sq12" "$A/open/mine"
+fails 'change "sq12/published", which was moved' as 1001 "$T/realmfs" snapshot rollback "$A/open/mine" empty --yes
+chgrp 2000 "$A/open/mine/sq12/published"
+chmod 770 "$A/open/mine/sq12/published"
+as 1001:2000 "$T/realmfs" snapshot rollback "$A/open/mine" empty --yes >/dev/null

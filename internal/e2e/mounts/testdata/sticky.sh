@@ -1,0 +1,8 @@
+# Needs: root setpriv
+# The shard applies the rule for sticky directories too, but spares what the kernel has allowed.
+cd "$A"
+chmod 1777 .
+touch theirs
+fails 'not permitted' as 1001 rm -f theirs
+setpriv --reuid 1001 --regid 1001 --clear-groups --inh-caps +fowner --ambient-caps +fowner rm -f theirs
+is '' ls
