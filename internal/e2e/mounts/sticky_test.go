@@ -40,7 +40,7 @@ func testStickyRace(t *testing.T, d dirs) {
 		_, err = file.WriteString("saved")
 		err = errors.Join(err, file.Close())
 		if got, readErr := os.ReadFile(d.a + "/job"); string(got) != "saved" {
-			return fmt.Errorf("the saved file now holds %q (%w)", got, errors.Join(err, readErr))
+			return errors.Join(fmt.Errorf("the saved file now holds %q", got), err, readErr)
 		}
 		return errors.Join(err, os.Remove(d.a+"/job"))
 	}))

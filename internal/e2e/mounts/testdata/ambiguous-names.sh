@@ -4,7 +4,6 @@ mkdir -p sq12/{sh010,sh020}
 echo good >sq12/sh010/comp.nk
 mkdir sq12/.snap/approved
 echo bad >sq12/sh010/comp.nk
-[[ $(realmfs snapshot diff sq12/sh010 approved 2>&1) == "Using the snapshot approved of $A/sq12."* ]]
 rmdir sq12/sh020
 mkdir sq12/sh020 .snap/approved
 near=_approved_$(stat -c %i sq12)
@@ -20,3 +19,6 @@ is good cat sq12/sh010/comp.nk
 # Only the upper snapshot holds this directory, but the nearer one has its path.
 fails "what had its path then in $near" realmfs snapshot rollback sq12/sh020 approved --yes
 realmfs snapshot rollback sq12/sh020 "$near" --yes
+
+rmdir .snap/approved
+[[ $(realmfs snapshot diff sq12/sh010 approved 2>&1) == "Using the snapshot approved of $A/sq12."* ]]
