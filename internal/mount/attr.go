@@ -108,6 +108,10 @@ func (t *table) lastAttr(n *node) fuse.Attr {
 func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	if r.node.claim != nil { // The kernel distrusts a lookup's answer if it has evicted any inode meanwhile.
+		out.Attr = f.table.lastAttr(r.node)
+		return fuse.OK
+	}
 	attr, err := f.client.Stat(r.ctx, r.node.id, client.Recent)
 	if isGone(err) {
 		// This may be fstat of a removed directory, which must succeed.

@@ -42,6 +42,7 @@ var pathScenarios = []scenario{
 	{"one file, open under its old name and its new one", testOneFileUnderTwoNames},
 	{"a descriptor's first listing is the latest", testFirstListing},
 	{"a stranger renames onto a new file in a sticky directory", testStickyRace},
+	{"proofs for commands hold on a busy mount", testProofs},
 	{"exclusive creates", testExclusiveCreates},
 	{"saves by rename", testSavesByRename},
 	{"stat sees the latest close", testStatSeesLatestClose},
