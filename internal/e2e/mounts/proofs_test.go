@@ -11,8 +11,8 @@ import (
 	"github.com/realmfs/realmfs/internal/control"
 )
 
-// testProofs makes more changes at once than a mount keeps proofs for. Their made-up files are
-// evicted all the while, which makes the kernel ask again for the attributes of the new ones.
+// testProofs makes more changes at once than a mount keeps proofs for. It then has the kernel ask
+// again for the attributes of the made-up files, as it does when it is evicting inodes.
 func testProofs(t *testing.T, d dirs) {
 	check(t, os.Mkdir(d.a+"/.snap/s", 0o755))
 	release := func() (err error) {
