@@ -1894,6 +1894,7 @@ type TimelineDir struct {
 	Shards        []uint32                `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"` // All that may hold something below it. Sorted.
 	Name          []byte                  `protobuf:"bytes,10,opt,name=name,proto3" json:"name,omitempty"`
 	Branches      []*TimelineDir_Branches `protobuf:"bytes,120,rep,name=branches,proto3" json:"branches,omitempty"` // By rising height. None has the count 0.
+	Moved         *TimelineDir_Move       `protobuf:"bytes,270,opt,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1952,6 +1953,13 @@ func (x *TimelineDir) GetName() []byte {
 func (x *TimelineDir) GetBranches() []*TimelineDir_Branches {
 	if x != nil {
 		return x.Branches
+	}
+	return nil
+}
+
+func (x *TimelineDir) GetMoved() *TimelineDir_Move {
+	if x != nil {
+		return x.Moved
 	}
 	return nil
 }
@@ -4039,6 +4047,67 @@ func (x *TimelineDir_Branches) GetCount() uint64 {
 	return 0
 }
 
+// Move is its latest one to another parent.
+type TimelineDir_Move struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Within        uint64                 `protobuf:"varint,2,opt,name=within,proto3" json:"within,omitempty"`   // The lowest directory above both of its places.
+	Arrived       uint64                 `protobuf:"varint,3,opt,name=arrived,proto3" json:"arrived,omitempty"` // When it had come below that one: see ArrivalReply.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimelineDir_Move) Reset() {
+	*x = TimelineDir_Move{}
+	mi := &file_meta_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimelineDir_Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimelineDir_Move) ProtoMessage() {}
+
+func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimelineDir_Move.ProtoReflect.Descriptor instead.
+func (*TimelineDir_Move) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{17, 1}
+}
+
+func (x *TimelineDir_Move) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *TimelineDir_Move) GetWithin() uint64 {
+	if x != nil {
+		return x.Within
+	}
+	return 0
+}
+
+func (x *TimelineDir_Move) GetArrived() uint64 {
+	if x != nil {
+		return x.Arrived
+	}
+	return 0
+}
+
 type ShardCommand_Acquire struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -4051,7 +4120,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4063,7 +4132,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4117,7 +4186,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4129,7 +4198,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4168,7 +4237,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4180,7 +4249,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4281,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4224,7 +4293,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4259,7 +4328,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4271,7 +4340,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4328,7 +4397,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4409,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4555,16 +4624,21 @@ const file_meta_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
 	"\adecided\x18\x03 \x01(\v2\x10.realmfs.AttemptR\adecided\x12#\n" +
-	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\xc6\x01\n" +
+	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\xce\x02\n" +
 	"\vTimelineDir\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +
 	"\x04name\x18\n" +
 	" \x01(\fR\x04name\x129\n" +
-	"\bbranches\x18x \x03(\v2\x1d.realmfs.TimelineDir.BranchesR\bbranches\x1a8\n" +
+	"\bbranches\x18x \x03(\v2\x1d.realmfs.TimelineDir.BranchesR\bbranches\x120\n" +
+	"\x05moved\x18\x8e\x02 \x01(\v2\x19.realmfs.TimelineDir.MoveR\x05moved\x1a8\n" +
 	"\bBranches\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\rR\x06height\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xb7\x01\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x1aT\n" +
+	"\x04Move\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06within\x18\x02 \x01(\x04R\x06within\x12\x18\n" +
+	"\aarrived\x18\x03 \x01(\x04R\aarrived\"\xb7\x01\n" +
 	"\x0fSnapshotOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
@@ -4736,7 +4810,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -4781,166 +4855,168 @@ var file_meta_proto_goTypes = []any{
 	(*Seed_Session)(nil),                   // 40: realmfs.Seed.Session
 	(*TimelineCommand_Replan)(nil),         // 41: realmfs.TimelineCommand.Replan
 	(*TimelineDir_Branches)(nil),           // 42: realmfs.TimelineDir.Branches
-	(*ShardCommand_Acquire)(nil),           // 43: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 44: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 45: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 46: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Delivered_Stretch)(nil), // 47: realmfs.ShardCommand.Delivered.Stretch
-	(*RecoveryStep_Begin)(nil),             // 48: realmfs.RecoveryStep.Begin
-	(*Snapshot)(nil),                       // 49: realmfs.Snapshot
-	(*Empty)(nil),                          // 50: realmfs.Empty
-	(*MapChange)(nil),                      // 51: realmfs.MapChange
-	(*Quota)(nil),                          // 52: realmfs.Quota
-	(*Restore)(nil),                        // 53: realmfs.Restore
-	(*Inode)(nil),                          // 54: realmfs.Inode
-	(*Changes)(nil),                        // 55: realmfs.Changes
-	(*Header)(nil),                         // 56: realmfs.Header
-	(*LogPoint)(nil),                       // 57: realmfs.LogPoint
-	(*Holder)(nil),                         // 58: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 59: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 60: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 61: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 62: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 63: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 64: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 65: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 66: realmfs.KeepRequest
-	(*Chore)(nil),                          // 67: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 68: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 69: realmfs.Cluster
-	(*Recovery)(nil),                       // 70: realmfs.Recovery
-	(*Session)(nil),                        // 71: realmfs.Session
-	(*Schedule)(nil),                       // 72: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 73: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 74: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 75: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 76: realmfs.LossRequest
-	(*Mark)(nil),                           // 77: realmfs.Mark
-	(*Outcome)(nil),                        // 78: realmfs.Outcome
-	(*Claims)(nil),                         // 79: realmfs.Claims
-	(*TreeEdit)(nil),                       // 80: realmfs.TreeEdit
-	(*RestoreTrace)(nil),                   // 81: realmfs.RestoreTrace
-	(*Lock)(nil),                           // 82: realmfs.Lock
-	(*Entry)(nil),                          // 83: realmfs.Entry
+	(*TimelineDir_Move)(nil),               // 43: realmfs.TimelineDir.Move
+	(*ShardCommand_Acquire)(nil),           // 44: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 45: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 46: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 47: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Delivered_Stretch)(nil), // 48: realmfs.ShardCommand.Delivered.Stretch
+	(*RecoveryStep_Begin)(nil),             // 49: realmfs.RecoveryStep.Begin
+	(*Snapshot)(nil),                       // 50: realmfs.Snapshot
+	(*Empty)(nil),                          // 51: realmfs.Empty
+	(*MapChange)(nil),                      // 52: realmfs.MapChange
+	(*Quota)(nil),                          // 53: realmfs.Quota
+	(*Restore)(nil),                        // 54: realmfs.Restore
+	(*Inode)(nil),                          // 55: realmfs.Inode
+	(*Changes)(nil),                        // 56: realmfs.Changes
+	(*Header)(nil),                         // 57: realmfs.Header
+	(*LogPoint)(nil),                       // 58: realmfs.LogPoint
+	(*Holder)(nil),                         // 59: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 60: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 61: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 62: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 63: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 64: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 65: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 66: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 67: realmfs.KeepRequest
+	(*Chore)(nil),                          // 68: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 69: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 70: realmfs.Cluster
+	(*Recovery)(nil),                       // 71: realmfs.Recovery
+	(*Session)(nil),                        // 72: realmfs.Session
+	(*Schedule)(nil),                       // 73: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 74: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 75: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 76: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 77: realmfs.LossRequest
+	(*Mark)(nil),                           // 78: realmfs.Mark
+	(*Outcome)(nil),                        // 79: realmfs.Outcome
+	(*Claims)(nil),                         // 80: realmfs.Claims
+	(*TreeEdit)(nil),                       // 81: realmfs.TreeEdit
+	(*RestoreTrace)(nil),                   // 82: realmfs.RestoreTrace
+	(*Lock)(nil),                           // 83: realmfs.Lock
+	(*Entry)(nil),                          // 84: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	49,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	50,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	50,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	51,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
 	4,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	51,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	52,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	2,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	52,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	53,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
 	26,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
-	50,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
-	49,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	53,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	51,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
+	50,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	54,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	35,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
 	3,   // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
 	35,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	54,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
+	55,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
 	36,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
 	37,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
 	38,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	55,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
+	56,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
 	3,   // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	5,   // 19: realmfs.Prepared.part:type_name -> realmfs.Part
-	56,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	57,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	6,   // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
 	39,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	57,  // 23: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	57,  // 24: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	58,  // 23: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	58,  // 24: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 25: realmfs.Events.events:type_name -> realmfs.Event
 	11,  // 26: realmfs.Events.seed:type_name -> realmfs.Seed
 	24,  // 27: realmfs.Events.era:type_name -> realmfs.EraStart
-	57,  // 28: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	58,  // 28: realmfs.Events.seen:type_name -> realmfs.LogPoint
 	39,  // 29: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
 	39,  // 30: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
 	35,  // 31: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	49,  // 32: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	50,  // 32: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
 	40,  // 33: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	51,  // 34: realmfs.Seed.map:type_name -> realmfs.MapChange
-	52,  // 35: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	56,  // 36: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	58,  // 37: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	59,  // 38: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	60,  // 39: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	61,  // 40: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	62,  // 41: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	52,  // 34: realmfs.Seed.map:type_name -> realmfs.MapChange
+	53,  // 35: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	57,  // 36: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	59,  // 37: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	60,  // 38: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	61,  // 39: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	62,  // 40: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	63,  // 41: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	4,   // 42: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	63,  // 43: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	64,  // 43: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
 	41,  // 44: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	64,  // 45: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	65,  // 46: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	66,  // 47: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	65,  // 45: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	66,  // 46: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	67,  // 47: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
 	15,  // 48: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	67,  // 49: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	68,  // 50: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	68,  // 49: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	69,  // 50: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
 	23,  // 51: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	69,  // 52: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	57,  // 53: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	70,  // 54: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	71,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	70,  // 52: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	58,  // 53: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	71,  // 54: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	72,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	3,   // 56: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
 	42,  // 57: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	49,  // 58: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	12,  // 59: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	72,  // 60: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	58,  // 61: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	10,  // 62: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	73,  // 63: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	6,   // 64: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	43,  // 65: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	45,  // 66: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	46,  // 67: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	74,  // 68: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	57,  // 69: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	75,  // 70: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	76,  // 71: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	76,  // 72: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	77,  // 73: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	39,  // 74: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	78,  // 75: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	12,  // 76: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	3,   // 77: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	79,  // 78: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	48,  // 79: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	25,  // 80: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	50,  // 81: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	53,  // 82: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	57,  // 83: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	51,  // 84: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	52,  // 85: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	80,  // 86: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	49,  // 87: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	26,  // 88: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	35,  // 89: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	5,   // 90: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	49,  // 91: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	54,  // 92: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	56,  // 93: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	51,  // 94: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	81,  // 95: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	56,  // 96: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 97: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	37,  // 98: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	54,  // 99: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	35,  // 100: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	49,  // 101: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	82,  // 102: realmfs.Locks.locks:type_name -> realmfs.Lock
-	54,  // 103: realmfs.Remains.inode:type_name -> realmfs.Inode
-	58,  // 104: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	83,  // 105: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	3,   // 106: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	51,  // 107: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	44,  // 108: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	47,  // 109: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	51,  // 110: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	81,  // 111: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
-	112, // [112:112] is the sub-list for method output_type
-	112, // [112:112] is the sub-list for method input_type
-	112, // [112:112] is the sub-list for extension type_name
-	112, // [112:112] is the sub-list for extension extendee
-	0,   // [0:112] is the sub-list for field type_name
+	43,  // 58: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	50,  // 59: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	12,  // 60: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	73,  // 61: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	59,  // 62: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	10,  // 63: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	74,  // 64: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	6,   // 65: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	44,  // 66: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	46,  // 67: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	47,  // 68: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	75,  // 69: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	58,  // 70: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	76,  // 71: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	77,  // 72: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	77,  // 73: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	78,  // 74: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	39,  // 75: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	79,  // 76: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	12,  // 77: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	3,   // 78: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	80,  // 79: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	49,  // 80: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	25,  // 81: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	51,  // 82: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	54,  // 83: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	58,  // 84: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	52,  // 85: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	53,  // 86: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	81,  // 87: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	50,  // 88: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	26,  // 89: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	35,  // 90: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	5,   // 91: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	50,  // 92: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	55,  // 93: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	57,  // 94: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	52,  // 95: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	82,  // 96: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	57,  // 97: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 98: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	37,  // 99: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	55,  // 100: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	35,  // 101: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	50,  // 102: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	83,  // 103: realmfs.Locks.locks:type_name -> realmfs.Lock
+	55,  // 104: realmfs.Remains.inode:type_name -> realmfs.Inode
+	59,  // 105: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	84,  // 106: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	3,   // 107: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	52,  // 108: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	45,  // 109: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	48,  // 110: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	52,  // 111: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	82,  // 112: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	113, // [113:113] is the sub-list for method output_type
+	113, // [113:113] is the sub-list for method input_type
+	113, // [113:113] is the sub-list for extension type_name
+	113, // [113:113] is the sub-list for extension extendee
+	0,   // [0:113] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5026,7 +5102,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
