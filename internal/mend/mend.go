@@ -6,7 +6,8 @@
 //   - A name whose inode is lost is removed.
 //   - An inode whose names are all lost gets one in a new directory that is closed to all but root.
 //   - The directory tree, in the timeline and in each shard, is made to follow the names.
-//   - A snapshot stays only if every shard that holds a part of it still has that part.
+//   - A snapshot stays only if every shard that holds a part of it still has that part. The
+//     exception is one into which an earlier recovery has moved live files.
 //
 // The timeline's leader runs it while nothing else changes the shards. It keeps nothing:
 // after a crash the next leader looks at the groups again, and mends what is left. It

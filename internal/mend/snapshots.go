@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -14,18 +15,16 @@ import (
 
 // mendSnapshots gives all groups the same snapshots. `held` has each shard's, by sequence.
 func (j *Job) mendSnapshots(ctx context.Context, plan *plan, held []map[uint64]*pb.Snapshot) error {
-	var kept, deleted []*pb.Snapshot
-	for _, snapshot := range j.Timeline.Snapshots {
-		if plan.hasDir(snapshot.Dir) && j.isWhole(snapshot, held) {
-			kept = append(kept, snapshot)
-		} else {
-			deleted = append(deleted, snapshot)
-		}
-	}
+	kept, remains, deleted := j.sortSnapshots(plan, held)
 	err := commitAll(ctx, j, deleted, func(some []*pb.Snapshot) *pb.Mend { return &pb.Mend{Deleted: some} })
 	if err != nil {
 		return err
 	}
+	err = commitAll(ctx, j, remains, func(some []*pb.Snapshot) *pb.Mend { return &pb.Mend{Remains: some} })
+	if err != nil {
+		return err
+	}
+	kept = append(kept, remains...)
 	slices.SortFunc(kept, func(a, b *pb.Snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	for shard := range j.shards {
 		var missing []*pb.Snapshot
@@ -51,6 +50,35 @@ func (j *Job) mendSnapshots(ctx context.Context, plan *plan, held []map[uint64]*
 		}
 	}
 	return nil
+}
+
+// sortSnapshots decides what becomes of each snapshot. A rescue may have the only copy of saves
+// that were live until an earlier recovery, which may have been begun by mistake. So whatever is
+// left of one stays. It no longer shows what it did, and therefore gets a new name.
+func (j *Job) sortSnapshots(plan *plan, held []map[uint64]*pb.Snapshot) (kept, remains, deleted []*pb.Snapshot) {
+	rescues := map[uint64]*pb.Snapshot{}
+	for _, snapshots := range held {
+		for sequence, snapshot := range snapshots {
+			if snapshot.Rescue && plan.hasDir(snapshot.Dir) {
+				rescues[sequence] = snapshot
+			}
+		}
+	}
+	for _, snapshot := range j.Timeline.Snapshots {
+		switch {
+		case plan.hasDir(snapshot.Dir) && j.isWhole(snapshot, held):
+			kept = append(kept, snapshot)
+			delete(rescues, snapshot.Sequence)
+		case rescues[snapshot.Sequence] == nil:
+			deleted = append(deleted, snapshot)
+		}
+	}
+	for _, sequence := range slices.Sorted(maps.Keys(rescues)) {
+		rest := proto.CloneOf(rescues[sequence])
+		rest.Name = fmt.Appendf(nil, "before-recovery-%d-remains-%d", j.Timeline.Era, sequence)
+		remains = append(remains, rest)
+	}
+	return kept, remains, deleted
 }
 
 // isWhole reports whether one of the timeline's snapshots still shows what it always did (P3).

@@ -97,8 +97,19 @@ func (u *update) trace(job *pb.Restore) {
 	default:
 		kv.Put(u.state, key, trace)
 	}
-	if job.Number > maxTraces {
-		kv.Delete(u.state, u.keys.traces.Uint(job.Number-maxTraces))
+	if job.Stage == pb.Restore_BUILDING {
+		u.forgetOldTraces()
+	}
+}
+
+// forgetOldTraces counts them, since their numbers jump with each era.
+func (u *update) forgetOldTraces() {
+	var numbers []uint64
+	for key := range kv.Under(u.state, u.keys.traces) {
+		numbers = append(numbers, key.LastUint())
+	}
+	for _, number := range numbers[:max(0, len(numbers)-maxTraces)] {
+		kv.Delete(u.state, u.keys.traces.Uint(number))
 	}
 }
 
@@ -186,13 +197,19 @@ func (u *update) hasInodesOf(part *pb.Part) bool {
 }
 
 // recovered applies the event that ends a recovery. A shard that has been lost again
-// since it entered the era waits for the next.
+// since it entered the era waits for the next. The traces of restores that have ended stay,
+// since another shard may yet go back to before them.
 func (u *update) recovered() {
-	if !u.totals.Lost {
-		u.totals.Mending, u.totals.Intact, u.totals.StoppedRestore = false, nil, false
-		kv.DeleteUnder(u.state, u.keys.traces)
-		u.publishEra()
+	if u.totals.Lost {
+		return
 	}
+	u.totals.Mending, u.totals.Intact, u.totals.StoppedRestore = false, nil, false
+	for key, value := range kv.Under(u.state, u.keys.traces) {
+		if kv.Decode[pb.RestoreTrace](value).Ended == 0 {
+			kv.Delete(u.state, key)
+		}
+	}
+	u.publishEra()
 }
 
 func (l *leader) standing(ctx context.Context, _ *pb.StandingRequest) (standing *pb.ShardStanding, err error) {

@@ -166,12 +166,28 @@ func (u update) mend(batch *pb.Mend) {
 		kv.Delete(u.state, snapshotKeys.Uint(snapshot.Dir).Bytes(snapshot.Name))
 		u.totals.Snapshots--
 	}
+	for _, snapshot := range batch.Remains {
+		u.replaceSnapshot(snapshot)
+	}
 	for _, edit := range batch.Tree {
 		u.editTree(edit) // Each shard gets the moves that its own copy needs.
 	}
 	if batch.Shard != nil {
 		u.emit(&pb.Event{What: &pb.Event_Mend{Mend: batch.Shard}})
 	}
+}
+
+// replaceSnapshot stores a snapshot in place of the one with its sequence, if there is one.
+func (u update) replaceSnapshot(snapshot *pb.Snapshot) {
+	keys := snapshotKeys.Uint(snapshot.Dir)
+	for _, value := range kv.Under(u.state, keys) {
+		if old := kv.Decode[pb.Snapshot](value); old.Sequence == snapshot.Sequence {
+			kv.Delete(u.state, keys.Bytes(old.Name))
+			u.totals.Snapshots--
+		}
+	}
+	kv.Put(u.state, keys.Bytes(snapshot.Name), snapshot)
+	u.totals.Snapshots++
 }
 
 func (l *leader) proposeStep(ctx context.Context, step *pb.RecoveryStep) (*pb.Recovery, error) {
@@ -344,7 +360,7 @@ func (m *Machine) resumable(state pebble.Reader, standings []*pb.ShardStanding) 
 // halfDone returns the rollbacks and clones that are not resumed, though some shard may
 // lack its part. Either they never ended, or a shard has gone back to before their end.
 func (m *Machine) halfDone(standings []*pb.ShardStanding, resumed []uint64) (traces []*pb.RestoreTrace) {
-	intact := uint64(realm.Forever)
+	intact := m.totals.Position // A shard that went back together with the timeline may not know it.
 	for _, shard := range standings {
 		if shard.Intact != nil {
 			intact = min(intact, *shard.Intact)

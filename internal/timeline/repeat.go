@@ -101,7 +101,7 @@ func (u update) repeat(recovery *pb.Recovery, job *pb.Restore) {
 		return
 	}
 	name := fmt.Appendf(nil, "before-recovery-%d-%d", recovery.Era, job.Number)
-	job.Undo, job.Wide, job.Levels = &pb.Snapshot{Name: name, Created: u.time, Uid: job.Undo.Uid}, false, 0
+	job.Undo, job.Wide, job.Levels = &pb.Snapshot{Name: name, Created: u.time, Uid: job.Undo.Uid, Rescue: true}, false, 0
 	recovery.Stopped[i].Tried = true
 	if u.beginRestore(&pb.RestoreRequest{Ticket: &pb.Ticket{}, Restore: job}).Errno == 0 {
 		recovery.Stopped[i].Undo = job.Undo

@@ -23,7 +23,9 @@ func (w *Writer) StoreSnapshot(snapshot *pb.Snapshot) {
 
 // AmendSnapshot replaces the description of a live snapshot.
 func (w *Writer) AmendSnapshot(snapshot *pb.Snapshot) {
-	w.snapshots[realm.Position(snapshot.Sequence)] = snapshot
+	sequence := realm.Position(snapshot.Sequence)
+	delete(w.named, nameOf(w.snapshots[sequence]))
+	w.snapshots[sequence], w.named[nameOf(snapshot)] = snapshot, sequence
 	w.StoreSnapshot(snapshot)
 }
 

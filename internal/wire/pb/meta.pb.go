@@ -2927,7 +2927,8 @@ func (x *EraStart) GetResumed() []uint64 {
 type Mend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tree          []*TreeEdit            `protobuf:"bytes,1,rep,name=tree,proto3" json:"tree,omitempty"`       // For the timeline,
-	Deleted       []*Snapshot            `protobuf:"bytes,2,rep,name=deleted,proto3" json:"deleted,omitempty"` // as are these.
+	Deleted       []*Snapshot            `protobuf:"bytes,2,rep,name=deleted,proto3" json:"deleted,omitempty"` // as are these,
+	Remains       []*Snapshot            `protobuf:"bytes,6,rep,name=remains,proto3" json:"remains,omitempty"` // and these, which it may have under other names.
 	Shard         *ShardMend             `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	RemovedNames  uint64                 `protobuf:"varint,4,opt,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"` // To add to those in the Recovery,
 	FoundInodes   uint64                 `protobuf:"varint,5,opt,name=found_inodes,json=foundInodes,proto3" json:"found_inodes,omitempty"`    // as are these.
@@ -2975,6 +2976,13 @@ func (x *Mend) GetTree() []*TreeEdit {
 func (x *Mend) GetDeleted() []*Snapshot {
 	if x != nil {
 		return x.Deleted
+	}
+	return nil
+}
+
+func (x *Mend) GetRemains() []*Snapshot {
+	if x != nil {
+		return x.Remains
 	}
 	return nil
 }
@@ -4738,10 +4746,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12$\n" +
 	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12&\n" +
 	"\x06quotas\x18\x04 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12\x18\n" +
-	"\aresumed\x18\x05 \x03(\x04R\aresumed\"\xcc\x01\n" +
+	"\aresumed\x18\x05 \x03(\x04R\aresumed\"\xf9\x01\n" +
 	"\x04Mend\x12%\n" +
 	"\x04tree\x18\x01 \x03(\v2\x11.realmfs.TreeEditR\x04tree\x12+\n" +
-	"\adeleted\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\adeleted\x12(\n" +
+	"\adeleted\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\adeleted\x12+\n" +
+	"\aremains\x18\x06 \x03(\v2\x11.realmfs.SnapshotR\aremains\x12(\n" +
 	"\x05shard\x18\x03 \x01(\v2\x12.realmfs.ShardMendR\x05shard\x12#\n" +
 	"\rremoved_names\x18\x04 \x01(\x04R\fremovedNames\x12!\n" +
 	"\ffound_inodes\x18\x05 \x01(\x04R\vfoundInodes\"\xe3\x01\n" +
@@ -4988,35 +4997,36 @@ var file_meta_proto_depIdxs = []int32{
 	53,  // 86: realmfs.EraStart.quotas:type_name -> realmfs.Quota
 	81,  // 87: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
 	50,  // 88: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	26,  // 89: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	35,  // 90: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	5,   // 91: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	50,  // 92: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	55,  // 93: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	57,  // 94: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	52,  // 95: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	82,  // 96: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	57,  // 97: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 98: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	37,  // 99: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	55,  // 100: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	35,  // 101: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	50,  // 102: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	83,  // 103: realmfs.Locks.locks:type_name -> realmfs.Lock
-	55,  // 104: realmfs.Remains.inode:type_name -> realmfs.Inode
-	59,  // 105: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	84,  // 106: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	3,   // 107: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	52,  // 108: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	45,  // 109: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	48,  // 110: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	52,  // 111: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	82,  // 112: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
-	113, // [113:113] is the sub-list for method output_type
-	113, // [113:113] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	50,  // 89: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	26,  // 90: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	35,  // 91: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	5,   // 92: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	50,  // 93: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	55,  // 94: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	57,  // 95: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	52,  // 96: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	82,  // 97: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	57,  // 98: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 99: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	37,  // 100: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	55,  // 101: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	35,  // 102: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	50,  // 103: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	83,  // 104: realmfs.Locks.locks:type_name -> realmfs.Lock
+	55,  // 105: realmfs.Remains.inode:type_name -> realmfs.Inode
+	59,  // 106: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	84,  // 107: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	3,   // 108: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	52,  // 109: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	45,  // 110: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	48,  // 111: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	52,  // 112: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	82,  // 113: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	114, // [114:114] is the sub-list for method output_type
+	114, // [114:114] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

@@ -886,6 +886,7 @@ type Snapshot struct {
 	Schedule      uint64                 `protobuf:"varint,51,opt,name=schedule,proto3" json:"schedule,omitempty"`                       // The one that took it, and may let it expire, or 0.
 	Shards        []uint32               `protobuf:"varint,140,rep,packed,name=shards,proto3" json:"shards,omitempty"`                   // Those that may hold a part of it. A recovery needs to know.
 	LaterHolds    []*Hold                `protobuf:"bytes,270,rep,name=later_holds,json=laterHolds,proto3" json:"later_holds,omitempty"` // Of other users. The first takes the place of a hold that is released.
+	Rescue        bool                   `protobuf:"varint,147,opt,name=rescue,proto3" json:"rescue,omitempty"`                          // A recovery has moved saves out of the live tree and into it, so no recovery deletes it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -981,6 +982,13 @@ func (x *Snapshot) GetLaterHolds() []*Hold {
 		return x.LaterHolds
 	}
 	return nil
+}
+
+func (x *Snapshot) GetRescue() bool {
+	if x != nil {
+		return x.Rescue
+	}
+	return false
 }
 
 type Hold struct {
@@ -2249,7 +2257,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\"-\n" +
 	"\x05Place\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\x81\x02\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\x9a\x02\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -2260,7 +2268,8 @@ const file_types_proto_rawDesc = "" +
 	"\bschedule\x183 \x01(\x04R\bschedule\x12\x17\n" +
 	"\x06shards\x18\x8c\x01 \x03(\rR\x06shards\x12/\n" +
 	"\vlater_holds\x18\x8e\x02 \x03(\v2\r.realmfs.HoldR\n" +
-	"laterHolds\"\x18\n" +
+	"laterHolds\x12\x17\n" +
+	"\x06rescue\x18\x93\x01 \x01(\bR\x06rescue\"\x18\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\"\x81\x01\n" +
 	"\x06Holder\x12\x12\n" +
