@@ -6,7 +6,7 @@
 // callers all still wait have no order, and go to their shards side by side.
 // A write gets its file's lease before it enters the log (R13). If an
 // accepted write is ever lost, so is all that follows it, and no change succeeds
-// until the loss has been reported (R14). A handle that was open for writing when
+// until the loss has been reported (R14), nor while a lost lock is believed held. A handle that was open for writing when
 // the session was lost fails from then on. What Sync, Flush, Close or a change to
 // the namespace has confirmed survives the client's crash; the rest may not.
 //
@@ -102,7 +102,10 @@ type Client struct {
 	changed  signal // The session, or the room in its log, has changed.
 	ticks    uint64 // See stamp.
 	waiters  waiters
-	silent   map[*File]bool // Handles that lost a write and have yet to say so.
+
+	holdUps     map[*File]*holdUp // What keeps the client stuck.
+	lostSession *session          // The latest that was lost, under which a stuck client is listed.
+	resets      uint64            // How many it has carried out.
 
 	inodes    map[Node]*inode
 	names     map[name]named
@@ -122,8 +125,8 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
 		config: config, cache: cache.New[rangeKey, []byte](config.CacheBytes),
 		poke: make(chan struct{}, 1), staging: make(chan struct{}, maxStaging),
-		silent: map[*File]bool{},
-		inodes: map[Node]*inode{}, names: map[name]named{}, meta: newMetaCache(config),
+		holdUps: map[*File]*holdUp{},
+		inodes:  map[Node]*inode{}, names: map[name]named{}, meta: newMetaCache(config),
 		interests: map[realm.Shard]*interest{},
 	}
 	if config.Network == nil {
@@ -178,6 +181,7 @@ func (c *Client) Close(ctx context.Context) error {
 		err = c.barrierLocked(ctx)
 	}
 	s := c.session
+	c.awaitFinishedLocked(ctx, wire.LongPoll) // What has a mark when the session ends is never finished.
 	giveBack := c.giveBack(s)
 	c.abandonLocked(s)
 	c.mu.Unlock()

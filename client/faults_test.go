@@ -95,25 +95,6 @@ func TestACommitInFlightAtAFenceIsNeverReportedAsASuccess(t *testing.T) {
 	})
 }
 
-func TestAFenceThatLosesOnlyLocksFailsOnlyTheirHandles(t *testing.T) {
-	run(t, func(w *world) {
-		locked, unlocked := w.open(w.a, "f", os.O_RDONLY|os.O_CREATE), w.open(w.a, "g", os.O_RDONLY|os.O_CREATE)
-		lock := client.Lock{Kind: client.Exclusive, Start: 10, End: 19, Owner: 1}
-		w.ok(locked.SetLock(w.ctx, lock))
-		w.ok(unlocked.SetLock(w.ctx, lock))
-		lock.Kind = client.Unlocked
-		w.ok(unlocked.SetLock(w.ctx, lock))
-		w.fence(w.a)
-		time.Sleep(2 * time.Second)
-		w.save(w.a, "g", []byte("x"))
-		lock.Kind = client.Shared
-		w.ok(unlocked.SetLock(w.ctx, lock))
-		w.ok(unlocked.Close(w.ctx))
-		w.fails(locked.SetLock(w.ctx, lock), syscall.EIO)
-		w.fails(locked.Close(w.ctx), syscall.EIO)
-	})
-}
-
 func TestAnOutageOfTheServersOnlyDelays(t *testing.T) {
 	run(t, func(w *world) {
 		f, frame := w.open(w.a, "f", create), noise(1, mib+5)

@@ -71,6 +71,8 @@ func TestP5AFencedMappingIsNotWrittenBackThroughANewHandle(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		fresh, page := w.open(w.a, "f", os.O_RDWR), client.Write{Data: []byte("page"), WriteBack: true}
 		w.fails(second(fresh.Write(w.ctx, page)), syscall.EIO)
+		w.fails(second(fresh.WriteAt(w.ctx, []byte("d"), 4)), syscall.EIO) // No program knows that stores were lost.
+		w.fails(fresh.Sync(w.ctx), syscall.EIO)
 		w.write(fresh, 4, []byte("d"))
 		w.fails(fenced.Close(w.ctx), syscall.EIO)
 		w.ok(second(fresh.Write(w.ctx, page)))

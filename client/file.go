@@ -46,11 +46,14 @@ type File struct {
 
 	// Guarded by Client.mu.
 	closed          bool
-	lost            error     // Set for good once it has lost a write or a lock.
-	writes, flushed uint64    // How many changes it has logged, and how many are confirmed.
-	unconfirmed     int64     // Bytes written since the last confirmation.
-	streamSince     time.Time // When those came to be more than streamBytes.
-	toldKernel      time.Time // When a Flush or a write-back last failed.
+	closing         bool              // Its locks are ending.
+	heard           bool              // A program knows that it has failed for good.
+	lost            error             // Set for good once it has lost a write or a lock.
+	writes, flushed uint64            // How many changes it has logged, and how many are confirmed.
+	unconfirmed     int64             // Bytes written since the last confirmation.
+	streamSince     time.Time         // When those came to be more than streamBytes.
+	toldKernel      time.Time         // When a Flush or a write-back last failed.
+	unlocks         []*writelog.Entry // Those that its close has logged.
 	reads           readPattern
 	mirror          *Mirror
 	waited          time.Duration // In opening and confirming.
@@ -183,6 +186,7 @@ func (c *Client) open(ctx context.Context, options OpenOptions, find func(intent
 	if err != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		f.heardLocked()
 		f.dropLocked()
 		return nil, err
 	}
@@ -296,9 +300,33 @@ func (n *inode) hasMappedChanges() bool {
 
 // Close is Flush, and then ends the handle and its locks, whatever the error.
 func (f *File) Close(ctx context.Context) error {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	err := f.closeLocked(ctx)
+	if err != nil {
+		f.heardLocked()
+	}
+	return err
+}
+
+// Release is Close for the kernel, which passes the error on to nobody. If the handle has lost
+// writes and no program has heard, the client stays stuck, unless nobody can miss those writes.
+func (f *File) Release(ctx context.Context) error {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	err := f.closeLocked(ctx)
+	if n := f.inode; n.handles == 0 && n.record.Links == 0 {
+		for other := range f.client.holdUps {
+			if other.inode == n {
+				other.heardLocked()
+			}
+		}
+	}
+	return err
+}
+
+func (f *File) closeLocked(ctx context.Context) error {
 	c := f.client
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	if f.closed {
 		return syscall.EBADF
 	}
@@ -329,7 +357,9 @@ func (f *File) dropLocked() {
 	}
 	n.unfinished = n.unfinished && n.writers > 0
 	c.session.log.EndSplitWrite(f)
-	c.reportedLocked(f)
+	if c.holdUps[f] != nil {
+		c.changed.raise() // Changes may be waiting for this.
+	}
 	c.reviewLocked(n)
 	c.track(n)
 }

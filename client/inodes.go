@@ -59,7 +59,7 @@ type inode struct {
 	lease      lease
 	context    atomic.Pointer[pb.Context] // The newest heard of. Staging reads it without Client.mu.
 	changes    writelog.Changes           // Uncommitted, oldest first. Only while the lease is ours.
-	locks      map[lockHolder]span
+	locks      fileLocks
 	changed    signal // The lease or the changes have moved on.
 }
 
@@ -176,7 +176,7 @@ func (c *Client) attr(n *inode) Attr {
 	attr := Attr{
 		Node: n.node, Mode: r.Mode, UID: r.Uid, GID: r.Gid, Links: r.Links, Rdev: r.Rdev,
 		Size: r.Size, Allocated: min(r.Allocated, r.Size), Atime: r.Atime, Mtime: r.Mtime, Ctime: r.Ctime,
-		Generation: n.era + r.Generation, Writing: r.Writer != 0 || len(r.OpenIn) > 0, Expires: n.expiry(),
+		Generation: n.era + r.Generation, Writing: wire.Unfinished(r), Expires: n.expiry(),
 		version: c.versionOf(n),
 	}
 	for _, ch := range n.changes {

@@ -3,7 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"math"
+	"maps"
+	"slices"
 	"syscall"
 
 	"github.com/realmfs/realmfs/client/internal/writelog"
@@ -30,31 +31,38 @@ type Lock struct {
 	PID        uint32
 }
 
-// lockHolder is an owner that has locked a file through a handle, and span the
-// smallest range around all that it may still hold.
-type lockHolder struct {
-	file  *File
-	owner uint64
-	flock bool
+// fileLocks is what the client knows of its own locks on one file.
+type fileLocks struct {
+	held  lockRanges
+	lost  lockRanges               // They ended with a session, and their owners have not let go of them.
+	asked map[*operation]lockOwner // Requests that have no outcome yet.
 }
 
-type span struct{ start, end uint64 }
+// isAsking reports whether the log has a request of an owner.
+func (l *fileLocks) isAsking(owner lockOwner) bool {
+	for op, asker := range l.asked {
+		if asker == owner && op.entry != nil && !op.entry.Over() {
+			return true
+		}
+	}
+	return false
+}
 
-// lockOperation returns the operation for a request. It calls granted under Client.mu, and
-// leaves a conflict in *conflict.
-func (f *File) lockOperation(lock Lock, test bool, conflict *Lock, granted func()) *operation {
+// lockOperation returns the operation for a request. It calls answered under Client.mu, with
+// the conflict if there is one.
+func (f *File) lockOperation(lock Lock, test bool, answered func(granted bool, conflict Lock)) *operation {
 	request := &pb.SetLock{Ino: f.Node().Ino, Test: test, Lock: &pb.Lock{
 		Kind: pb.Lock_Kind(lock.Kind), Start: lock.Start, End: lock.End, Flock: lock.Flock, Owner: lock.Owner, Pid: lock.PID,
 	}}
 	step := &pb.Step{Op: &pb.Step_SetLock{SetLock: request}}
 	return &operation{step: step, apply: func(outcome *pb.Outcome, _ stamp) error {
+		var conflict Lock
 		if l := outcome.Conflict; l != nil {
-			*conflict = Lock{LockKind(l.Kind), l.Start, l.End, l.Flock, l.Owner, l.Pid}
+			conflict = Lock{LockKind(l.Kind), l.Start, l.End, l.Flock, l.Owner, l.Pid}
 		}
-		if outcome.Errno != 0 {
+		if answered(outcome.Errno == 0, conflict); outcome.Errno != 0 {
 			return syscall.Errno(outcome.Errno)
 		}
-		granted()
 		return nil
 	}}
 }
@@ -70,45 +78,62 @@ func (l Lock) check() error {
 // gives EAGAIN. It costs nothing to unlock for an owner that holds nothing. Nothing in
 // a snapshot can change, so every lock there is granted.
 //
-// After EINTR the lock may still be granted. It then ends as any other does.
+// After EINTR the lock may still be granted. It then ends as any other does. To unlock
+// what was lost with a session gives EIO, once.
 func (f *File) SetLock(ctx context.Context, lock Lock) error {
 	if err := lock.check(); err != nil || f.Node().ReadOnly() {
 		return err
 	}
 	c := f.client
 	c.mu.Lock()
-	var err error
-	if lock.Kind != Unlocked {
-		err = f.checkLocked()
-	}
-	needless := lock.Kind == Unlocked && !f.inode.isLockedBy(lock)
-	c.mu.Unlock()
-	if err != nil || needless {
-		return err
-	}
-	if lock.Kind == Unlocked {
-		// An owner that is being killed must get its unlock into the log, though it will not wait.
-		return f.unlock(ctx, lock)
-	}
-	op := f.lockOperation(lock, false, new(Lock), func() { f.noteLock(lock) })
-	err = c.submit(ctx, op)
-	c.mu.Lock()
 	defer c.mu.Unlock()
-	if op.entry != nil && op.entry.Orphaned() && !op.entry.Over() {
-		f.noteLock(lock) // So that the owner's unlock is not taken for needless.
+	if lock.Kind == Unlocked {
+		return f.unlockLocked(ctx, lock)
+	}
+	return f.askLocked(lock, func(op *operation) error { return c.submitLocked(ctx, op, f.checkLocked) })
+}
+
+// askLocked has send put a request into the log, and keeps track of it until it has an outcome.
+func (f *File) askLocked(lock Lock, send func(*operation) error) error {
+	c, n, asked := f.client, f.inode, f.rangeOf(lock)
+	var op *operation
+	op = f.lockOperation(lock, false, func(granted bool, _ Lock) {
+		delete(n.locks.asked, op)
+		switch {
+		case granted && lock.Kind == Unlocked:
+			n.locks.held = n.locks.held.without(asked)
+		case granted:
+			n.locks.held = n.locks.held.with(asked)
+			c.doubt(n) // The last holder's writes must be visible at once.
+		}
+		c.endClosedLocksLocked(n)
+	})
+	if n.locks.asked == nil {
+		n.locks.asked = map[*operation]lockOwner{}
+	}
+	n.locks.asked[op] = asked.owner
+	err := send(op)
+	if op.entry == nil || op.entry.Over() {
+		delete(n.locks.asked, op)
 	}
 	return err
 }
 
-// unlock takes Client.mu. It needs no session, since locks end with theirs.
-func (f *File) unlock(ctx context.Context, lock Lock) error {
-	c := f.client
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.session.ended {
-		return nil
+// unlockLocked needs no session, since locks end with theirs. An owner that is being killed
+// gets its unlock into the log, though it does not wait.
+func (f *File) unlockLocked(ctx context.Context, lock Lock) (err error) {
+	c, locks, freed := f.client, &f.inode.locks, f.rangeOf(lock)
+	if locks.isAsking(freed.owner) || slices.ContainsFunc(locks.held, freed.overlaps) {
+		err = f.askLocked(lock, func(op *operation) error { return c.followLocked(ctx, c.session, op.newEntry()) })
 	}
-	err := c.followLocked(ctx, c.session, f.lockOperation(lock, false, new(Lock), func() { f.noteLock(lock) }).newEntry())
+	if slices.ContainsFunc(locks.lost, freed.overlaps) {
+		lost := locks.lost
+		locks.lost = lost.without(freed)
+		for _, r := range lost {
+			r.file.reviewHoldUpLocked()
+		}
+		return errLocks
+	}
 	if errors.Is(err, errAgain) {
 		return nil
 	}
@@ -140,74 +165,63 @@ func (f *File) TestLock(ctx context.Context, lock Lock) (Lock, error) {
 		return Lock{}, err
 	}
 	var conflict Lock
-	if err := f.client.submit(ctx, f.lockOperation(lock, true, &conflict, func() {})); err != nil && !errors.Is(err, syscall.EAGAIN) {
+	op := f.lockOperation(lock, true, func(_ bool, found Lock) { conflict = found })
+	if err := f.client.submit(ctx, op); err != nil && !errors.Is(err, syscall.EAGAIN) {
 		return Lock{}, err
 	}
 	return conflict, nil
 }
 
-func (n *inode) isLockedBy(lock Lock) bool {
-	for holder := range n.locks {
-		if holder.owner == lock.Owner && holder.flock == lock.Flock {
-			return true
-		}
-	}
-	return false
-}
-
-func (f *File) noteLock(lock Lock) {
-	c, n := f.client, f.inode
-	if lock.Flock {
-		lock.Start, lock.End = 0, math.MaxUint64
-	}
-	if lock.Kind == Unlocked {
-		for holder, s := range n.locks {
-			if holder.owner == lock.Owner && holder.flock == lock.Flock &&
-				lock.Start <= s.start && min(s.end, math.MaxInt64) <= lock.End {
-				delete(n.locks, holder)
-			}
-		}
-		return
-	}
-	// The last holder's writes must be visible at once.
-	c.doubt(n)
-	holder := lockHolder{f, lock.Owner, lock.Flock}
-	s, ok := n.locks[holder]
-	if !ok {
-		s = span{lock.Start, lock.End}
-	}
-	if n.locks == nil {
-		n.locks = map[lockHolder]span{}
-	}
-	n.locks[holder] = span{min(s.start, lock.Start), max(s.end, lock.End)}
-	if f.closed {
-		f.logUnlocksLocked()
-	}
-}
-
-// dropLocksLocked ends the locks that were taken through a handle, with Client.mu held.
+// dropLocksLocked ends the locks that were last taken through a handle.
 func (f *File) dropLocksLocked(ctx context.Context) error {
-	for _, e := range f.logUnlocksLocked() {
-		if err := f.client.await(ctx, e.Done()); err != nil {
+	c, n := f.client, f.inode
+	f.closing = true
+	n.locks.lost = slices.DeleteFunc(n.locks.lost, func(r lockRange) bool { return r.file == f })
+	f.reviewHoldUpLocked()
+	for c.endClosedLocksLocked(n); n.locks.held.through(f); {
+		if err := c.await(ctx, n.changed.next()); err != nil {
+			return err
+		}
+	}
+	for _, e := range f.unlocks {
+		if err := c.await(ctx, e.Done()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// logUnlocksLocked needs no outcome: if the session ends first, so do the locks.
-func (f *File) logUnlocksLocked() (entries []*writelog.Entry) {
-	c := f.client
-	for holder := range f.inode.locks {
-		if holder.file == f {
-			lock := Lock{End: math.MaxUint64, Flock: holder.flock, Owner: holder.owner}
-			e := f.lockOperation(lock, false, new(Lock), func() { f.noteLock(lock) }).newEntry()
+// endClosedLocksLocked logs unlocks for what closed handles have left. It leaves an owner that
+// is asking for later, since the request may be about to take a range over for another handle.
+// It needs no outcome: if the session ends first, so do the locks.
+func (c *Client) endClosedLocksLocked(n *inode) {
+	for {
+		i := slices.IndexFunc(n.locks.held, func(r lockRange) bool { return r.file.closing && !n.locks.isAsking(r.owner) })
+		if i < 0 {
+			return
+		}
+		f, owner := n.locks.held[i].file, n.locks.held[i].owner
+		n.locks.held = slices.DeleteFunc(n.locks.held, func(r lockRange) bool { return r.file == f && r.owner == owner })
+		var entries []*writelog.Entry
+		for _, unlock := range n.locks.held.gaps(owner) {
+			e := f.lockOperation(unlock, false, func(bool, Lock) {}).newEntry()
 			e.Orphan()
 			entries = append(entries, e)
 		}
-	}
-	if len(entries) > 0 {
+		f.unlocks = append(f.unlocks, entries...)
 		c.session.log.Append(entries...)
+		n.changed.raise()
 	}
-	return entries
+}
+
+// loseLocksLocked follows the end of the session.
+func (c *Client) loseLocksLocked(n *inode) {
+	for _, r := range n.locks.held {
+		if !r.file.closing {
+			r.file.lost, n.locks.lost = errLocks, append(n.locks.lost, r)
+			c.holdUpLocked(r.file)
+		}
+	}
+	n.locks.held = nil
+	maps.DeleteFunc(n.locks.asked, func(op *operation, _ lockOwner) bool { return op.entry != nil && op.entry.Orphaned() })
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -91,15 +92,20 @@ func (c *Client) barrierLocked(ctx context.Context) error {
 
 // submit logs an operation and waits for its outcome. It takes Client.mu.
 func (c *Client) submit(ctx context.Context, op *operation) error {
-	op.step.Time = time.Now().UnixNano()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.submitLocked(ctx, op, func() error { return nil })
+}
+
+// submitLocked logs the operation only if check has just agreed, since waiting for a session may change its mind.
+func (c *Client) submitLocked(ctx context.Context, op *operation, check func() error) error {
+	op.step.Time = time.Now().UnixNano()
 	for {
-		if err := interrupted(ctx); err != nil {
+		if err := cmp.Or(check(), interrupted(ctx)); err != nil {
 			return err
 		}
 		s, err := c.admitLocked(ctx)
-		if err != nil {
+		if err := cmp.Or(check(), err); err != nil {
 			return err
 		}
 		if err := c.followLocked(ctx, s, op.newEntry()); !errors.Is(err, errAgain) {

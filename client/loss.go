@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/wire"
@@ -13,16 +14,15 @@ import (
 // Every handle that was open for writing fails for good. Another client may have
 // rewritten its file since, and a late write would corrupt that (P5).
 //
-// If a handle has lost an accepted write, the client is also stuck: it refuses all
-// changes until that loss has been reported (P2). The report is an error from a write,
-// a truncation or a Sync through that handle, or else the handle's Close. An error
-// from Flush is no report, because the kernel flushes whenever any duplicate of a
-// descriptor is closed, as every child process does without looking at the result.
-
-// closeGrace is how long a change waits for the Close that may follow a Flush. The
-// kernel sends that only after close(2) has returned, so a program that saw the
-// error and tries again can get here first.
-const closeGrace = time.Second
+// The client is also stuck, and refuses all changes, for as long as a program could act on what it has lost:
+//
+//   - A handle that has lost an accepted write holds it up until a program has received an error
+//     for that (P2). Write, Truncate, Sync and Close give their errors to a program. Flush, Release,
+//     a write-back and a relayed write give theirs to the kernel, which often throws them away: at an
+//     exit, at a dup2, after a short write. Whoever knows that one has arrived says so with Heard.
+//     A handle that is released unheard holds the client up until an operator resets it.
+//   - A handle that has lost a lock holds it up until the lock's owner lets go, by an unlock or a
+//     close (P5). An error is not enough: the program would clean up in the belief that it has the lock.
 
 // failureLocked returns why the handle has failed for good, or nil.
 func (f *File) failureLocked() error {
@@ -52,14 +52,21 @@ func (f *File) Err() error {
 
 // reportLocked passes on an error that goes to the program that uses the handle.
 func (f *File) reportLocked(err error) error {
-	if errors.Is(err, errLost) {
-		f.client.reportedLocked(f)
+	if err != nil && (errors.Is(err, f.failureLocked()) || errors.Is(err, f.lostStoresLocked())) {
+		f.heardLocked()
 	}
 	return err
 }
 
-// tellKernelLocked passes on the error of a Flush or a write-back. Either may come from
-// the last close(2), or from something that the program knows nothing of.
+// Heard says that a program has received the error with which the handle has failed.
+func (f *File) Heard() {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	f.heardLocked()
+}
+
+// tellKernelLocked passes on an error that may be about to reach a program, as from
+// the last close(2), or may come from something that the program knows nothing of.
 func (f *File) tellKernelLocked(err error) error {
 	if err != nil {
 		f.toldKernel = time.Now()
@@ -74,6 +81,10 @@ func (f *File) refuseWriteBackLocked(err error) error {
 	if err != nil {
 		f.inode.lostStores, f.inode.lostStoresAt = err, f.client.stamp().tick
 	}
+	// What a fence has cost a mapping shows only now, since the kernel had kept the stores.
+	if slices.Contains([]error{errFenced, errLost, errLocks, errStuck}, err) && !f.heard {
+		f.client.holdUpLocked(f).writes = true
+	}
 	return f.tellKernelLocked(err)
 }
 
@@ -81,39 +92,6 @@ func (f *File) refuseWriteBackLocked(err error) error {
 func (f *File) lostStoresLocked() error {
 	if f.mappable && f.openedAt < f.inode.lostStoresAt {
 		return f.inode.lostStores
-	}
-	return nil
-}
-
-// reportedLocked notes that a handle's loss is no longer silent.
-func (c *Client) reportedLocked(f *File) {
-	if c.silent[f] {
-		delete(c.silent, f)
-		c.changed.raise()
-		c.beatSoon()
-	}
-}
-
-// stuckLocked reports whether changes are refused because of a loss.
-func (c *Client) stuckLocked() bool { return len(c.silent) > 0 }
-
-// refuseIfStuckLocked returns errLost if the client is stuck. If every handle that keeps it so
-// may have just had its last close(2), it first waits for their Close, with Client.mu held.
-func (c *Client) refuseIfStuckLocked(ctx context.Context) error {
-	if !c.stuckLocked() {
-		return nil
-	}
-	grace, cancel := context.WithTimeout(ctx, closeGrace)
-	defer cancel()
-	for c.stuckLocked() {
-		for f := range c.silent {
-			if time.Since(f.toldKernel) >= closeGrace {
-				return errLost
-			}
-		}
-		if c.await(grace, c.changed.next()) != nil && c.stuckLocked() {
-			return errLost
-		}
 	}
 	return nil
 }

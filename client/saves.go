@@ -64,10 +64,14 @@ func (c *Client) sendFinished(s *session, shard realm.Shard) {
 
 // awaitFinished lets a snapshot that this client is about to take see its closes.
 func (c *Client) awaitFinished(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, finishPatience)
-	defer cancel()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.awaitFinishedLocked(ctx, finishPatience)
+}
+
+func (c *Client) awaitFinishedLocked(ctx context.Context, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	for s := c.session; len(s.finished) > 0 && c.await(ctx, s.told.next()) == nil; {
 	}
 }

@@ -60,7 +60,7 @@ func TestARollbackElsewhereLeavesOpenFilesUnfinished(t *testing.T) {
 	})
 }
 
-func TestAFileIsUnfinishedUntilEachWriterHasClosedOrEnded(t *testing.T) {
+func TestAFileIsUnfinishedUntilEachWriterHasClosed(t *testing.T) {
 	run(t, func(w *world) {
 		first := w.open(w.a, "f", create)
 		w.ok(w.halfSaved(w.b, "f").Close(w.ctx)) // It recalls the lease.
@@ -70,7 +70,7 @@ func TestAFileIsUnfinishedUntilEachWriterHasClosedOrEnded(t *testing.T) {
 		w.equal("with only a reader left", w.unfinished("f"), false)
 		w.halfSaved(w.a, "g")
 		w.fence(w.a)
-		w.equal("after a fence", w.unfinished("g"), false)
+		w.equal("after a fence", w.unfinished("g"), true)
 	})
 }
 
@@ -103,6 +103,74 @@ func TestMarksOutliveALeaderAndSoDoesWordOfAClose(t *testing.T) {
 			meta.Start()
 		}
 		time.Sleep(20 * time.Second)
+		w.equal("open", w.unfinished("open"), true)
+		w.equal("closed", w.unfinished("closed"), false)
+	})
+}
+
+func TestAFileStaysUnfinishedWhenItsWriterIsFenced(t *testing.T) {
+	run(t, func(w *world) {
+		w.mkdir(w.a, "shot")
+		w.halfSaved(w.a, "shot/marked")
+		w.open(w.a, "shot/leased", create)
+		w.save(w.a, "shot/closed", []byte("whole"))
+		w.ok(w.halfSaved(w.a, "shot/just closed").Close(w.ctx))
+		time.Sleep(5 * time.Millisecond) // The leader has heard, and has written nothing.
+		w.fence(w.a)
+		time.Sleep(time.Minute)
+		for name, want := range map[string]bool{"marked": true, "leased": true, "closed": false, "just closed": false} {
+			w.equal(name, w.unfinished("shot/"+name), want)
+		}
+		w.ok(w.open(w.b, "shot/marked", os.O_WRONLY).Close(w.ctx))
+		w.equal("after a close that wrote nothing", w.unfinished("shot/marked"), true)
+		again := w.halfSaved(w.b, "shot/marked")
+		w.equal("while it is written again", w.unfinished("shot/marked"), true)
+		w.ok(again.Close(w.ctx))
+		time.Sleep(time.Second)
+		w.equal("once that is closed", w.unfinished("shot/marked"), false)
+	})
+}
+
+func TestOnlyAFreshStartFinishesAFileBeforeItsEarlierWriterIsFenced(t *testing.T) {
+	run(t, func(w *world) {
+		w.halfSaved(w.a, "patched")
+		w.halfSaved(w.a, "replaced")
+		resumed := w.halfSaved(w.a, "resumed")
+		w.ok(w.halfSaved(w.b, "patched").Close(w.ctx))
+		w.save(w.b, "replaced", []byte("whole"))
+		w.save(w.b, "resumed", []byte("whole"))
+		w.write(resumed, 4, []byte("more"))
+		w.ok(w.a.Sync(w.ctx))
+		rival := w.open(w.b, "resumed", os.O_WRONLY)
+		w.ok(rival.AwaitOtherWriter(w.ctx)) // The first writer is left with a mark.
+		w.ok(rival.Close(w.ctx))
+		w.fence(w.a)
+		time.Sleep(time.Second)
+		for name, want := range map[string]bool{"patched": true, "replaced": false, "resumed": true} {
+			w.equal(name, w.unfinished(name), want)
+		}
+	})
+}
+
+func TestACopyOfAnUnfinishedFileIsUnfinished(t *testing.T) {
+	run(t, func(w *world) {
+		f := w.halfSaved(w.a, "f")
+		w.mkdir(w.b, ".snap/half")
+		w.write(f, 4, []byte("rest"))
+		w.ok(f.Close(w.ctx))
+		w.ok(second(w.b.Rollback(w.ctx, client.Place{Dir: client.Root, Name: "f"}, w.snapshotsOf("/")[0], client.RestoreOptions{})))
+		w.holds(w.b, "f", []byte("half"))
+		w.equal("the copy", w.unfinished("f"), true)
+	})
+}
+
+func TestAClientThatStopsRightAfterACloseLeavesItsFileFinished(t *testing.T) {
+	run(t, func(w *world) {
+		w.halfSaved(w.a, "open")
+		w.ok(w.halfSaved(w.a, "closed").Close(w.ctx))
+		w.ok(w.a.Close(w.ctx))
+		w.a = w.Connect("c")
+		time.Sleep(time.Second)
 		w.equal("open", w.unfinished("open"), true)
 		w.equal("closed", w.unfinished("closed"), false)
 	})

@@ -136,13 +136,10 @@ func (c *Client) beat() (reopen bool) {
 	started := time.Now()
 	c.mu.Lock()
 	s, reason := c.session, c.session.reason
-	request := &pb.HeartbeatRequest{Stuck: c.stuckLocked(), Saves: c.saves}
+	request := &pb.HeartbeatRequest{Saves: c.saves}
 	c.saves = nil
-	if !s.ended || request.Stuck {
+	if !s.ended {
 		request.Session, request.Pass = uint64(s.id), s.pass
-	}
-	if request.Stuck {
-		request.Client = c.config.Name
 	}
 	c.mu.Unlock()
 
@@ -154,6 +151,7 @@ func (c *Client) beat() (reopen bool) {
 		}
 	}
 	reply, err := c.heartbeat(ctx, request)
+	c.sayStuck(ctx)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -176,10 +174,8 @@ func (c *Client) beat() (reopen bool) {
 		c.loseLocked(s, err)
 		s.reason = ""
 	}
-	if reply.GetReset_() && c.stuckLocked() {
-		c.config.Log.Warn("an operator has reset this client", "unreported_handles", len(c.silent))
-		clear(c.silent)
-		c.changed.raise()
+	for _, shard := range reply.GetRollCall() {
+		c.attend(realm.Shard(shard))
 	}
 	return s.ended && s.reason == "" && !c.stuckLocked() && !c.closed
 }
@@ -239,10 +235,11 @@ func (c *Client) loseLocked(s *session, cause error) {
 	c.abandonLocked(s)
 	s.reason = "the client gave up: " + cause.Error()
 	c.counters.SessionsLost++
+	c.lostSession = s
 	for _, n := range c.inodes {
 		n.fenced, n.writers, n.unfinished = n.fenced+n.writers, 0, false
 	}
-	c.config.Log.Error("lost the session", "session", s.id, "cause", cause, "handles_that_lost_writes", len(c.silent))
+	c.config.Log.Error("lost the session", "session", s.id, "cause", cause, "held_up_by", c.describeHoldUpsLocked())
 	c.beatSoon()
 }
 
@@ -256,20 +253,18 @@ func (c *Client) abandonLocked(s *session) {
 	s.cancel()
 	failure := errAgain
 	for _, n := range c.inodes {
-		for holder := range n.locks {
-			holder.file.lost = errLocks
-		}
+		c.loseLocksLocked(n)
 		for _, ch := range n.changes {
 			failure = errLost
 			for _, author := range ch.Authors {
 				f := author.(*File)
 				f.lost = errLost
 				if !f.closed {
-					c.silent[f] = true
+					c.holdUpLocked(f).writes = true
 				}
 			}
 		}
-		n.locks, n.mark, n.lease = nil, 0, lease{waiters: n.lease.waiters}
+		n.mark, n.lease = 0, lease{waiters: n.lease.waiters}
 		c.doubt(n)
 		c.track(n)
 		n.changed.raise()

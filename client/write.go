@@ -33,6 +33,9 @@ type Write struct {
 	Patience time.Duration
 	// Caller names the calling thread, for Returned.
 	Caller uint64
+	// Relayed says that the kernel may throw an error away, and give its caller the count
+	// of the earlier pieces. So an error does not count as the report of a loss. See Heard.
+	Relayed bool
 	// WriteBack says that the kernel is writing out a mapping. No program waits
 	// for the answer, so an error does not count as the report of a loss.
 	WriteBack bool
@@ -97,6 +100,9 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	defer c.mu.Unlock()
 	defer c.reviewLocked(n)
 	tell := f.reportLocked
+	if w.Relayed {
+		tell = f.tellKernelLocked
+	}
 	if w.WriteBack {
 		tell = f.refuseWriteBackLocked
 	} else { // A writeback may come between two pieces of a write().

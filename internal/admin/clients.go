@@ -23,8 +23,10 @@ type Client struct {
 	Credential string `json:"credential,omitempty"`
 	Serial     string `json:"serial,omitempty"`
 	// Stuck means that the session has ended, and its client refuses changes
-	// until the writes that it lost have been reported (R14).
+	// until the writes and locks that it lost have been reported (R14).
 	Stuck bool `json:"stuck"`
+	// HeldUpBy names the first few files that it lost those of.
+	HeldUpBy []string `json:"held_up_by,omitempty"`
 }
 
 // Clients lists the live sessions and the stuck clients, oldest first.
@@ -46,7 +48,7 @@ func clients(ctx context.Context, router *wire.Router) ([]Client, error) {
 		session := state.GetSession()
 		client := Client{
 			Session: session.GetId(), Name: session.GetClient(), Opened: time.Unix(0, session.GetOpened()),
-			SilentSeconds: state.GetSilentSeconds(), Stuck: state.GetStuck(),
+			SilentSeconds: state.GetSilentSeconds(), Stuck: state.GetStuck(), HeldUpBy: state.GetHoldUps(),
 		}
 		if holder := session.GetHolder(); holder.GetSerial() != 0 {
 			client.Credential, client.Serial = holder.Name, credential.FormatSerial(holder.Serial)
@@ -71,7 +73,7 @@ func Fence(ctx context.Context, network wire.Network, metas []string, session ui
 }
 
 // Reset lets a stuck client accept changes again, though some program has yet
-// to hear that its writes were lost.
+// to hear that its writes or locks were lost.
 func Reset(ctx context.Context, network wire.Network, metas []string, session uint64) (Client, error) {
 	router, client, err := find(ctx, network, metas, session)
 	if err != nil {

@@ -38,7 +38,8 @@ func newClients() *cobra.Command {
 			Long: `End a client's session now, instead of after 30 seconds of silence.
 
 Its leases and locks end, and whatever it has not committed is lost: every file that
-it has open for writing gives EIO. The client then carries on by itself in a new session.
+it has open for writing gives EIO. The client carries on in a new session once its
+programs have heard of their losses. Until then it is stuck: see 'realmfs clients reset'.
 
 The command returns once every shard refuses the session's commits. While a shard has
 no leader it fails after 10 seconds, though the other shards have carried out the fence.`,
@@ -51,7 +52,9 @@ no leader it fails after 10 seconds, though the other shards have carried out th
 			Long: `Let a stuck client accept changes again.
 
 A client that has lost writes refuses all changes until each program concerned has
-been told, or has closed its file. Reset it if one of them never will.`,
+been given an error. One that has lost locks does so until their holders have let go.
+'realmfs clients list' names the files. A program that has exited cannot be told, so
+its job may count as done: run that job again, and then reset the client.`,
 			Args: cobra.ExactArgs(1),
 			RunE: flags.act(admin.Reset, "Reset"),
 		},
@@ -79,7 +82,15 @@ func (f *clientsFlags) list(cmd *cobra.Command) error {
 			}
 			say("%d\t%s\t%s\t%s\t%s", client.Session, state, client.Opened.Format(time.DateTime), cmp.Or(client.Credential, "-"), harmless(client.Name))
 		}
-		return flush()
+		if err := flush(); err != nil {
+			return err
+		}
+		for _, client := range clients {
+			for _, holdUp := range client.HeldUpBy {
+				cmd.Printf("Session %d is stuck: %s.\n", client.Session, harmless(holdUp))
+			}
+		}
+		return nil
 	})
 }
 

@@ -47,6 +47,13 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 	default:
 		err = r.writeCached(in, data)
 	}
+	if in.WriteFlags&fuse.WRITE_CACHE == 0 {
+		r.noteWrite(in, err)
+	} else if client.Errno(err) == syscall.EIO {
+		// Told of this, the kernel would fail the next fsync or close without asking, and the
+		// mount could not know that a program has heard. The client fails those itself.
+		return uint32(len(data)), fuse.OK
+	}
 	if err != nil {
 		return 0, r.status(err)
 	}
@@ -63,7 +70,7 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 		Data:   data,
 		Offset: int64(in.Offset),
 		Append: in.Flags&syscall.O_APPEND != 0, // The kernel's idea of the end may be old.
-		Caller: uint64(in.Pid),
+		Caller: uint64(in.Pid), Relayed: true,
 	}
 	synchronous, direct := in.Flags&syscall.O_DSYNC != 0, r.node.pages.isDirect(in.Fh)
 	switch size := uint64(len(data)); {

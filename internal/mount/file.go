@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"fmt"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -24,6 +25,7 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 		r.forgetAttr(twin)
 	}
 	out.Fh = r.files.add(file)
+	r.audiences.Store(out.Fh, &audience{thread: r.caller.Pid})
 	out.OpenFlags = r.admit(r.node, out.Fh, flags, attr)
 	if r.node.id.ReadOnly() {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
@@ -46,6 +48,11 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 	if unlockErr := r.unlockAll(file, in.LockOwner); err == nil {
 		err = unlockErr
 	}
+	if client.Errno(err) == syscall.EINTR {
+		// A close cannot be repeated, so programs and C libraries take EINTR from it for success.
+		err = fmt.Errorf("close gave up waiting: %w", syscall.EIO)
+	}
+	r.noteFlush(in, err)
 	return r.status(err)
 }
 
@@ -62,7 +69,8 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	n.pages.release(in.Fh)
 	file := f.files.take(in.Fh)
 	f.interrupted.Delete(file)
-	if err := file.Close(f.ctx); err != nil && f.ctx.Err() == nil {
+	f.noteRelease(in.Fh, file)
+	if err := file.Release(f.ctx); err != nil && f.ctx.Err() == nil {
 		f.log.Warn("releasing a file", "inode", n.id.Ino, "error", err)
 	}
 }

@@ -19,6 +19,10 @@ func lockOf(in *fuse.LkIn) client.Lock {
 		Start: in.Lk.Start, End: in.Lk.End, PID: in.Lk.Pid,
 		Flock: in.LkFlags&fuse.LK_FLOCK != 0, Owner: in.Owner,
 	}
+	if lock.Flock {
+		// The kernel's owner is an address, which the next open may get before this one's release has come.
+		lock.Owner = in.Fh
+	}
 	switch in.Lk.Typ {
 	case syscall.F_RDLCK:
 		lock.Kind = client.Shared

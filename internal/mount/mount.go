@@ -55,6 +55,7 @@ type fileSystem struct {
 	files  handles[client.File]
 	dirs   handles[listing]
 
+	audiences   sync.Map // Has an *audience for the number of each open file (reports.go).
 	interrupted sync.Map // Has a key for each *client.File whose latest fsync or lock gave up.
 }
 

@@ -133,6 +133,9 @@ func (r *request) status(err error) fuse.Status {
 	if errno == syscall.ESTALE && r.node.id.IsDir() {
 		return fuse.ENOENT
 	}
+	if errno == syscall.EINTR && r.fileSystem.ctx.Err() != nil {
+		errno = syscall.EIO // The mount is ending, and a program would repeat the call.
+	}
 	if errno == syscall.EIO {
 		r.log.Warn("answering EIO", "inode", r.node.id.Ino, "pid", r.caller.Pid, "error", err)
 	}

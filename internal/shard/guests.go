@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// pinLimit is how long the pins of a session that does not attend are honoured.
-	pinLimit = wire.FenceAfter + wire.LongPoll + time.Second
+	// idleLimit is how long a silent session that is known to have nothing open is remembered.
+	idleLimit = wire.FenceAfter + wire.LongPoll + time.Second
 	// recallLimit has a second's slack for a client that wakes just in time.
 	recallLimit = wire.FenceAfter + time.Second
 
@@ -61,7 +61,7 @@ type recall struct {
 }
 
 // newGuests starts from nothing, so no orphan goes until every session has said
-// what it has open, or has had the time to.
+// what it has open, or has ended.
 func newGuests(m *Machine) *guests {
 	g := &guests{
 		sessions: map[realm.Session]*guest{}, pinned: map[realm.Ino]int{},
@@ -97,6 +97,18 @@ func (g *guests) complete() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.unheard == 0
+}
+
+// unheardOf returns the sessions whose open files are not known.
+func (g *guests) unheardOf() (ids []realm.Session) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for id, s := range g.sessions {
+		if s.unheard {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // pin keeps an inode for a session, if the header asks for that.
@@ -367,7 +379,10 @@ func (g *guests) tend(m *Machine, outage, degraded func() bool) (overdue []realm
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for id, s := range g.sessions {
-		if s.silent++; s.silent > ticksIn(pinLimit) || m.sessions[id] == nil && s.silent > ticksIn(wire.LongPoll+time.Second) {
+		// Silence here proves nothing, since it is the timeline that fences. Only the end of a session ends its pins.
+		s.silent++
+		idle := len(s.pins) == 0 && !s.unheard && s.silent > ticksIn(idleLimit)
+		if idle || m.sessions[id] == nil && s.silent > ticksIn(wire.LongPoll+time.Second) {
 			for ino := range s.pins {
 				g.unpin(s, ino)
 			}

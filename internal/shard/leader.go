@@ -49,6 +49,7 @@ type leader struct {
 	briefMaps  *cache.Cache[mapKey, *pb.ListReply_Map]
 	guests     *guests
 	readLeases *readlease.Table
+	rollCall   rollCall
 	courier    courier
 	closed     closedFiles
 	accounts   accounts
@@ -125,7 +126,7 @@ func (l *leader) indexBefore(d time.Duration) uint64 {
 // is also what tells the timeline that the last ones are applied.
 func (l *leader) follow() {
 	for l.ctx.Err() == nil {
-		request := &pb.FollowRequest{Shard: uint32(l.machine.id)}
+		request := &pb.FollowRequest{Shard: uint32(l.machine.id), RollCall: l.rollCall.list()}
 		l.group.View(func(pebble.Reader) {
 			request.Applied, request.Seeded = l.machine.totals.Position, l.machine.totals.Seeded
 			request.AppliedTime, request.Lost = l.machine.totals.EventTime, l.machine.totals.Lost
@@ -141,7 +142,7 @@ func (l *leader) follow() {
 		if err == nil && (len(news.Events) > 0 || news.Seed != nil || news.Era != nil) {
 			news.Events = l.lightEvents(news.Events)
 			command := &pb.ShardCommand{What: &pb.ShardCommand_Advance{Advance: news}}
-			if hasSnapshot(news.Events) {
+			if slices.ContainsFunc(news.Events, makesMarksLast) {
 				command.Finished = l.closed.list()
 			}
 			if err = l.run(l.ctx, command); err == nil {

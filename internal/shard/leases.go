@@ -163,10 +163,15 @@ func (l *leader) tendGuests() {
 			return slices.ContainsFunc(cluster.Groups, cluster.Degraded)
 		})
 	})
+	l.fence(overdue, "ignored a recall for "+wire.FenceAfter.String())
+	l.callRoll(outage)
+}
+
+// fence is called again at the next tick if it fails.
+func (l *leader) fence(sessions []realm.Session, reason string) {
 	ctx, done := l.poll(l.ctx)
 	defer done()
-	for _, session := range overdue { // A failure is tried again at the next tick.
-		_, _ = wire.EndSession.Ask(ctx, l.router, realm.Timeline,
-			&pb.EndSessionRequest{Session: uint64(session), Reason: "ignored a recall for " + wire.FenceAfter.String()})
+	for _, session := range sessions {
+		_, _ = wire.EndSession.Ask(ctx, l.router, realm.Timeline, &pb.EndSessionRequest{Session: uint64(session), Reason: reason})
 	}
 }

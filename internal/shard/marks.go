@@ -16,10 +16,11 @@ import (
 
 // A file is unfinished while it has a lease or a mark. The step that ends a lease sets
 // the mark, so no snapshot falls between the two. Marks hold up no other writer.
+// If the session ends first, the file is abandoned, and stays unfinished until it is written again.
 //
 // Taking a mark away has no caller who waits, and costs a save no commit: the leader
 // only notes that the file was closed. It writes that down at its next tick, or with
-// the next snapshot if that comes first.
+// the next snapshot or end of a session if that comes first.
 
 // marksPerCommand is larger than trimBudget, since it must keep up with the saves.
 const marksPerCommand = 128
@@ -69,8 +70,38 @@ func (u *update) dropMark(session realm.Session, ino realm.Ino, file *pb.Inode) 
 	}
 	kv.Delete(u.state, u.markKey(session, ino))
 	if file != nil {
-		file.OpenIn = slices.DeleteFunc(file.OpenIn, func(other uint64) bool { return other == uint64(session) })
+		file.OpenIn, file.Superseded = without(file.OpenIn, uint64(session)), without(file.Superseded, uint64(session))
 	}
+}
+
+func without(sessions []uint64, session uint64) []uint64 {
+	return slices.DeleteFunc(sessions, func(other uint64) bool { return other == session })
+}
+
+// takeOver notes that the holder of the lease changes a file. Its own lease or mark stands
+// for the file from now on. If it starts afresh, it no longer matters how earlier writers end.
+func takeOver(file *pb.Inode, change *pb.FileChange) {
+	if keptBy(change) == 0 {
+		file.Superseded = slices.Clone(file.OpenIn)
+	}
+	file.Abandoned, file.Superseded = false, without(file.Superseded, file.Writer)
+}
+
+// abandon ends the lease and the mark of a session that has ended.
+func (u *update) abandon(session realm.Session, ino realm.Ino) {
+	file := u.Edit(ino)
+	if file == nil {
+		u.dropMark(session, ino, nil)
+		return
+	}
+	if u.leases[ino].session == session {
+		file.Abandoned = true
+		u.endLease(file, nil)
+	} else {
+		file.Abandoned = file.Abandoned || !slices.Contains(file.Superseded, uint64(session))
+		u.dropMark(session, ino, file)
+	}
+	u.putInode(file)
 }
 
 // unmark spares a later mark, which the file has got by being opened again.
@@ -82,6 +113,9 @@ func (u *update) unmark(session realm.Session, ino realm.Ino, upTo uint64) {
 		}
 	}
 }
+
+// makesMarksLast reports whether a mark that an event finds would never go away.
+func makesMarksLast(event *pb.Event) bool { return event.GetCreated() != nil || event.GetEnded() != 0 }
 
 type markID struct{ session, ino uint64 }
 

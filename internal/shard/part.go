@@ -207,6 +207,7 @@ func (u *update) noteOrphan(inode *pb.Inode) {
 func (u *update) changeFile(change *pb.FileChange, all *pb.Changes, time int64) *pb.Inode {
 	file := u.Edit(realm.Ino(change.Ino))
 	file.Generation++
+	takeOver(file, change)
 	// Objects are put before the rest is cut, so that one that is replaced leaves
 	// no shortened record behind, and its clone is counted as what it is.
 	for _, staged := range change.Objects {

@@ -238,7 +238,7 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (cop
 		// The snapshot holds the copy's data, so the first write to each object must clone it.
 		inode.Context = &pb.Context{Realm: job.Snapshot.Dir, Sequence: job.Snapshot.Sequence}
 		inode.Writer, inode.Voided, inode.Revision, inode.Allocated, inode.OpenIn = 0, 0, 0, 0, nil
-		inode.LeaseVoid, inode.Cuts = false, nil
+		inode.LeaseVoid, inode.Cuts, inode.Superseded, inode.Abandoned = false, nil, nil, wire.Unfinished(original)
 		u.totals.Inodes++
 	}
 	for object := range u.Objects(from, first, objectCount(inode.Size), at) {

@@ -133,14 +133,14 @@ func (u *update) freeFiles(id realm.Session, limit int) bool {
 		if !u.affords(ino, limit) {
 			return false
 		}
-		u.release(id, ino, nil)
+		u.abandon(id, ino)
 	}
 	delete(u.leased, id)
 	for _, ino := range slices.Sorted(maps.Keys(u.marks[id])) {
 		if !u.affords(ino, limit) {
 			return false
 		}
-		u.unmark(id, ino, u.marks[id][ino])
+		u.abandon(id, ino)
 	}
 	return true
 }

@@ -41,18 +41,19 @@ type leader struct {
 	secret []byte // For servers only.
 	key    *warrant.Key
 
-	mu       sync.Mutex // May be taken inside a View, never around one.
-	applied  map[uint32]uint64
-	advanced chan struct{} // Closed and replaced when applied changes.
-	silent   map[realm.Session]time.Duration
-	stuck    map[realm.Session]*stuckClient
-	flushes  map[[2]uint64]time.Time
-	health   map[uint32]placement.Health
-	joined   bool // A store joined during this tick.
-	free     uint64
-	capacity uint64
-	metas    roster.Health
-	saves    latency.History
+	mu        sync.Mutex // May be taken inside a View, never around one.
+	applied   map[uint32]uint64
+	advanced  chan struct{} // Closed and replaced when applied changes.
+	silent    map[realm.Session]time.Duration
+	stuck     map[realm.Session]*stuckClient
+	rollCalls map[uint32][]uint64 // By shard, sorted.
+	flushes   map[[2]uint64]time.Time
+	health    map[uint32]placement.Health
+	joined    bool // A store joined during this tick.
+	free      uint64
+	capacity  uint64
+	metas     roster.Health
+	saves     latency.History
 
 	drivers       drivers
 	snapshotTerms *snapshotTerms
@@ -70,7 +71,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	l := &leader{
 		Service: s, ctx: ctx, snapshotTerms: newSnapshotTerms(term),
 		applied: map[uint32]uint64{}, advanced: make(chan struct{}),
-		silent: map[realm.Session]time.Duration{}, stuck: map[realm.Session]*stuckClient{},
+		silent: map[realm.Session]time.Duration{}, stuck: map[realm.Session]*stuckClient{}, rollCalls: map[uint32][]uint64{},
 		flushes: map[[2]uint64]time.Time{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
 	}
 	for l.adoptRoster() != nil || l.adoptSecret() != nil || l.haltIfForced() != nil {

@@ -240,6 +240,7 @@ func (l *leader) follow(ctx context.Context, request *pb.FollowRequest) (*pb.Eve
 	if request.Lost {
 		l.shardLost.Store(true)
 	}
+	l.noteRollCall(request)
 	reply := l.awaitEvents(ctx, request)
 	if reply.Diverged { // A leader that has been deposed is merely behind the shard.
 		if err := l.group.Barrier(ctx); err != nil {

@@ -24,6 +24,9 @@ const (
 	maxSessions = 16384
 	// maxClientName keeps a list of that many sessions within one reply.
 	maxClientName = 256
+	// maxHoldUp bounds each line about a stuck client, and maxHoldUpBytes those of all in one reply.
+	maxHoldUp      = 256
+	maxHoldUpBytes = 1 << 20
 )
 
 func (u update) open(request *pb.OpenSessionRequest) any {
@@ -89,11 +92,13 @@ func (u update) end(request *pb.EndSessionRequest) *pb.EndSessionReply {
 	return &pb.EndSessionReply{Position: u.totals.Position}
 }
 
-// stuckClient has lost writes, and refuses changes until it has reported that.
+// stuckClient has lost writes or locks, and refuses changes until it has reported that.
 type stuckClient struct {
 	session *pb.Session // It has ended, so this is from the heartbeat.
+	holdUps []string
 	silent  time.Duration
 	reset   bool
+	resets  uint64 // As in pb.HeartbeatRequest.
 }
 
 func (l *leader) openSession(ctx context.Context, request *pb.OpenSessionRequest) (*pb.OpenSessionReply, error) {
@@ -163,16 +168,46 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 		case request.Stuck && l.machine.sessions[id] != nil:
 			// A live session stays listed as it was opened, and this does not keep it alive.
 		case request.Stuck:
-			reply.Reset_ = l.stuck[id] != nil && l.stuck[id].reset
+			reply.Reset_ = l.stuck[id] != nil && l.stuck[id].reset && l.stuck[id].resets == request.Resets
 			ended := &pb.Session{Id: request.Session, Client: shorten(request.Client, maxClientName), Holder: wire.EncodeHolder(wire.Caller(ctx))}
-			l.stuck[id] = &stuckClient{session: ended, reset: reply.Reset_}
+			l.stuck[id] = &stuckClient{session: ended, holdUps: shortenHoldUps(request.HoldUps), reset: reply.Reset_, resets: request.Resets}
 		case l.machine.sessions[id] == nil:
 			err = wire.Ended(id)
 		default:
 			l.silent[id] = 0
+			reply.RollCall = l.callersLocked(id)
 		}
 	})
 	return reply, err
+}
+
+// shortenHoldUps keeps the end of each line, which has the file's name and its trouble.
+func shortenHoldUps(lines []string) (short []string) {
+	for _, line := range lines[:min(len(lines), wire.MaxHoldUps)] {
+		short = append(short, shorten(line[max(0, len(line)-maxHoldUp):], maxHoldUp))
+	}
+	return short
+}
+
+// noteRollCall keeps a shard's roll call until its next request. A shard has no other way to
+// reach a client that is not polling it.
+func (l *leader) noteRollCall(request *pb.FollowRequest) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if delete(l.rollCalls, request.Shard); len(request.RollCall) > 0 {
+		l.rollCalls[request.Shard] = slices.Sorted(slices.Values(request.RollCall))
+	}
+}
+
+// callersLocked returns the shards that wait to hear from a session.
+func (l *leader) callersLocked(id realm.Session) (shards []uint32) {
+	for shard, called := range l.rollCalls {
+		if _, found := slices.BinarySearch(called, uint64(id)); found {
+			shards = append(shards, shard)
+		}
+	}
+	slices.Sort(shards)
+	return shards
 }
 
 // fenceSilent also fences those whom a revocation is about to silence.
@@ -215,8 +250,10 @@ func (l *leader) listSessions(ctx context.Context, _ *pb.Empty) (*pb.SessionsRep
 		for id, session := range l.machine.sessions {
 			reply.Sessions = append(reply.Sessions, &pb.SessionsReply_State{Session: session.Session, SilentSeconds: uint32(l.silent[id] / time.Second)})
 		}
+		lines := max(1, maxHoldUpBytes/maxHoldUp/max(1, len(l.stuck)))
 		for _, client := range l.stuck {
-			reply.Sessions = append(reply.Sessions, &pb.SessionsReply_State{Session: client.session, Stuck: true})
+			holdUps := client.holdUps[:min(len(client.holdUps), lines)]
+			reply.Sessions = append(reply.Sessions, &pb.SessionsReply_State{Session: client.session, Stuck: true, HoldUps: holdUps})
 		}
 	})
 	slices.SortFunc(reply.Sessions, func(a, b *pb.SessionsReply_State) int { return cmp.Compare(a.Session.Id, b.Session.Id) })

@@ -22,6 +22,8 @@ const (
 	MaxObjectsPerPage = 4096
 	// MaxVersionsPerPage bounds the lists that stores and shards exchange.
 	MaxVersionsPerPage = 4096
+	// MaxHoldUps is how many files a stuck client names.
+	MaxHoldUps = 8
 	// MaxSnapshotsPerPage is how many snapshots one call to Exclusive may ask about.
 	MaxSnapshotsPerPage = 256
 	// MaxQuotas bounds what the shards tell each other.

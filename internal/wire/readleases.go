@@ -60,6 +60,9 @@ func CoverOf(inode *pb.Inode) (lease ReadLease, ok bool) {
 // BeingWritten reports whether a file can change without a recall, so that no lease covers it.
 func BeingWritten(inode *pb.Inode) bool { return inode.Writer != 0 || len(inode.OpenIn) > 0 }
 
+// Unfinished reports whether a file is being written, or was left by a writer that never closed it.
+func Unfinished(inode *pb.Inode) bool { return BeingWritten(inode) || inode.Abandoned }
+
 // LeasesOn returns the leases that a change to an inode's attributes or links must recall.
 func LeasesOn(inode *pb.Inode) []ReadLease {
 	cover, ok := CoverOf(inode)

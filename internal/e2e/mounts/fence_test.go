@@ -2,7 +2,10 @@ package mounts
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -86,10 +89,111 @@ func TestFencedWriters(t *testing.T) {
 		wantFile(t, dir+"/frame", "retried")
 	})
 
-	t.Run("a writer that exits frees the mount", func(t *testing.T) {
-		loseWrite(t, cluster, dir+"/abandoned").do("exit", "")
-		labtest.Eventually(t, 20*time.Second, func() error { return os.WriteFile(dir+"/next", nil, 0o644) })
+	t.Run("a writer that has had an error may exit", func(t *testing.T) {
+		w := startWriter(t, dir+"/told")
+		w.do("sync", fine)
+		eachStore(t, cluster, cluster.Pause)
+		w.do("print", fine)
+		fenceAll(t, cluster)
+		eachStore(t, cluster, cluster.Resume)
+		w.do("print", eio)
+		w.do("exit", "")
+		write(t, dir+"/next", "")
 	})
+}
+
+// wantReset checks that the mount says what holds it up, and refuses changes until it is reset.
+func wantReset(t *testing.T, cluster *local.Cluster, holdUp string) {
+	t.Helper()
+	network, err := transport.Open("")
+	check(t, err)
+	defer network.Close()
+	var stuck admin.Client
+	labtest.Eventually(t, 30*time.Second, func() error {
+		clients, err := admin.Clients(t.Context(), network, cluster.MetaAddresses())
+		for _, stuck = range clients {
+			if len(stuck.HeldUpBy) == 1 && strings.HasPrefix(stuck.HeldUpBy[0], holdUp) {
+				return nil
+			}
+		}
+		return errors.Join(err, fmt.Errorf("the clients are %+v", clients))
+	})
+	wantErrno(t, os.WriteFile(cluster.MountPath(0)+"/done", nil, 0o644), syscall.EIO)
+	_, err = admin.Reset(t.Context(), network, cluster.MetaAddresses(), stuck.Session)
+	check(t, err)
+	labtest.Eventually(t, 20*time.Second, func() error { return os.WriteFile(cluster.MountPath(0)+"/next", nil, 0o644) })
+}
+
+const closedUnheard = " lost writes, and was closed with no program told"
+
+func TestAnErrorThatNoProgramReceivesReportsNoLoss(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	dir := cluster.MountPath(0)
+	for name, orders := range map[string][][2]string{
+		"exit":     {{"exit", ""}},
+		"exec":     {{"exec", fine}},
+		"redirect": {{"close a duplicate", eio}, {"redirect", fine}}, // A shell ends `{ ...; } >frame` so.
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := loseWrite(t, cluster, dir+"/"+name)
+			for _, order := range orders {
+				w.do(order[0], order[1])
+			}
+			wantReset(t, cluster, "/"+name+closedUnheard)
+		})
+	}
+	t.Run("the write-back at an exit", func(t *testing.T) {
+		w := startWriter(t, dir+"/mapped")
+		w.do("half", fine)
+		w.do("map", fine)
+		w.do("sync", fine)
+		fenceAll(t, cluster)
+		w.do("store only", fine)
+		w.do("exit", "")
+		wantReset(t, cluster, "/mapped"+closedUnheard)
+	})
+}
+
+func TestAShortWriteReportsNoLoss(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	w := startWriter(t, cluster.MountPath(0)+"/cache")
+	w.do("sync", fine)
+	eachStore(t, cluster, cluster.Pause) // So that the write cannot end.
+	fmt.Fprintln(w.orders, "pour")
+	labtest.Eventually(t, 30*time.Second, func() error {
+		counters, err := control.Counters(cluster.MountPath(0))
+		if err == nil && counters.DirtyBytes < 1<<20 {
+			err = errors.New("the write has not begun")
+		}
+		return err
+	})
+	fenceAll(t, cluster)
+	eachStore(t, cluster, cluster.Resume)
+	if w.answers.Scan(); w.answers.Text() != io.ErrShortWrite.Error() {
+		t.Fatalf("the write gave %q", w.answers.Text())
+	}
+	wantErrno(t, os.Mkdir(cluster.MountPath(0)+"/done", 0o755), syscall.EIO)
+	w.do("print", eio)
+	check(t, os.Mkdir(cluster.MountPath(0)+"/done", 0o755))
+}
+
+func TestAFencedLockHolderChangesNothing(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	dir := cluster.MountPath(0)
+	holder := startWriter(t, dir+"/lock")
+	holder.do("lock", fine)
+	fenceAll(t, cluster)
+	wantErrno(t, os.WriteFile(dir+"/list", nil, 0o644), syscall.EIO)
+	holder.do("exit", "")
+	labtest.Eventually(t, 20*time.Second, func() error { return os.WriteFile(dir+"/list", nil, 0o644) })
+
+	daemon := startWriter(t, dir+"/pid")
+	daemon.do("lock", fine)
+	fenceAll(t, cluster)
+	wantReset(t, cluster, "/pid lost a lock")
 }
 
 func TestRollbackUnderAWriter(t *testing.T) {

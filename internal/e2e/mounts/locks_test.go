@@ -18,6 +18,54 @@ var lockScenarios = []scenario{
 	{"fcntl locks", testFcntlLocks},
 	{"a lock guards a counter", testLockedCounter},
 	{"a wait for a lock survives signals", testLockWait},
+	{"a flock outlasts the close of an earlier descriptor", func(t *testing.T, d dirs) { testLockAfterClose(t, d, takeFlock) }},
+	{"an OFD lock outlasts the close of an earlier descriptor", func(t *testing.T, d dirs) { testLockAfterClose(t, d, takeOFDLock) }},
+}
+
+func takeFlock(fd int, wait bool) error {
+	if wait {
+		return unix.Flock(fd, unix.LOCK_EX)
+	}
+	return unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB)
+}
+
+func takeOFDLock(fd int, wait bool) error {
+	command := unix.F_OFD_SETLK
+	if wait {
+		command = unix.F_OFD_SETLKW
+	}
+	return unix.FcntlFlock(uintptr(fd), command, &unix.Flock_t{Type: unix.F_WRLCK})
+}
+
+// testLockAfterClose ends a lock by unmapping. That release is slow, since it commits a store, and
+// the kernel mostly gives the next descriptor of the same thread the same owner.
+func testLockAfterClose(t *testing.T, d dirs, take func(fd int, wait bool) error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	write(t, d.a+"/f", "0")
+	rival := open(t, d.b+"/f", os.O_RDWR)
+	openLocked := func() int {
+		fd, err := unix.Open(d.a+"/f", unix.O_RDWR|unix.O_CLOEXEC, 0)
+		check(t, err)
+		for err = syscall.EINTR; errors.Is(err, syscall.EINTR); {
+			err = take(fd, true)
+		}
+		check(t, err)
+		return fd
+	}
+	for range 10 {
+		first := openLocked()
+		mapping, err := unix.Mmap(first, 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		check(t, errors.Join(err, unix.Close(first)))
+		mapping[0]++
+		check(t, unix.Munmap(mapping))
+		second := openLocked()
+		for range 5 {
+			check(t, unix.Fsync(second)) // These give the earlier release time.
+		}
+		wantErrno(t, take(int(rival.Fd()), false), syscall.EAGAIN)
+		check(t, unix.Close(second))
+	}
 }
 
 func lockRange(file *os.File, command int, kind int16, start, length int64) error {

@@ -25,12 +25,17 @@ import (
 // starts would wait to close its copy.
 const writerVariable = "REALMFS_TEST_WRITER"
 
+// pourBytes is more than a mount accepts while it can commit nothing.
+const pourBytes = 200 << 20
+
 // runWriter takes orders, or else text to write, and answers each with its error.
 func runWriter() {
 	file, err := os.Create(os.Getenv(writerVariable))
 	if err != nil {
 		panic(err)
 	}
+	// A mount that is not root's must be allowed to see what its caller does. Without Yama it is already.
+	_ = unix.Prctl(unix.PR_SET_PTRACER, unix.PR_SET_PTRACER_ANY, 0, 0, 0)
 	var mapping []byte
 	for orders := bufio.NewScanner(os.Stdin); orders.Scan(); fmt.Println(err) {
 		switch orders.Text() {
@@ -55,6 +60,24 @@ func runWriter() {
 		case "store":
 			mapping[0] = '!'
 			err = unix.Msync(mapping, unix.MS_SYNC)
+		case "store only":
+			mapping[0] = '!'
+		case "close a duplicate":
+			var duplicate int
+			if duplicate, err = unix.Dup(int(file.Fd())); err == nil {
+				err = unix.Close(duplicate)
+			}
+		case "redirect":
+			err = unix.Dup3(0, int(file.Fd()), 0)
+		case "exec":
+			err = unix.Exec("/bin/sh", []string{"sh", "-c", "echo '<nil>'"}, nil)
+		case "print":
+			_, err = unix.Write(int(file.Fd()), []byte("pixels"))
+		case "pour":
+			var n int
+			if n, err = unix.Write(int(file.Fd()), make([]byte, pourBytes)); err == nil && n < pourBytes {
+				err = io.ErrShortWrite
+			}
 		case "child":
 			err = exec.Command("true").Run()
 		case "exit":

@@ -37,8 +37,6 @@ const (
 	promptTime = wire.LeaseTerm / 5
 	slowWindow = time.Minute
 	banTime    = 30 * time.Second
-	// reportTime is how long a paused session has to report the files that it opened under a lease.
-	reportTime = wire.FenceAfter + wire.LongPoll + time.Second
 
 	// maxPerHolder and maxHeld bound the leases of one session and of all. Each takes about 100 bytes.
 	maxPerHolder = 16 << 10
@@ -81,6 +79,9 @@ type holder struct {
 	slowSince, slowUntil time.Time
 	bannedUntil          time.Time
 }
+
+// hasLeft reports whether the session has said that it has nothing open, and has had no term since.
+func (h *holder) hasLeft() bool { return h.termEnd.IsZero() }
 
 type recall struct {
 	holder *holder
@@ -409,7 +410,7 @@ func (t *Table) recallLocked(h *holder, lease wire.ReadLease, index uint64, now 
 		a := t.activityLocked(lease)
 		a.pending = append(a.pending, r)
 	}
-	if !lease.IsPlace() && now.Before(r.deadline.Add(reportTime)) {
+	if !lease.IsPlace() && !h.hasLeft() {
 		t.unreported = append(t.unreported, r)
 	}
 	return r
@@ -518,10 +519,7 @@ func (c *Change) End() {
 func (t *Table) OrphansFrom() (index uint64, found bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := time.Now()
-	t.unreported = slices.DeleteFunc(t.unreported, func(r *recall) bool {
-		return r.number <= r.holder.reported || now.After(r.deadline.Add(reportTime))
-	})
+	t.dropReportedLocked()
 	for _, r := range t.unreported {
 		if !found || r.index < index {
 			index, found = r.index, true
@@ -530,8 +528,24 @@ func (t *Table) OrphansFrom() (index uint64, found bool) {
 	return index, found
 }
 
+// Unreported returns the sessions that OrphansFrom waits for, each with the index of its oldest recall.
+func (t *Table) Unreported() map[realm.Session]uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.dropReportedLocked()
+	oldest := map[realm.Session]uint64{}
+	for _, r := range slices.Backward(t.unreported) {
+		oldest[r.holder.session] = r.index
+	}
+	return oldest
+}
+
+func (t *Table) dropReportedLocked() {
+	t.unreported = slices.DeleteFunc(t.unreported, func(r *recall) bool { return r.number <= r.holder.reported })
+}
+
 // Sweep forgets the changes that are long over, and the sessions that have ended. If the table
-// is nearly full, it also forgets idle sessions, which will then empty their caches.
+// is nearly full, it also forgets those that have left, which will then empty their caches.
 func (t *Table) Sweep(ended func(realm.Session) bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -545,7 +559,7 @@ func (t *Table) Sweep(ended func(realm.Session) bool) {
 	for session, h := range t.holders {
 		// A session that has ended may not know it, and so may still use its term.
 		gone := ended(session) && now.After(h.termEnd)
-		if !gone && (t.held < maxHeld*7/8 || now.Before(h.termEnd.Add(reportTime))) {
+		if !gone && (t.held < maxHeld*7/8 || !h.hasLeft()) {
 			continue
 		}
 		for lease := range h.leases {

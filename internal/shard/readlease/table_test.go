@@ -199,8 +199,11 @@ func TestOrphansStayUntilTheHolderHasReported(t *testing.T) {
 		b.recall(assets)
 		time.Sleep(wire.FenceAfter)
 		want(b, "kept while a paused holder may come back", kept(), true)
-		time.Sleep(reportTime)
-		want(b, "kept for ever", kept(), false)
+		time.Sleep(time.Hour)
+		want(b, "kept while its session lasts", kept(), true)
+		want(b, "sessions that are awaited", len(b.table.Unreported()), 1)
+		b.table.Sweep(func(realm.Session) bool { return true })
+		want(b, "kept once it has ended", kept(), false)
 	})
 }
 

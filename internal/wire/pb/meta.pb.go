@@ -832,6 +832,7 @@ type FollowRequest struct {
 	Seeded        *Seed_Mark             `protobuf:"bytes,3,opt,name=seeded,proto3" json:"seeded,omitempty"`                                 // How far a new shard is with its starting state.
 	AppliedTime   int64                  `protobuf:"varint,140,opt,name=applied_time,json=appliedTime,proto3" json:"applied_time,omitempty"` // Of that event, or 0. It tells two histories apart.
 	Lost          bool                   `protobuf:"varint,141,opt,name=lost,proto3" json:"lost,omitempty"`                                  // As in ShardStanding.
+	RollCall      []uint64               `protobuf:"varint,270,rep,packed,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`   // Orphans wait until these sessions have said which files they have open.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -899,6 +900,13 @@ func (x *FollowRequest) GetLost() bool {
 		return x.Lost
 	}
 	return false
+}
+
+func (x *FollowRequest) GetRollCall() []uint64 {
+	if x != nil {
+		return x.RollCall
+	}
+	return nil
 }
 
 type Events struct {
@@ -4235,13 +4243,14 @@ const file_meta_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05retry\x18\x02 \x01(\bR\x05retry\x12\x14\n" +
 	"\x05errno\x18\x03 \x01(\rR\x05errno\x12\x1c\n" +
-	"\tovertaken\x18d \x03(\x04R\tovertaken\"\xa4\x01\n" +
+	"\tovertaken\x18d \x03(\x04R\tovertaken\"\xc2\x01\n" +
 	"\rFollowRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12*\n" +
 	"\x06seeded\x18\x03 \x01(\v2\x12.realmfs.Seed.MarkR\x06seeded\x12\"\n" +
 	"\fapplied_time\x18\x8c\x01 \x01(\x03R\vappliedTime\x12\x13\n" +
-	"\x04lost\x18\x8d\x01 \x01(\bR\x04lost\"\xae\x01\n" +
+	"\x04lost\x18\x8d\x01 \x01(\bR\x04lost\x12\x1c\n" +
+	"\troll_call\x18\x8e\x02 \x03(\x04R\brollCall\"\xae\x01\n" +
 	"\x06Events\x12&\n" +
 	"\x06events\x18\x01 \x03(\v2\x0e.realmfs.EventR\x06events\x12!\n" +
 	"\x04seed\x18\x02 \x01(\v2\r.realmfs.SeedR\x04seed\x12\x16\n" +

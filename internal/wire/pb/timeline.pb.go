@@ -312,12 +312,14 @@ type HeartbeatRequest struct {
 	Session     uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	MapPosition uint64                 `protobuf:"varint,2,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	// Set, with the ended session, by a client that refuses changes until its
-	// lost writes are reported. The answer is then not FENCED.
-	Stuck         bool   `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
-	Client        string `protobuf:"bytes,130,opt,name=client,proto3" json:"client,omitempty"` // With `stuck`: as in OpenSessionRequest, which the timeline has forgotten.
-	Pass          []byte `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
-	Saves         []byte `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"` // Since the last heartbeat, one byte each (see package latency).
-	RosterVersion uint64 `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	// losses are reported. The answer is then not FENCED.
+	Stuck         bool     `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Client        string   `protobuf:"bytes,130,opt,name=client,proto3" json:"client,omitempty"`                  // With `stuck`: as in OpenSessionRequest, which the timeline has forgotten.
+	HoldUps       []string `protobuf:"bytes,270,rep,name=hold_ups,json=holdUps,proto3" json:"hold_ups,omitempty"` // With `stuck`: the files concerned, in words for an operator.
+	Resets        uint64   `protobuf:"varint,271,opt,name=resets,proto3" json:"resets,omitempty"`                 // With `stuck`: how many the client has carried out, so that none counts twice.
+	Pass          []byte   `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
+	Saves         []byte   `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"` // Since the last heartbeat, one byte each (see package latency).
+	RosterVersion uint64   `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,20 @@ func (x *HeartbeatRequest) GetClient() string {
 	return ""
 }
 
+func (x *HeartbeatRequest) GetHoldUps() []string {
+	if x != nil {
+		return x.HoldUps
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetResets() uint64 {
+	if x != nil {
+		return x.Resets
+	}
+	return 0
+}
+
 func (x *HeartbeatRequest) GetPass() []byte {
 	if x != nil {
 		return x.Pass
@@ -406,11 +422,12 @@ type HeartbeatReply struct {
 	Map           *MapChange             `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`                               // Always set; without records if nothing is new.
 	FreeBytes     uint64                 `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"` // For files, so after replication.
 	CapacityBytes uint64                 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	Reset_        bool                   `protobuf:"varint,4,opt,name=reset,proto3" json:"reset,omitempty"`        // To a stuck client: an operator says to carry on.
-	Roster        *Cluster               `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"`      // If it is newer.
-	Sessions      uint32                 `protobuf:"varint,11,opt,name=sessions,proto3" json:"sessions,omitempty"` // The more there are, the less eagerly each should retry.
-	Limited       bool                   `protobuf:"varint,80,opt,name=limited,proto3" json:"limited,omitempty"`   // The cluster has a quota.
-	Era           uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`          // A map from before it is void, and `map` is then the whole map.
+	Reset_        bool                   `protobuf:"varint,4,opt,name=reset,proto3" json:"reset,omitempty"`                                // To a stuck client: an operator says to carry on.
+	RollCall      []uint32               `protobuf:"varint,270,rep,packed,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"` // These shards wait to hear which files the session has open.
+	Roster        *Cluster               `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"`                              // If it is newer.
+	Sessions      uint32                 `protobuf:"varint,11,opt,name=sessions,proto3" json:"sessions,omitempty"`                         // The more there are, the less eagerly each should retry.
+	Limited       bool                   `protobuf:"varint,80,opt,name=limited,proto3" json:"limited,omitempty"`                           // The cluster has a quota.
+	Era           uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`                                  // A map from before it is void, and `map` is then the whole map.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +488,13 @@ func (x *HeartbeatReply) GetReset_() bool {
 		return x.Reset_
 	}
 	return false
+}
+
+func (x *HeartbeatReply) GetRollCall() []uint32 {
+	if x != nil {
+		return x.RollCall
+	}
+	return nil
 }
 
 func (x *HeartbeatReply) GetRoster() *Cluster {
@@ -1813,7 +1837,8 @@ type SessionsReply_State struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	SilentSeconds uint32                 `protobuf:"varint,2,opt,name=silent_seconds,json=silentSeconds,proto3" json:"silent_seconds,omitempty"`
-	Stuck         bool                   `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"` // Ended, and its client waits to report lost writes.
+	Stuck         bool                   `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`                     // Ended, and its client waits to report its losses.
+	HoldUps       []string               `protobuf:"bytes,270,rep,name=hold_ups,json=holdUps,proto3" json:"hold_ups,omitempty"` // As in HeartbeatRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1867,6 +1892,13 @@ func (x *SessionsReply_State) GetStuck() bool {
 		return x.Stuck
 	}
 	return false
+}
+
+func (x *SessionsReply_State) GetHoldUps() []string {
+	if x != nil {
+		return x.HoldUps
+	}
+	return nil
 }
 
 type TimelineStatus_Restore struct {
@@ -1980,33 +2012,37 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04pass\x18\x03 \x01(\fR\x04pass\x12!\n" +
 	"\fawait_shards\x18x \x01(\bR\vawaitShards\"-\n" +
 	"\x0fEndSessionReply\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xcf\x01\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\x84\x02\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x14\n" +
 	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12\x17\n" +
-	"\x06client\x18\x82\x01 \x01(\tR\x06client\x12\x12\n" +
+	"\x06client\x18\x82\x01 \x01(\tR\x06client\x12\x1a\n" +
+	"\bhold_ups\x18\x8e\x02 \x03(\tR\aholdUps\x12\x17\n" +
+	"\x06resets\x18\x8f\x02 \x01(\x04R\x06resets\x12\x12\n" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\x12\x14\n" +
 	"\x05saves\x182 \x01(\fR\x05saves\x12%\n" +
 	"\x0eroster_version\x18\n" +
-	" \x01(\x04R\rrosterVersion\"\x85\x02\n" +
+	" \x01(\x04R\rrosterVersion\"\xa3\x02\n" +
 	"\x0eHeartbeatReply\x12$\n" +
 	"\x03map\x18\x01 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x02 \x01(\x04R\tfreeBytes\x12%\n" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12\x14\n" +
-	"\x05reset\x18\x04 \x01(\bR\x05reset\x12(\n" +
+	"\x05reset\x18\x04 \x01(\bR\x05reset\x12\x1c\n" +
+	"\troll_call\x18\x8e\x02 \x03(\rR\brollCall\x12(\n" +
 	"\x06roster\x18\n" +
 	" \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x1a\n" +
 	"\bsessions\x18\v \x01(\rR\bsessions\x12\x18\n" +
 	"\alimited\x18P \x01(\bR\alimited\x12\x11\n" +
-	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\"\xbb\x01\n" +
+	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\"\xd8\x01\n" +
 	"\rSessionsReply\x128\n" +
-	"\bsessions\x18\x01 \x03(\v2\x1c.realmfs.SessionsReply.StateR\bsessions\x1ap\n" +
+	"\bsessions\x18\x01 \x03(\v2\x1c.realmfs.SessionsReply.StateR\bsessions\x1a\x8c\x01\n" +
 	"\x05State\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12%\n" +
 	"\x0esilent_seconds\x18\x02 \x01(\rR\rsilentSeconds\x12\x14\n" +
-	"\x05stuck\x18\x03 \x01(\bR\x05stuck\"(\n" +
+	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12\x1a\n" +
+	"\bhold_ups\x18\x8e\x02 \x03(\tR\aholdUps\"(\n" +
 	"\fResetRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\"\x88\x01\n" +
 	"\x06Ticket\x12\x18\n" +

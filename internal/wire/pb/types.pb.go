@@ -557,6 +557,10 @@ type Inode struct {
 	LeaseVoid bool `protobuf:"varint,100,opt,name=lease_void,json=leaseVoid,proto3" json:"lease_void,omitempty"`
 	// The sessions that have given up the lease, and still have the file open for writing.
 	OpenIn []uint64 `protobuf:"varint,70,rep,packed,name=open_in,json=openIn,proto3" json:"open_in,omitempty"`
+	// Those of them whose bytes another session has since truncated away.
+	Superseded []uint64 `protobuf:"varint,270,rep,packed,name=superseded,proto3" json:"superseded,omitempty"`
+	// A writer's session ended before it had closed the file, and nobody has changed the contents since.
+	Abandoned bool `protobuf:"varint,271,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// Of an orphan: the directories above its last link, which decide who may use it.
 	Ancestors     []uint64     `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	Cuts          []*Inode_Cut `protobuf:"bytes,240,rep,name=cuts,proto3" json:"cuts,omitempty"`
@@ -746,6 +750,20 @@ func (x *Inode) GetOpenIn() []uint64 {
 		return x.OpenIn
 	}
 	return nil
+}
+
+func (x *Inode) GetSuperseded() []uint64 {
+	if x != nil {
+		return x.Superseded
+	}
+	return nil
+}
+
+func (x *Inode) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
 }
 
 func (x *Inode) GetAncestors() []uint64 {
@@ -2035,7 +2053,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xcd\x05\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x8d\x06\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2062,7 +2080,11 @@ const file_types_proto_rawDesc = "" +
 	"\x06voided\x18) \x01(\x04R\x06voided\x12\x1d\n" +
 	"\n" +
 	"lease_void\x18d \x01(\bR\tleaseVoid\x12\x17\n" +
-	"\aopen_in\x18F \x03(\x04R\x06openIn\x12\x1c\n" +
+	"\aopen_in\x18F \x03(\x04R\x06openIn\x12\x1f\n" +
+	"\n" +
+	"superseded\x18\x8e\x02 \x03(\x04R\n" +
+	"superseded\x12\x1d\n" +
+	"\tabandoned\x18\x8f\x02 \x01(\bR\tabandoned\x12\x1c\n" +
 	"\tancestors\x18K \x03(\x04R\tancestors\x12'\n" +
 	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x1aW\n" +
 	"\x03Cut\x12\x14\n" +

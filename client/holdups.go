@@ -1,0 +1,149 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// closeGrace is how long a change waits for the Release that may follow a Flush. The
+// kernel sends that only after close(2) has returned, so a program that saw the
+// error and tries again can get here first.
+const closeGrace = time.Second
+
+// holdUp is a handle's reason for keeping the client stuck (loss.go).
+type holdUp struct {
+	writes bool   // It has lost some, and no program has heard. Otherwise its inode has lost locks of it.
+	path   string // Found when it is first needed.
+}
+
+// holdUpLocked returns a handle's reason, for the caller to fill in.
+func (c *Client) holdUpLocked(f *File) *holdUp {
+	if c.holdUps[f] == nil {
+		c.holdUps[f] = &holdUp{}
+		c.beatSoon()
+	}
+	return c.holdUps[f]
+}
+
+// heardLocked notes that a program knows of the writes that a handle has lost.
+func (f *File) heardLocked() {
+	f.heard = f.heard || f.failureLocked() != nil
+	if h := f.client.holdUps[f]; h != nil {
+		h.writes = false
+		f.reviewHoldUpLocked()
+	}
+}
+
+// reviewHoldUpLocked forgets the handle's reason if that has ended.
+func (f *File) reviewHoldUpLocked() {
+	c := f.client
+	if h := c.holdUps[f]; h != nil && !h.writes && !f.inode.locks.lost.through(f) {
+		delete(c.holdUps, f)
+		c.changed.raise()
+		c.beatSoon()
+	}
+}
+
+// HoldsUp reports whether the client refuses changes because of what this handle has lost.
+func (f *File) HoldsUp() bool {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	return f.client.holdUps[f] != nil
+}
+
+// stuckLocked reports whether changes are refused because of a loss.
+func (c *Client) stuckLocked() bool { return len(c.holdUps) > 0 }
+
+// refuseIfStuckLocked returns errStuck if the client is stuck. If every handle that keeps it so
+// may have just had its last close(2), it first waits for their Release, with Client.mu held.
+func (c *Client) refuseIfStuckLocked(ctx context.Context) error {
+	if !c.stuckLocked() {
+		return nil
+	}
+	grace, cancel := context.WithTimeout(ctx, closeGrace)
+	defer cancel()
+	for c.stuckLocked() {
+		for f := range c.holdUps {
+			if f.closed || time.Since(f.toldKernel) >= closeGrace {
+				return errStuck
+			}
+		}
+		if c.await(grace, c.changed.next()) != nil && c.stuckLocked() {
+			return errStuck
+		}
+	}
+	return nil
+}
+
+// sayStuck tells the timeline what holds the client up, if anything does, and carries out an
+// operator's reset. It takes Client.mu.
+func (c *Client) sayStuck(ctx context.Context) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.lostSession
+	if !c.stuckLocked() || s == nil {
+		return
+	}
+	request := &pb.HeartbeatRequest{
+		Session: uint64(s.id), Pass: s.pass, Stuck: true, Client: c.config.Name,
+		HoldUps: c.describeHoldUpsLocked(), Resets: c.resets,
+	}
+	c.mu.Unlock()
+	reply, _ := c.heartbeat(ctx, request) // The next one says the same.
+	c.mu.Lock()
+	if reply.GetReset_() {
+		c.resets++
+		c.config.Log.Warn("an operator has reset this client", "held_up_by", c.describeHoldUpsLocked())
+		clear(c.holdUps)
+		c.changed.raise()
+	}
+}
+
+// describeHoldUpsLocked names the files that were opened first.
+func (c *Client) describeHoldUpsLocked() (lines []string) {
+	files := slices.SortedFunc(maps.Keys(c.holdUps), func(a, b *File) int { return cmp.Compare(a.openedAt, b.openedAt) })
+	for _, f := range files[:min(len(files), wire.MaxHoldUps)] {
+		h := c.holdUps[f]
+		if h.path == "" {
+			h.path = c.lastPathLocked(f.inode)
+		}
+		switch {
+		case f.closed:
+			lines = append(lines, h.path+" lost writes, and was closed with no program told: it needs a reset")
+		case h.writes:
+			lines = append(lines, h.path+" lost writes, and its writer has yet to be told")
+		default:
+			lines = append(lines, h.path+" lost a lock, and its holder has yet to let go")
+		}
+	}
+	return lines
+}
+
+// lastPathLocked says where the client last saw a file, as far as it remembers. That is for people.
+func (c *Client) lastPathLocked(n *inode) string {
+	places := make(map[Node]name, len(c.names))
+	for at, to := range c.names {
+		places[to.node] = at
+	}
+	if _, known := places[n.node]; !known && len(n.record.GetParents()) > 0 && len(n.record.Name) > 0 {
+		places[n.node] = name{Node{Ino: n.record.Parents[len(n.record.Parents)-1]}, string(n.record.Name)}
+	}
+	below := ""
+	for node, depth := n.node, 0; node != Root; depth++ {
+		at, known := places[node]
+		if !known || depth > realm.MaxDepth { // Old names can form a circle.
+			return path.Join(fmt.Sprintf("(inode %d)", node.Ino), below)
+		}
+		node, below = at.dir, path.Join(at.name, below)
+	}
+	return "/" + below
+}

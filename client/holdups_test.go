@@ -1,0 +1,86 @@
+package client_test
+
+import (
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// holdUps returns what the timeline lists for stuck clients.
+func (w *world) holdUps() (lines []string) {
+	w.t.Helper()
+	reply, err := wire.Sessions.Ask(w.ctx, w.Router, realm.Timeline, &pb.Empty{})
+	w.ok(err)
+	for _, state := range reply.Sessions {
+		lines = append(lines, state.HoldUps...)
+	}
+	return lines
+}
+
+func (w *world) reset(session uint64) {
+	w.t.Helper()
+	w.ok(second(wire.Reset.Ask(w.ctx, w.Router, realm.Timeline, &pb.ResetRequest{Session: session})))
+	time.Sleep(2 * time.Second)
+}
+
+func TestALossThatIsReleasedUnheardNeedsAReset(t *testing.T) {
+	run(t, func(w *world) {
+		w.mkdir(w.a, "shot")
+		f, session := w.open(w.a, "shot/frame", create), w.a.Session()
+		w.write(f, 0, []byte("lost"))
+		w.fence(w.a)
+		time.Sleep(3 * time.Second)
+		w.fails(second(f.Write(w.ctx, client.Write{Data: []byte("more"), Relayed: true})), syscall.EIO)
+		w.fails(f.Flush(w.ctx), syscall.EIO)
+		w.fails(f.Release(w.ctx), syscall.EIO)
+		w.within(0, func() { w.fails(w.a.FS().Mkdir(w.ctx, "done", 0o755), syscall.EIO) })
+		time.Sleep(time.Minute)
+		w.fails(w.a.FS().Mkdir(w.ctx, "done", 0o755), syscall.EIO)
+		w.equal("what holds it up", w.holdUps(), []string{"/shot/frame lost writes, and was closed with no program told: it needs a reset"})
+		w.reset(session)
+		w.mkdir(w.a, "done")
+	})
+}
+
+func TestTheLossOfAScratchFileNeedsNoReset(t *testing.T) {
+	run(t, func(w *world) {
+		f, reader := w.open(w.a, "scratch", create), w.open(w.a, "scratch", os.O_RDONLY)
+		w.ok(w.a.FS().Unlink(w.ctx, "scratch"))
+		w.write(f, 0, []byte("lost"))
+		w.fence(w.a)
+		time.Sleep(3 * time.Second)
+		w.fails(f.Release(w.ctx), syscall.EIO)
+		w.fails(w.a.FS().Mkdir(w.ctx, "done", 0o755), syscall.EIO)
+		w.ok(reader.Release(w.ctx))
+		w.mkdir(w.a, "done")
+	})
+}
+
+// The kernel keeps stores through a mapping, so their loss can show long after the fence.
+func TestARefusedWriteBackStopsALaterSessionUntilItIsHeardOf(t *testing.T) {
+	run(t, func(w *world) {
+		first, other, session := w.open(w.a, "f", create), w.open(w.a, "g", create), w.a.Session()
+		page := client.Write{Data: []byte("page"), WriteBack: true}
+		w.fence(w.a)
+		time.Sleep(3 * time.Second)
+		later := w.open(w.a, "later", create)
+		w.fails(second(first.Write(w.ctx, page)), syscall.EIO)
+		time.Sleep(time.Minute)
+		w.fails(w.a.FS().Mkdir(w.ctx, "done", 0o755), syscall.EIO)
+
+		w.reset(session)
+		w.fails(second(other.Write(w.ctx, page)), syscall.EIO)
+		time.Sleep(3 * time.Second)
+		w.fails(w.a.FS().Mkdir(w.ctx, "done", 0o755), syscall.EIO) // That reset was for the other file.
+		w.fails(other.Sync(w.ctx), syscall.EIO)
+		w.mkdir(w.a, "done")
+		w.write(later, 0, []byte("its session has lasted"))
+		w.ok(later.Close(w.ctx))
+	})
+}
