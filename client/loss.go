@@ -2,8 +2,8 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/wire"
@@ -52,7 +52,7 @@ func (f *File) Err() error {
 
 // reportLocked passes on an error that goes to the program that uses the handle.
 func (f *File) reportLocked(err error) error {
-	if err != nil && (errors.Is(err, f.failureLocked()) || errors.Is(err, f.lostStoresLocked())) {
+	if Errno(err) == syscall.EIO {
 		f.heardLocked()
 	}
 	return err
