@@ -47,6 +47,7 @@ type File struct {
 	// Guarded by Client.mu.
 	closed          bool
 	closing         bool              // Its locks are ending.
+	released        bool              // It was closed by the kernel, which heeds no error.
 	heard           bool              // A program knows that it has failed for good.
 	lost            error             // Set for good once it has lost a write or a lock.
 	writes, flushed uint64            // How many changes it has logged, and how many are confirmed.
@@ -314,6 +315,7 @@ func (f *File) Close(ctx context.Context) error {
 func (f *File) Release(ctx context.Context) error {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
+	f.released = true
 	err := f.closeLocked(ctx)
 	if n := f.inode; n.handles == 0 && n.record.Links == 0 {
 		for other := range f.client.holdUps {

@@ -1,12 +1,14 @@
 package client_test
 
 import (
+	"context"
 	"os"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -45,6 +47,20 @@ func TestALossThatIsReleasedUnheardNeedsAReset(t *testing.T) {
 		w.equal("what holds it up", w.holdUps(), []string{"/shot/frame lost writes, and was closed with no program told: it needs a reset"})
 		w.reset(session)
 		w.mkdir(w.a, "done")
+	})
+}
+
+func TestALossThatFollowsTheReleaseNeedsAReset(t *testing.T) {
+	run(t, func(w *world) {
+		f := w.open(w.a, "frame", create)
+		w.Net.Partition([]string{"a"}, sim.Names(w.Stores))
+		w.write(f, 0, []byte("lost"))
+		brief, cancel := context.WithTimeout(w.ctx, time.Second)
+		defer cancel()
+		w.fails(f.Release(brief), syscall.EINTR)
+		w.fence(w.a)
+		time.Sleep(3 * time.Second)
+		w.fails(w.a.FS().Mkdir(w.ctx, "done", 0o755), syscall.EIO)
 	})
 }
 

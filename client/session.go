@@ -259,7 +259,7 @@ func (c *Client) abandonLocked(s *session) {
 			for _, author := range ch.Authors {
 				f := author.(*File)
 				f.lost = errLost
-				if !f.closed {
+				if !f.closed || f.released {
 					c.holdUpLocked(f).writes = true
 				}
 			}

@@ -196,6 +196,23 @@ func TestAFencedLockHolderChangesNothing(t *testing.T) {
 	wantReset(t, cluster, "/pid lost a lock")
 }
 
+// Some C libraries take EINTR from close for success.
+func TestACloseThatTheEndOfTheMountCutsShortGivesNoEINTR(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	w := startWriter(t, cluster.MountPath(0)+"/frame")
+	w.do("sync", fine)
+	eachStore(t, cluster, cluster.Pause)
+	defer eachStore(t, cluster, cluster.Resume)
+	w.do("lost", fine)
+	fmt.Fprintln(w.orders, "close")
+	check(t, cluster.Stop(local.Node{Kind: local.Mount}))
+	w.answers.Scan()
+	if got := w.answers.Text(); got == fine || strings.HasSuffix(got, syscall.EINTR.Error()) {
+		t.Fatalf("close gave %s", got)
+	}
+}
+
 func TestRollbackUnderAWriter(t *testing.T) {
 	t.Parallel()
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})

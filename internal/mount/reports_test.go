@@ -1,0 +1,36 @@
+package mount
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+func TestOnlyTheFirstPieceOfACallIsSureToDeliverItsError(t *testing.T) {
+	const size, direct, cached = 4096, fuse.WRITE_LOCKOWNER, 0
+	call := func(number, count int) string {
+		return fmt.Sprintf("%d 0x3 0xc000 %#x 0x0 0x0 0x0 0x7ffd 0x7f12\n", number, count)
+	}
+	for name, c := range map[string]struct {
+		procfs           string
+		flags            uint32
+		afterFull, first bool
+	}{
+		"a whole write":                  {call(unix.SYS_WRITE, size), cached, true, true},
+		"a long write after a short one": {call(unix.SYS_PWRITE64, 1<<20), direct, false, true},
+		"the rest of a long write":       {call(unix.SYS_WRITE, 1<<20), direct, true, false},
+		"a part of a cached write":       {call(unix.SYS_WRITE, 2*size), cached, false, false},
+		"a few buffers":                  {call(unix.SYS_WRITEV, 2), direct, false, true},
+		"many buffers":                   {call(unix.SYS_WRITEV, 1024), direct, false, false},
+		"another call":                   {call(unix.SYS_SENDFILE, size), direct, false, false},
+		"no call":                        {"-1 0x7ffd 0x7f12\n", direct, false, false},
+		"a hidden caller":                {"", direct, false, false},
+	} {
+		in := &fuse.WriteIn{Size: size, WriteFlags: c.flags}
+		if got := beginsWrite(parseSystemCall(c.procfs), in, &piece{full: c.afterFull}); got != c.first {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
