@@ -43,3 +43,8 @@ Errors from locks and from the kernel's write-back don't count, since no writer 
 The kernel sends RELEASE after `close` has returned, so a program that retries at once can overtake it. A change that finds
 the mount stuck therefore waits for up to 1 s, if every handle concerned has just failed a FLUSH or a write-back. The wait decides
 nothing: without a release the change still fails.
+
+## The final release was not enough
+
+The chosen rule let an exit count as the report, and `render >frame && touch done` then left `done` beside an empty frame. A release now
+counts only if the writer's own `close` received the error: see [that bug](bug-mount-done-marker-without-frame.md).

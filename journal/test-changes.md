@@ -238,3 +238,15 @@ is still open. The script runs with its old limit in the ordinary suite.
 
 `p5-snapshot-waits-for-writers` follows the new signature of the timeline's `flush`. It still makes every snapshot wait the
 longest time for its writers, and the independent check caught it. The refresh itself has had no second reader.
+
+## Changes that came with the stricter rule for reports
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| The simulation's renderer judges "a flush counted as the report of a loss" for each handle, and no longer by whether the client is still stuck. | [Another renderer on the same mount](bug-sim-flush-counted-as-report.md) may report the loss at that moment. | A handle that held the client up before its flush must do so afterwards, and the client must be stuck. The old rule missed a flush that freed one handle of two. |
+| `TestAFenceThatLosesOnlyLocksFailsOnlyTheirHandles` is now `TestAFenceThatLosesALockStopsAllChangesUntilItsOwnerLetsGo`. | It demanded [a bug](bug-mount-fenced-lock-holder-writes-on.md): a save under a lost lock. | That save must fail. Every other check is kept, and comes after the owner has let go. |
+| `TestFencedWriters`: "a writer that exits frees the mount" is now "a writer that has had an error may exit". | It demanded [a bug](bug-mount-done-marker-without-frame.md). | The old case must now need a reset, in `TestAnErrorThatNoProgramReceivesReportsNoLoss`. |
+| `TestP5AFencedMappingIsNotWrittenBackThroughANewHandle` expects EIO from a write and an fsync before its write succeeds. | The refused write-back is a loss that no program has heard of. | Two checks were added, and none removed. |
+| `TestAFileIsUnfinishedUntilEachWriterHasClosedOrEnded` lost its last two words, and expects a fenced writer's file to stay unfinished. | It demanded [a bug](bug-tools-fenced-half-frame-counts-as-finished.md). | It checks the same moment, for the opposite answer. |
+| `TestOrphansStayUntilTheHolderHasReported` expects orphans to stay until the session ends, and no longer to go after a time. | It demanded [a bug](bug-leads-open-removed-file-lost-without-a-fence.md). | `TestASessionThatNeverSaysWhatItHasOpenIsFenced` checks that they still go. |
+| The planted bug `p1-loss-is-silent` was refreshed. | Two lines that it removes have changed. | It plants the same mistake. |
