@@ -20,6 +20,6 @@ The kernel is told that it succeeded, or it would fail the next `msync` or `clos
 
 **Test** `TestAnErrorThatNoProgramReceivesReportsNoLoss` in `internal/e2e/mounts/fence_test.go`; `TestALossThatIsReleasedUnheardNeedsAReset` and its neighbours in `client/holdups_test.go`. The first two fail when a release counts again. The original reproducer failed before, and passes now.
 
-**Cost** Availability: a fence that costs a program's unconfirmed writes, even to its log, leaves the mount refusing changes until a reset if that program exits or is killed without another call on the file. A mount that may not read its callers' `/proc/PID/syscall` (in a container, or an ordinary user's under Yama) needs the reset after a failed `close` too. An exec by such a writer waits 5 s. Wire 4.
+**Cost** Availability: a fence that costs a program's unconfirmed writes, even to its log, leaves the mount refusing changes until a reset if that program exits or is killed without another call on the file. A mount that may not read its callers' `/proc/PID/syscall` (in a container, or an ordinary user's under Yama) needs the reset after a failed `close` too. An exec by a fenced writer waits 5 s for each such file. Each open for writing reads one file in procfs; that was not measured. Wire 4.
 
 **Attack** Not yet made.

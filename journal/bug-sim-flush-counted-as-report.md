@@ -8,7 +8,7 @@
 
 **Fix** The rule is now judged for each handle: one that held the client up before its flush must still do so, and the client must be stuck. See [test changes](test-changes.md).
 
-**Test** `closeAfterLoss` in `internal/lab/sim/renderer_test.go`. SEEDS
+**Test** `closeAfterLoss` in `internal/lab/sim/renderer_test.go`. With only this rule changed, all ten seeds pass at 34e1abb. With a flush made to count there, it fails 4 of the first 40 seeds.
 
 **Cost** None known.
 

@@ -25,7 +25,7 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 		r.forgetAttr(twin)
 	}
 	out.Fh = r.files.add(file)
-	r.audiences.Store(out.Fh, &audience{thread: r.caller.Pid})
+	r.noteOpen(out.Fh, flags)
 	out.OpenFlags = r.admit(r.node, out.Fh, flags, attr)
 	if r.node.id.ReadOnly() {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH

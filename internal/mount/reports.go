@@ -49,6 +49,15 @@ func (r *request) audienceOf(handle uint64) *audience {
 	return a.(*audience)
 }
 
+// noteOpen makes the opener's process the author, since the thread may end long before the close.
+func (r *request) noteOpen(handle uint64, flags uint32) {
+	a := &audience{}
+	if flags&syscall.O_ACCMODE != syscall.O_RDONLY || flags&syscall.O_TRUNC != 0 {
+		a.thread = processOf(r.caller.Pid)
+	}
+	r.audiences.Store(handle, a)
+}
+
 // noteWrite follows the answer to a piece of a write().
 func (r *request) noteWrite(in *fuse.WriteIn, err error) {
 	a, file := r.audienceOf(in.Fh), r.files.get(in.Fh)
@@ -109,6 +118,16 @@ func (f *fileSystem) noteRelease(handle uint64, file *client.File) {
 	if a.closed {
 		file.Heard()
 	}
+}
+
+// processOf returns the first thread of a thread's process, or 0.
+func processOf(thread uint32) (first uint32) {
+	if isVisible(thread) {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
+		_, line, _ := strings.Cut(string(status), "\nTgid:")
+		_, _ = fmt.Sscan(line, &first)
+	}
+	return first
 }
 
 func inOneProcess(thread, other uint32) bool {

@@ -89,6 +89,19 @@ func TestFencedWriters(t *testing.T) {
 		wantFile(t, dir+"/frame", "retried")
 	})
 
+	t.Run("a close reports the loss of what a thread that has ended did", func(t *testing.T) {
+		w := startWriter(t, dir+"/threaded")
+		w.do("half", fine)
+		w.do("close", fine)
+		w.do("reopen in a thread", fine)
+		w.do("map", fine)
+		fenceAll(t, cluster)
+		w.do("store only", fine)
+		w.do("unmap", fine)
+		w.do("close", eio)
+		write(t, dir+"/next", "")
+	})
+
 	t.Run("a writer that has had an error may exit", func(t *testing.T) {
 		w := startWriter(t, dir+"/told")
 		w.do("sync", fine)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -60,6 +61,17 @@ func runWriter() {
 		case "store":
 			mapping[0] = '!'
 			err = unix.Msync(mapping, unix.MS_SYNC)
+		case "unmap":
+			err = unix.Munmap(mapping)
+		case "reopen in a thread":
+			opened := make(chan error)
+			go func() {
+				runtime.LockOSThread() // So the thread ends with this goroutine.
+				var err error
+				file, err = os.OpenFile(file.Name(), os.O_RDWR, 0)
+				opened <- err
+			}()
+			err = <-opened
 		case "store only":
 			mapping[0] = '!'
 		case "close a duplicate":
