@@ -108,9 +108,12 @@ func (c *Client) sayStuck(ctx context.Context) {
 	}
 }
 
-// describeHoldUpsLocked names the files that were opened first.
+// describeHoldUpsLocked names open files first, so that nobody resets a client in the belief that no program is left to tell.
 func (c *Client) describeHoldUpsLocked() (lines []string) {
-	files := slices.SortedFunc(maps.Keys(c.holdUps), func(a, b *File) int { return cmp.Compare(a.openedAt, b.openedAt) })
+	all := slices.SortedFunc(maps.Keys(c.holdUps), func(a, b *File) int { return cmp.Compare(a.openedAt, b.openedAt) })
+	files := slices.Concat(
+		slices.DeleteFunc(slices.Clone(all), func(f *File) bool { return f.closed }),
+		slices.DeleteFunc(all, func(f *File) bool { return !f.closed }))
 	for _, f := range files[:min(len(files), wire.MaxHoldUps)] {
 		h := c.holdUps[f]
 		if h.path == "" {

@@ -1,19 +1,15 @@
-# A read-only client keeps a whole shard from ever freeing removed files
+# A read-only client kept a whole shard from ever freeing removed files
 
-**State** Open.
+**State** Fixed.
 
-**Kind** Security; deleting no longer frees space, so the cluster fills up.
+**Seen** In the simulation, after a change of the shard's leader, a raw client pinned a file every 20 s and never attended. Ten minutes after its removal, a file outside that client's subtree was still there.
 
-**Promise** docs/security.md: a client changes nothing outside its subtrees, and a read-only one changes nothing. internal/shard/guests.go: the pins of a session that does not attend last 33 s.
+**Cause** A new leader removed no orphan until every session had attended or been silent for 33 s. A pin ended the silence, and did not count as attending.
 
-**Needs** A read-only credential, the raw protocol, and one change of the shard's leader while its session lives. One Stat every 30 s keeps it up.
+**Fix** A session that keeps orphans waiting for 90 s is fenced, and nothing that it sends extends that time. This came with [the fix for open removed files](bug-leads-open-removed-file-lost-without-a-fence.md), which rules out the proposal to stop waiting for a session that is still alive.
 
-**Seen** In every run, in the simulation. Ten minutes after its removal, a file outside the client's subtree was still there. Without the pin it goes.
+**Test** `TestAReaderCannotKeepOthersRemovedFiles` in `internal/lab/hostile/reaping_test.go`. The original reproducer still fails, with "session 12 has ended": it demands that the attacker is never fenced, which nothing promises. The test is a copy without that demand, and fails at 34e1abb.
 
-**Cause** A new leader removes no orphan until every session has attended or has been silent for 33 s (internal/shard/leader.go:182). But a pin ends the silence (internal/shard/guests.go:113), and does not count as attending. (Line numbers are those of 34e1abb.)
+**Cost** A hostile session can delay a shard's freeing by 90 s at a time.
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Give a session that has not reported to this leader a fixed time from the takeover, which nothing extends. Not resetting `silent` for such a session made this reproducer pass. The trap: `tend` then drops its pins too, though those that it has made under this leader should stay.
-
-**Test** `TestAReaderCannotKeepOthersRemovedFiles` in `internal/lab/hostile/reaping_test.go`. It is expected to fail.
-
-**Known issue** A hostile reader can keep a shard from freeing removed files. Revoke its credential.
+**Attack** Not yet made.

@@ -176,6 +176,7 @@ func (r *rig) torture(ctx context.Context) error {
 		return err
 	}
 	var operator sync.WaitGroup
+	operator.Go(func() { r.resetContainedMount(loading) })
 	if r.config.Operator && r.config.TLS {
 		operator.Go(func() { r.revokeInTurn(loading) })
 	}

@@ -1,14 +1,12 @@
-//go:build knownbugs
-
 package hostile
 
 import (
 	"errors"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/realmfs/realmfs/internal/credential"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -16,32 +14,31 @@ import (
 // After a change of leader, a read-only client keeps pinning a file of its own subtree, and never attends.
 func TestAReaderCannotKeepOthersRemovedFiles(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "security-reader-stops-all-reaping", func(t *testing.T) {
-		for name, pin := range map[string]uint64{"control": 0, "pinning": 1} {
-			t.Run(name, func(t *testing.T) {
-				inStudio(t, func(s *studio) {
-					holder := s.holder(credential.Render, shot)
-					holder.ReadOnly = true
-					a, own := s.attacker("mallory", holder), s.ino(frame)
-					s.ok(s.fs.WriteFile(s.ctx, hidden+"/scratch", make([]byte, 1<<20)))
-					scratch := s.ino(hidden + "/scratch")
-					for _, meta := range s.Metas { // A rolling restart.
-						meta.Kill()
-						meta.Start()
-						a.wait(5)
-					}
-					s.ok(s.fs.Unlink(s.ctx, hidden+"/scratch"))
-					for range 30 {
-						header := a.header(own)
-						header.Pin = pin
-						s.ok(second(askShard(a, wire.Stat, &pb.StatRequest{Header: header, Ino: own})))
-						a.wait(20)
-					}
-					if _, err := s.attacker("inspector", credential.Anyone()).stat(0, scratch); !errors.Is(err, syscall.ESTALE) {
-						s.t.Errorf("ten minutes after it was removed, a file outside the reader's subtree still takes space (%v)", err)
-					}
-				})
+	for name, pin := range map[string]uint64{"control": 0, "pinning": 1} {
+		t.Run(name, func(t *testing.T) {
+			inStudio(t, func(s *studio) {
+				holder := s.holder(credential.Render, shot)
+				holder.ReadOnly = true
+				a, own := s.attacker("mallory", holder), s.ino(frame)
+				s.ok(s.fs.WriteFile(s.ctx, hidden+"/scratch", make([]byte, 1<<20)))
+				scratch := s.ino(hidden + "/scratch")
+				for _, meta := range s.Metas { // A rolling restart.
+					meta.Kill()
+					meta.Start()
+					a.wait(5)
+				}
+				s.ok(s.fs.Unlink(s.ctx, hidden+"/scratch"))
+				for range 600 { // It goes on whether it has been fenced or not.
+					header := a.header(own)
+					header.Pin = pin
+					_, _ = askShard(a, wire.Stat, &pb.StatRequest{Header: header, Ino: own})
+					_, _ = askTimeline(a, wire.Heartbeat, &pb.HeartbeatRequest{Session: a.session, Pass: a.pass})
+					time.Sleep(time.Second)
+				}
+				if _, err := s.attacker("inspector", credential.Anyone()).stat(0, scratch); !errors.Is(err, syscall.ESTALE) {
+					s.t.Errorf("ten minutes after it was removed, a file outside the reader's subtree still takes space (%v)", err)
+				}
 			})
-		}
-	})
+		})
+	}
 }
