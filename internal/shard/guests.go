@@ -380,13 +380,14 @@ func (g *guests) tend(m *Machine, outage, degraded func() bool) (overdue []realm
 	defer g.mu.Unlock()
 	for id, s := range g.sessions {
 		// Silence here proves nothing, since it is the timeline that fences. Only the end of a session ends its pins.
-		s.silent++
+		if s.silent++; m.sessions[id] == nil {
+			g.heard(s) // Whatever it still sends, nobody waits for its report.
+		}
 		idle := len(s.pins) == 0 && !s.unheard && s.silent > ticksIn(idleLimit)
 		if idle || m.sessions[id] == nil && s.silent > ticksIn(wire.LongPoll+time.Second) {
 			for ino := range s.pins {
 				g.unpin(s, ino)
 			}
-			g.heard(s)
 			s.wake()
 			delete(g.sessions, id)
 		}
