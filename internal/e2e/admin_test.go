@@ -126,6 +126,9 @@ func TestAnOperatorFencesAndResetsAClient(t *testing.T) {
 		}
 		return nil
 	})
+	if text := succeeds(t, clients("list")...); !strings.Contains(text, "is stuck: /frame lost writes") {
+		t.Errorf("the clients are:\n%s", text)
+	}
 	if err := writer.FS().Mkdir(t.Context(), "/done", 0o755); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("a change after a lost write got %v", err)
 	}

@@ -189,7 +189,7 @@ func (r *renderer) closeAfterLoss(ctx context.Context) (silent []*handle, _ erro
 		if h.fenced() && h.Flush(ctx) == nil {
 			return nil, errors.New("P5: a handle from a lost session was flushed without an error")
 		}
-		if heldUp && !(h.HoldsUp() && r.client.Counters().Stuck) {
+		if heldUp && (!h.HoldsUp() || !r.client.Counters().Stuck) {
 			return nil, errors.New("P2: a flush counted as the report of a loss")
 		}
 	}
