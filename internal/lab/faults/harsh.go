@@ -144,7 +144,6 @@ func (r *rig) resetContainedMount(ctx context.Context) {
 		sessions, _ := admin.Clients(attempt, network, r.MetaAddresses()) // What fails is tried again.
 		for _, s := range sessions {
 			if s.Stuck && strings.HasSuffix(s.Name, r.MountPath(containedMount)) && !slices.ContainsFunc(s.HeldUpBy, isOpen) {
-				r.say("resetting the contained mount")
 				_, _ = admin.Reset(attempt, network, r.MetaAddresses(), s.Session)
 			}
 		}
