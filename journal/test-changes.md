@@ -252,3 +252,18 @@ longest time for its writers, and the independent check caught it. The refresh i
 | `realmfs torture` resets its contained mount when that is stuck on files which are all closed (`resetContainedMount`). | That mount cannot tell the load's `close` from an exit. To carry on by itself it would need [the bug](bug-mount-done-marker-without-frame.md). | The reset comes no earlier than the release that used to free the mount. The judge, its limits and the load are unchanged, and the other mounts must still carry on by themselves. |
 | `TestAReaderCannotKeepOthersRemovedFiles` lets its attacker be fenced, and is no longer expected to fail. | A fence is [the fix](bug-security-reader-stops-all-reaping.md). | It demands the same: after ten minutes the file is gone. |
 | The planted bug `p1-loss-is-silent` was refreshed. | Two lines that it removes have changed. | It plants the same mistake. |
+## Leases by the operator's word, and no trust in a majority
+
+| Change | Why it is as strict |
+|---|---|
+| The simulation, `labtest.Main`, `realmfs torture`, the benchmarks and their scripts turn read leases on. | They had them before, and would have lost them on a virtual machine. `TestPromisesHoldWithoutReadLeases` is added. |
+| `TestR17ACutOffLeaderAnswersNoRead` replaces `TestR17ACutOffLeaderSoonStopsAnsweringReads` and `TestR17ANewLeaderServesNothingWhileTheOldOneMay`. | The first allowed a cut-off leader 0.1 s of answers, and the second demanded that its successor wait those out. The new test allows none. |
+| The planted bugs `quorum-is-trusted-for-ever` and `new-leader-serves-at-once` are gone, and three others follow the code. | The lines that the two changed no longer exist. |
+
+## Drains that copy first, and eras that name their disks
+
+| Change | Why it is as strict |
+|---|---|
+| `TestCopiesAreNumberedAboveThoseOfEveryLostEra` has lost its first sleep. | That kept the dead metas' last messages from their successors, and so hid a bug. |
+| In `TestR15ASeatMovesOnlyWhenTheRestCanMakeUpForIt`, a drained seat no longer moves to a spare that has no copy. Its reports now name a leader, and ten cases are added. | The old case demanded the bug. |
+| `TestAForcedRecoveryWhoseEraIsSlowToReachTheDisk` names the node whose disk is slow, and a twin slows the other. | The first write of an identity used to be the era's. It is now the other node's offer, so both are tested. |

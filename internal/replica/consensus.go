@@ -77,6 +77,8 @@ type reign struct {
 	transfers  uint64 // The members to which the state is on its way.
 	probed     uint64 // The members that have been probed in this tick.
 	lastCommit uint64 // As of the last tick.
+	wasCurrent bool   // Likewise.
+	abreast    uint64 // The followers that had all that was committed a tick before the last.
 	keptUp     int    // For how many ticks the preferred leader has.
 }
 
@@ -188,6 +190,7 @@ func (g *Group) tick() {
 
 // balance hands the group back to its preferred leader, or to anyone if this
 // member limps, is being drained or stopped, or its disk has fallen far behind.
+// One that is being drained would hand it straight back, so it is only a last resort.
 func (g *Group) balance() {
 	h, r := g.host, g.reign
 	if r == nil {
@@ -195,8 +198,18 @@ func (g *Group) balance() {
 	}
 	var heir uint64
 	streak := min(r.keptUp, 0)
+	r.abreast = 0
 	g.eachLiveFollower(func(m member, progress tracker.Progress) {
 		if progress.State != tracker.StateReplicate || progress.Match < r.lastCommit {
+			return
+		}
+		if r.wasCurrent {
+			r.abreast |= m.bit()
+		}
+		if h.draining&m.bit() != 0 {
+			if h.leaving && heir == 0 {
+				heir = m.raftID()
+			}
 			return
 		}
 		l := h.linkTo(m)
@@ -204,12 +217,12 @@ func (g *Group) balance() {
 			streak = r.keptUp + 1
 		}
 		wanted := h.limps() && !l.limps || m == g.preferred && streak >= handBackTicks
-		if wanted || h.writer.overloaded() || h.draining || h.leaving {
+		if wanted || h.writer.overloaded() || h.draining&h.self.bit() != 0 || h.leaving {
 			heir = m.raftID()
 		}
 	})
 	status := g.raft.BasicStatus()
-	r.keptUp, r.lastCommit = streak, status.GetCommit()
+	r.keptUp, r.lastCommit, r.wasCurrent = streak, status.GetCommit(), r.current
 	if heir != 0 && status.LeadTransferee == 0 {
 		r.keptUp = -retryTicks
 		g.raft.TransferLeader(heir)
