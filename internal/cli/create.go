@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -189,6 +190,8 @@ func (c *creation) look() (*frames.Report, error) {
 		return nil, err
 	case report.LacksRange(), report.Verdict == frames.NoFrames && declared == "" && c.wanted.given == nil:
 		return nil, errUnknownRange
+	case len(report.Unchecked) > 0:
+		return nil, cannotCheck(report)
 	}
 	return report, nil
 }
@@ -218,7 +221,7 @@ func (c *creation) takeIfSafe() (client.Snapshot, *frames.Report, error) {
 	if err == nil && report.Ready {
 		return snapshot, report, nil
 	}
-	if err := syscall.Rmdir(c.dir + "/" + realm.SnapDir + "/" + snapshot.Name); err != nil {
+	if err := control.DeleteSnapshot(c.dir, snapshot); err != nil && !errors.Is(err, syscall.ENOENT) {
 		return snapshot, nil, fmt.Errorf("%q was taken and failed its check, so do not review it; deleting it failed too: %s",
 			snapshot.Name, explainSnapshotError(err).Error())
 	}
@@ -226,7 +229,7 @@ func (c *creation) takeIfSafe() (client.Snapshot, *frames.Report, error) {
 }
 
 func describeLack(report *frames.Report) string {
-	faults := report.Faults()
+	faults := slices.Concat(report.Faults(), report.Unchecked)
 	if len(faults) == 0 {
 		return "the first frame"
 	}
