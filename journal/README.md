@@ -35,6 +35,11 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [Draining all three metas of a crew stopped the cluster for good](bug-raft-draining-a-crew-hangs.md) | Fixed |
 | [After a forced recovery, one meta that returned with its old disk destroyed all that was saved since](bug-raft-lost-disk-returns-after-recovery.md) | Fixed |
 | [Metas that all started on empty directories founded a new cluster, and told mounts that confirmed files did not exist](bug-raft-empty-metas-serve-an-empty-tree.md) | Partly fixed |
+| [A forced recovery that lost nothing left a shot without any of its scheduled snapshots](bug-raft-recovery-deletes-all-scheduled-snapshots.md) | Fixed |
+| [Metas that started on old disks made the stores delete confirmed data within seconds](bug-raft-old-disks-make-stores-delete.md) | Fixed |
+| [The timeline had a store's proof that events were lost, forgot it, and went on as healthy](bug-leads-proof-of-old-disks-is-forgotten.md) | Fixed |
+| [After a crew started on old disks under running mounts, a write landed in another client's file, and a snapshot changed](bug-raft-old-disks-write-lands-in-other-file.md) | Fixed |
+| [On a shard with many hard links, a forced recovery never ended](bug-leads-hard-links-hang-a-recovery.md) | Fixed |
 | [After one machine was added to a full cluster, new files had all three copies on it, under "Healthy"](bug-store-three-copies-on-one-machine.md) | Fixed |
 | [Two machines that had been off deleted their sound copies on return, and left all three on the third](bug-store-returning-machines-delete-their-copies.md) | Fixed |
 | [A copy that the disk could not read was never repaired, and `status` said Healthy](bug-store-unreadable-copy-counts-as-sound.md) | Fixed |
@@ -76,7 +81,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A DPX or TIFF frame that is cut in half is "Safe to review"](bug-tools-cut-dpx-is-safe-to-review.md) | Fixed |
 | [A shot with half a pass is "Safe to review" if that pass has mixed padding, a trailing version, or is behind a link](bug-tools-half-a-pass-is-safe-to-review.md) | Fixed |
 | [A snapshot is "Safe to review" although the middle of a frame has been given up as lost](bug-leads-given-up-frame-is-safe-to-review.md) | Open |
-| [After a forced recovery, half of a rollback is served as the live tree](bug-raft-half-done-rollback-is-served.md) | Open |
+| [After a forced recovery, half of a rollback was served as the live tree](bug-raft-half-done-rollback-is-served.md) | Partly fixed |
 | [The undo that a rollback prints is refused, if the rollback brought back a removed file or directory](bug-tools-undo-of-a-restore-is-refused.md) | Open |
 | [A clone that was refused when it was resumed left its hidden copies for good, and the shard's audit failed](bug-leads-refused-clone-leaves-its-copies.md) | Fixed |
 | [After `shards add`, a supervisor with a subtree can no longer diff or roll back from older snapshots](bug-snap-diff-stale-after-shard-added.md) | Open |
@@ -135,7 +140,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [Twenty snapshots by any user make `realmfs snapshot list-all` fail for everybody](bug-snap-list-all-fails-on-long-paths.md) | Open |
 | [80 snapshots by an ordinary user put fsck, list-all and the console out of action](bug-security-deep-snapshots-stop-fsck.md) | Open |
 | [One user's long paths make `schedule list`, `schedule remove` and `quota list` fail for everybody](bug-leads-long-paths-break-schedule-and-quota-lists.md) | Open |
-| [A forced recovery shows the contents of private directories to every user](bug-raft-lost-found-shows-private-files.md) | Open |
+| [A forced recovery showed the contents of private directories to every user](bug-raft-lost-found-shows-private-files.md) | Fixed |
 | [A limited credential learns names from outside its subtrees](bug-security-names-leak-from-outside-a-subtree.md) | Open |
 | [Whoever deletes a snapshot can make `realmfs audit` show another name in place of their credential](bug-tools-audit-hides-who-deleted.md) | Fixed |
 | [`realmfs up` takes a directory that another user may write to through an ACL](bug-security-up-trusts-a-directory-with-an-acl.md) | Open |

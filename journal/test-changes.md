@@ -252,6 +252,23 @@ longest time for its writers, and the independent check caught it. The refresh i
 | `realmfs torture` resets its contained mount when that is stuck on files which are all closed (`resetContainedMount`). | That mount cannot tell the load's `close` from an exit. To carry on by itself it would need [the bug](bug-mount-done-marker-without-frame.md). | The reset comes no earlier than the release that used to free the mount. The judge, its limits and the load are unchanged, and the other mounts must still carry on by themselves. |
 | `TestAReaderCannotKeepOthersRemovedFiles` lets its attacker be fenced, and is no longer expected to fail. | A fence is [the fix](bug-security-reader-stops-all-reaping.md). | It demands the same: after ten minutes the file is gone. |
 | The planted bug `p1-loss-is-silent` was refreshed. | Two lines that it removes have changed. | It plants the same mistake. |
+## What a recovery finds lies one level deeper
+
+`TestShardThatIsForcedBackPastForgottenEventsServesAgain` looked for the found directory in the top one. It now looks in `/lost+found.ERA`, makes
+the same checks there, and also requires that only root may enter. `TestWhatBecomesOfNamesThatDisagree` expects the same edits as before, with that
+directory in place of the top one, after one that names it.
+
+## The planted bug in which a schedule waits for readers
+
+A schedule now takes a snapshot before it expires the old one, in a command of its own. So with the same patch the new snapshot no longer waits, and
+`TestR17AScheduleWaitsForNoReaderOfWhatExpires`, which is unchanged, passes. What the patch still holds up is the rest of the round. It now names a new
+test, `TestR17AnExpiryWaitsForNoReaderInAnotherDirectory`, which fails with it.
+
+## Half of a rollback
+
+`TestNoRecoveryLeavesHalfOfARollback` was expected to fail, and allowed a refusal or any two frames that agree. Its successor,
+`TestARecoveryRepeatsAHalfDoneRollback`, requires the snapshot's contents in both,
+also for a rollback by name, and that the later work is in the undo snapshot which `status` names, or among what the recovery has found.
 ## Changes that came with the fixes to rollbacks
 
 | Change | Why | Why it is as strict |
