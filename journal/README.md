@@ -20,6 +20,14 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 
 | Lost data | State |
 |---|---|
+| [After a fence, a snapshot had the done marker without its frame, and no program saw an error](bug-mount-done-marker-without-frame.md) | Fixed |
+| [A half-written file on a fenced node counted as finished](bug-tools-fenced-half-frame-counts-as-finished.md) | Fixed |
+| [A fenced client went on writing under a lock that it had lost, and replaced the next holder's work](bug-mount-fenced-lock-holder-writes-on.md) | Fixed |
+| [Two programs held one exclusive flock at the same time](bug-mount-flock-dropped-by-earlier-close.md) | Fixed |
+| [Two programs held one exclusive open file description lock at the same time](bug-leads-ofd-lock-dropped-by-earlier-close.md) | Fixed |
+| [When a mount was stopped, close gave EINTR for data that was then lost](bug-mount-close-says-eintr-for-lost-data.md) | Fixed |
+| [After a fence, a write() that returned a count was lost, and later changes succeeded](bug-leads-short-write-counts-as-a-report.md) | Fixed |
+| [A mount that was not fenced lost its open files that had no name](bug-leads-open-removed-file-lost-without-a-fence.md) | Fixed |
 | [A mount on a paused virtual machine lost confirmed saves, and overwrote the wrong file](bug-reads-paused-vm-mount.md) | Fixed |
 | [A meta node on a paused virtual machine let healthy mounts read replaced files](bug-reads-paused-vm-meta.md) | Fixed |
 | [After a cluster was restored from a cold backup, `--cache-dir` gave one file another's bytes](bug-reads-disk-cache-gives-other-files-bytes.md) | Fixed |
@@ -125,7 +133,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A read-only client that repeats call numbers takes a server's memory outside every budget](bug-leads-repeated-call-numbers-leak.md) | Open |
 | [A read-only client of one subtree shuts every mount out of any directory, the top one included](bug-security-reader-locks-everybody-out.md) | Open |
 | [One machine with twenty addresses gets the machines that share its credential fenced](bug-security-one-machine-fences-its-credential.md) | Open |
-| [A read-only client keeps a whole shard from ever freeing removed files](bug-security-reader-stops-all-reaping.md) | Open |
+| [A read-only client kept a whole shard from ever freeing removed files](bug-security-reader-stops-all-reaping.md) | Fixed |
 | [A render client's writes of one byte all but stop repair while a store is silent](bug-leads-made-up-bases-starve-repair.md) | Open |
 | [A render node can stop a schedule from ever taking a snapshot, by taking its names first](bug-snap-schedule-name-taken.md) | Open |
 | [Any user can stop every listing of `.snap`, diff, clone and rollback in the cluster, in half a minute](bug-snap-many-snapshots-block-every-rollback.md) | Open |
@@ -146,5 +154,6 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [The judge said that a schedule had let go one of its newest snapshots](bug-load-cuts-sequences.md) | Fixed |
 | [On a busy mount, a command's proof failed now and then with EIO](bug-proof-fails-on-a-busy-mount.md) | Fixed |
 | [A test script sometimes exited with 141](bug-scripts-die-of-sigpipe.md) | Fixed |
+| [Ten seeds of the simulation failed with "a flush counted as the report of a loss"](bug-sim-flush-counted-as-report.md) | No bug |
 | [The fault test's final reading ran out of its two minutes](bug-slow-final-reading.md) | No bug |
 | [CI refused a sound tree, because the fault test saw fewer than three rollbacks](bug-too-few-rollbacks.md) | Fixed |

@@ -41,18 +41,19 @@ type leader struct {
 	secret []byte // For servers only.
 	key    *warrant.Key
 
-	mu       sync.Mutex // May be taken inside a View, never around one.
-	applied  map[uint32]uint64
-	advanced chan struct{} // Closed and replaced when applied changes.
-	silent   map[realm.Session]time.Duration
-	stuck    map[realm.Session]*stuckClient
-	flushes  map[[2]uint64]time.Time
-	health   map[uint32]placement.Health
-	joined   bool // A store joined during this tick.
-	free     uint64
-	capacity uint64
-	metas    roster.Health
-	saves    latency.History
+	mu        sync.Mutex // May be taken inside a View, never around one.
+	applied   map[uint32]uint64
+	advanced  chan struct{} // Closed and replaced when applied changes.
+	silent    map[realm.Session]time.Duration
+	stuck     map[realm.Session]*stuckClient
+	rollCalls map[uint32][]uint64 // By shard, sorted.
+	flushes   map[[2]uint64]time.Time
+	health    map[uint32]placement.Health
+	joined    bool // A store joined during this tick.
+	free      uint64
+	capacity  uint64
+	metas     roster.Health
+	saves     latency.History
 
 	sightings map[uint32]sighting // Guarded by mu.
 
@@ -70,8 +71,8 @@ type leader struct {
 func (s *Service) lead(ctx context.Context, term uint64) {
 	l := &leader{
 		Service: s, ctx: ctx, snapshotTerms: newSnapshotTerms(term),
+		silent: map[realm.Session]time.Duration{}, stuck: map[realm.Session]*stuckClient{}, rollCalls: map[uint32][]uint64{},
 		applied: map[uint32]uint64{}, advanced: make(chan struct{}), sightings: map[uint32]sighting{},
-		silent: map[realm.Session]time.Duration{}, stuck: map[realm.Session]*stuckClient{},
 		flushes: map[[2]uint64]time.Time{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
 	}
 	for l.beginReign() != nil || l.adoptRoster() != nil || l.adoptSecret() != nil || l.haltIfForced() != nil {

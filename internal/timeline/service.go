@@ -241,6 +241,7 @@ func (l *leader) follow(ctx context.Context, request *pb.FollowRequest) (*pb.Eve
 	if request.Lost {
 		l.shardLost.Store(true)
 	}
+	l.noteRollCall(request)
 	if doubt, err := l.sight(ctx, request); doubt != nil || err != nil {
 		return &pb.Events{Seen: doubt}, err
 	}
