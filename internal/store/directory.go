@@ -177,6 +177,12 @@ func (d *directory) claim(cluster uint64, log *slog.Logger) error {
 	if err := d.setAside(log); err != nil {
 		return err
 	}
+	// These may tell of another cluster too, and this one would take that for a history that it has lost.
+	for _, name := range []string{witnessFile, eraFile, restoresFile} {
+		if err := d.fs.RemoveAll(d.fs.PathJoin(d.path, name)); err != nil {
+			return err
+		}
+	}
 	// The directory itself, and those above it, may be new too.
 	for path := d.path; ; path = d.fs.PathDir(path) {
 		if err := durable.SyncDir(d.fs, path); err != nil && path == d.path {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -186,5 +187,25 @@ func TestCopiesThatCannotBeMendedAreLeftInPeaceOnceGivenUp(t *testing.T) {
 		if status := r.status(1); status.Damaged != damaged || status.Versions != 1 {
 			r.t.Fatal(status)
 		}
+	})
+}
+
+// What it has heard may be of another cluster, to which it would look like proof of a loss.
+func TestAStoreWithoutAnyStampIsNoWitness(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.stop(1)
+		dir := &directory{fs: r.disks[1], path: "/data/store"}
+		r.must(dir.saveWitness(&witness{points: map[uint32]*pb.LogPoint{timelineGroup: {Era: 7, Reign: 1, Index: 1}}, unsaved: true}))
+		r.must(errors.Join(dir.setEra(7), dir.writeNumber(restoresFile, 7)))
+		for _, name := range []string{stampFile, stampCopy, farStamp} {
+			r.must(r.disks[1].Remove("/data/store/" + name))
+		}
+		r.start(1)
+		time.Sleep(time.Second)
+		r.locked(func() {
+			if r.joined.Id != 0 || r.joined.Seen != nil || r.joined.Era != 0 || r.joined.Restores != 0 {
+				t.Errorf("it has joined with %v", r.joined)
+			}
+		})
 	})
 }

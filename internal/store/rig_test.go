@@ -49,6 +49,7 @@ type rig struct {
 	reported map[uint32]*pb.StoreStatus
 	listings int // Calls of Named.
 	reports  int
+	joined   *pb.JoinRequest // The latest.
 }
 
 const session = 1
@@ -98,6 +99,7 @@ func serve[Q, R any](r *rig, method wire.Method[Q, R], handle func(*Q) *R) {
 func (r *rig) next() uint64 { return uint64(r.cluster.Position) + 1 }
 
 func (r *rig) join(request *pb.JoinRequest) *pb.JoinReply {
+	r.joined = request
 	store := &pb.Store{Address: request.Address, Incarnation: r.next(), Changed: r.next()}
 	fmt.Sscanf(request.Address, "store%d", &store.Id)
 	r.cluster = r.cluster.With(&pb.MapChange{Position: r.next(), Stores: []*pb.Store{store}})

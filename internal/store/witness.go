@@ -54,9 +54,12 @@ func (w *witness) note(group uint32, shown, answered *pb.LogPoint) {
 	}
 }
 
-// loadWitness knows only the era if the file is missing or damaged.
+// loadWitness knows only the era if the file is missing or damaged, and nothing without a stamp.
 func (d *directory) loadWitness() *witness {
 	w := &witness{points: map[uint32]*pb.LogPoint{}}
+	if d.stamp == (stamp{}) {
+		return w
+	}
 	if file, err := d.fs.Open(d.fs.PathJoin(d.path, witnessFile)); err == nil {
 		defer file.Close()
 		data, _ := io.ReadAll(file)
