@@ -55,7 +55,9 @@ type leader struct {
 	metas     roster.Health
 	saves     latency.History
 
+	reign     uint64
 	sightings map[uint32]sighting // Guarded by mu.
+	told      map[uint32]uint64   // The last index of this reign that each store has got. Guarded by mu.
 
 	drivers       drivers
 	snapshotTerms *snapshotTerms
@@ -72,7 +74,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 	l := &leader{
 		Service: s, ctx: ctx, snapshotTerms: newSnapshotTerms(term),
 		silent: map[realm.Session]time.Duration{}, stuck: map[realm.Session]*stuckClient{}, rollCalls: map[uint32][]uint64{},
-		applied: map[uint32]uint64{}, advanced: make(chan struct{}), sightings: map[uint32]sighting{},
+		applied: map[uint32]uint64{}, advanced: make(chan struct{}), sightings: map[uint32]sighting{}, told: map[uint32]uint64{},
 		flushes: map[[2]uint64]time.Time{}, health: map[uint32]placement.Health{}, metas: roster.Health{},
 	}
 	for l.beginReign() != nil || l.adoptRoster() != nil || l.adoptSecret() != nil || l.haltIfForced() != nil {

@@ -90,9 +90,17 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 			return recovery
 		}
 		recovery, u.totals.Witnessed = halted(recovery), max(u.totals.Witnessed, what.Witness.Position)
+	case *pb.RecoveryStep_Untold:
+		if what.Untold.Era < recovery.Era {
+			return recovery
+		}
+		recovery, u.totals.Witnessed = halted(recovery), max(u.totals.Witnessed, what.Untold.Position)
 	case *pb.RecoveryStep_Begin_:
 		recovery.Stage, recovery.Era, recovery.Time = pb.Recovery_MENDING, what.Begin.Era, u.time
 		recovery.Stopped = mergeTraces(recovery.Stopped, what.Begin.Stopped...)
+		for _, trace := range recovery.Stopped {
+			trace.Tried = false // If the recovery has begun again, a repeat may have been lost too.
+		}
 		u.beginEra(what.Begin)
 	case *pb.RecoveryStep_Stop:
 		job := u.restores[what.Stop]

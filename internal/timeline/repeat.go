@@ -94,7 +94,7 @@ func isTorn(job *pb.Restore, shards []uint32, standings []*pb.ShardStanding) boo
 	return some && !all
 }
 
-// repeat tries each rollback once. One that is refused, as when its snapshot is lost, stays half done.
+// repeat tries each rollback once in an era. One that is refused, as when its snapshot is lost, stays half done.
 func (u update) repeat(recovery *pb.Recovery, job *pb.Restore) {
 	i := slices.IndexFunc(recovery.Stopped, func(trace *pb.RestoreTrace) bool { return trace.Number == job.Number })
 	if recovery.Stage != pb.Recovery_MENDING || i < 0 || recovery.Stopped[i].Tried {

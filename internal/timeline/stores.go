@@ -80,7 +80,7 @@ func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinRep
 	if err != nil {
 		return nil, err
 	}
-	reply.Secret = l.secret
+	reply.Secret, reply.Point = l.secret, l.tell(reply.Id, reply.Point)
 	l.log.Info("store joined", "store", reply.Id, "address", request.Address, "incarnation", reply.Incarnation)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -96,7 +96,7 @@ func (l *leader) report(ctx context.Context, request *pb.ReportRequest) (reply *
 	}
 	l.group.View(func(pebble.Reader) {
 		m := l.machine
-		reply = &pb.ReportReply{Position: m.totals.Position, Map: m.cluster.Since(realm.Position(request.MapPosition)), Point: m.point()}
+		reply = &pb.ReportReply{Position: m.totals.Position, Map: m.cluster.Since(realm.Position(request.MapPosition))}
 		reply.Roster, reply.Recovery, reply.Restores = m.rosterAfter(request.RosterVersion), m.totals.Recovery, m.totals.Restores
 		for _, event := range slices.Backward(m.fenced) {
 			if event.Position <= request.FencedAfter {
@@ -104,7 +104,11 @@ func (l *leader) report(ctx context.Context, request *pb.ReportRequest) (reply *
 			}
 			reply.Fenced = append(reply.Fenced, event.GetEnded())
 		}
-		if store := m.cluster.Store(request.Status.GetId()); store != nil && store.Incarnation == request.Status.Incarnation {
+		store := m.cluster.Store(request.Status.GetId())
+		if store == nil {
+			return
+		}
+		if reply.Point = l.tell(store.Id, m.point()); store.Incarnation == request.Status.Incarnation {
 			l.mu.Lock()
 			defer l.mu.Unlock()
 			l.health[store.Id] = l.health[store.Id].Reported(request.Status)

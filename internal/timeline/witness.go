@@ -22,7 +22,8 @@ const recordSightingEvery = time.Second
 
 // beginReign comes before a new leader's other commands.
 func (l *leader) beginReign() error {
-	_, err := propose[pb.Empty](l.ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Reign{Reign: rand.Uint64() | 1}})
+	l.reign = rand.Uint64() | 1
+	_, err := propose[pb.Empty](l.ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Reign{Reign: l.reign}})
 	return err
 }
 
@@ -40,6 +41,27 @@ func (m *Machine) includes(state pebble.Reader, seen *pb.LogPoint) bool {
 	return wire.Includes(m.point(), seen, func(reign uint64) uint64 { return kv.GetUint(state, reignKeys.Uint(reign)) })
 }
 
+// tell returns the point for a reply to a store. It is nil once this leader has been deposed,
+// so that each leader knows of all that has been told of its reign.
+func (l *leader) tell(store uint32, point *pb.LogPoint) *pb.LogPoint {
+	if point.Reign != l.reign {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	point.Store, l.told[store] = store, max(l.told[store], point.Index)
+	return point
+}
+
+// untold reports whether a store has heard more from this leader than that remembers. Then it has
+// been put back with its memory, as a virtual machine can be, and its log proves nothing: it has
+// kept its reign, and may have used the lost indexes again.
+func (l *leader) untold(seen *pb.LogPoint) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return seen.GetReign() == l.reign && seen.Index > l.told[seen.Store]
+}
+
 // checkWitness takes what a store has heard from the timeline. If the log lacks that, the
 // timeline has gone back without being forced, as when a whole crew gets old disks. The
 // store gets no answer until the halt is committed, so it goes on showing its proof.
@@ -48,7 +70,9 @@ func (m *Machine) includes(state pebble.Reader, seen *pb.LogPoint) bool {
 // about. So the leader calls the store back, and believes only that answer.
 func (l *leader) checkWitness(ctx context.Context, address string, seen *pb.LogPoint) error {
 	included := func(point *pb.LogPoint) (yes bool) {
-		l.group.View(func(state pebble.Reader) { yes = l.machine.includes(state, point) })
+		l.group.View(func(state pebble.Reader) {
+			yes = l.machine.includes(state, point) && (point.GetEra() < l.machine.era() || !l.untold(point))
+		})
 		return yes
 	}
 	if included(seen) {
@@ -67,7 +91,11 @@ func (l *leader) checkWitness(ctx context.Context, address string, seen *pb.LogP
 		return wire.Unavailable("no store at %q confirms that it has heard of commands that the timeline lacks", address)
 	}
 	l.log.Warn("halting for a recovery", "cause", "a store has heard of commands that the timeline lacks", "store", address)
-	if _, err := l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Witness{Witness: heard}}); err != nil {
+	step := &pb.RecoveryStep{What: &pb.RecoveryStep_Witness{Witness: heard}}
+	if l.untold(heard) {
+		step.What = &pb.RecoveryStep_Untold{Untold: heard}
+	}
+	if _, err := l.proposeStep(l.ctx, step); err != nil {
 		return err
 	}
 	return errRecovering

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
@@ -168,6 +169,24 @@ func TestSeveralRepeatsOutlastTheTimelinesLeaders(t *testing.T) {
 			must(shot.isGood(ctx, c.Connect("viewer"+shot.path).FS()))
 		}
 		must(c.acceptRecovery(ctx))
+		must(Await(ctx, c.Tidy))
+	})
+}
+
+func TestARepeatThatAnotherLossCutsShortIsMadeAgain(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		must(err)
+		old := c.backUp(1)
+		must(shot.rollBack(ctx, client.RestoreOptions{}))
+		c.dropCalls(wire.ChangedInodes.ID, wire.ChangedEntries.ID) // The repeat begins, and gets no further.
+		must(old.restore(ctx))
+		time.Sleep(10 * time.Second)
+		old.startAll()
+		time.Sleep(10 * time.Second)
+		c.Net.SetHook(nil)
+		_, err = c.awaitRecovery(ctx)
+		must(errors.Join(err, shot.isGood(ctx, c.Connect("viewer").FS()), c.acceptRecovery(ctx)))
 		must(Await(ctx, c.Tidy))
 	})
 }

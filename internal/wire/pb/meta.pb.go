@@ -2688,6 +2688,7 @@ type RecoveryStep struct {
 	//	*RecoveryStep_Accept
 	//	*RecoveryStep_Repeat
 	//	*RecoveryStep_Witness
+	//	*RecoveryStep_Untold
 	What          isRecoveryStep_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2802,6 +2803,15 @@ func (x *RecoveryStep) GetWitness() *LogPoint {
 	return nil
 }
 
+func (x *RecoveryStep) GetUntold() *LogPoint {
+	if x != nil {
+		if x, ok := x.What.(*RecoveryStep_Untold); ok {
+			return x.Untold
+		}
+	}
+	return nil
+}
+
 type isRecoveryStep_What interface {
 	isRecoveryStep_What()
 }
@@ -2838,6 +2848,10 @@ type RecoveryStep_Witness struct {
 	Witness *LogPoint `protobuf:"bytes,7,opt,name=witness,proto3,oneof"` // A store has heard of it. If the log lacks it, the timeline halts.
 }
 
+type RecoveryStep_Untold struct {
+	Untold *LogPoint `protobuf:"bytes,9,opt,name=untold,proto3,oneof"` // A store has it from a leader that does not remember that. The timeline halts.
+}
+
 func (*RecoveryStep_Halt) isRecoveryStep_What() {}
 
 func (*RecoveryStep_Begin_) isRecoveryStep_What() {}
@@ -2853,6 +2867,8 @@ func (*RecoveryStep_Accept) isRecoveryStep_What() {}
 func (*RecoveryStep_Repeat) isRecoveryStep_What() {}
 
 func (*RecoveryStep_Witness) isRecoveryStep_What() {}
+
+func (*RecoveryStep_Untold) isRecoveryStep_What() {}
 
 // EraStart takes a shard from any earlier position to the first of an era.
 type EraStart struct {
@@ -4733,7 +4749,7 @@ const file_meta_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
 	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
 	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\x12!\n" +
-	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\xe5\x03\n" +
+	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\x92\x04\n" +
 	"\fRecoveryStep\x12\x14\n" +
 	"\x04halt\x18\x01 \x01(\x04H\x00R\x04halt\x123\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1b.realmfs.RecoveryStep.BeginH\x00R\x05begin\x12#\n" +
@@ -4742,7 +4758,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06finish\x18\x04 \x01(\v2\x0e.realmfs.EmptyH\x00R\x06finish\x12\x18\n" +
 	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x12*\n" +
 	"\x06repeat\x18\b \x01(\v2\x10.realmfs.RestoreH\x00R\x06repeat\x12-\n" +
-	"\awitness\x18\a \x01(\v2\x11.realmfs.LogPointH\x00R\awitness\x1a\xa7\x01\n" +
+	"\awitness\x18\a \x01(\v2\x11.realmfs.LogPointH\x00R\awitness\x12+\n" +
+	"\x06untold\x18\t \x01(\v2\x11.realmfs.LogPointH\x00R\x06untold\x1a\xa7\x01\n" +
 	"\x05Begin\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brestores\x18\x02 \x01(\x04R\brestores\x12$\n" +
@@ -5002,40 +5019,41 @@ var file_meta_proto_depIdxs = []int32{
 	51,  // 82: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
 	54,  // 83: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
 	58,  // 84: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	52,  // 85: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	53,  // 86: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	81,  // 87: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	50,  // 88: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	50,  // 89: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	26,  // 90: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	35,  // 91: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	5,   // 92: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	50,  // 93: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	55,  // 94: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	57,  // 95: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	52,  // 96: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	82,  // 97: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	57,  // 98: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 99: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	37,  // 100: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	55,  // 101: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	35,  // 102: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	50,  // 103: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	83,  // 104: realmfs.Locks.locks:type_name -> realmfs.Lock
-	55,  // 105: realmfs.Remains.inode:type_name -> realmfs.Inode
-	59,  // 106: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	84,  // 107: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	3,   // 108: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	52,  // 109: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	45,  // 110: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	48,  // 111: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	52,  // 112: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	82,  // 113: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
-	114, // [114:114] is the sub-list for method output_type
-	114, // [114:114] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	58,  // 85: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	52,  // 86: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	53,  // 87: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	81,  // 88: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	50,  // 89: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	50,  // 90: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	26,  // 91: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	35,  // 92: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	5,   // 93: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	50,  // 94: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	55,  // 95: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	57,  // 96: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	52,  // 97: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	82,  // 98: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	57,  // 99: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 100: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	37,  // 101: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	55,  // 102: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	35,  // 103: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	50,  // 104: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	83,  // 105: realmfs.Locks.locks:type_name -> realmfs.Lock
+	55,  // 106: realmfs.Remains.inode:type_name -> realmfs.Inode
+	59,  // 107: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	84,  // 108: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	3,   // 109: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	52,  // 110: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	45,  // 111: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	48,  // 112: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	52,  // 113: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	82,  // 114: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	115, // [115:115] is the sub-list for method output_type
+	115, // [115:115] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5113,6 +5131,7 @@ func file_meta_proto_init() {
 		(*RecoveryStep_Accept)(nil),
 		(*RecoveryStep_Repeat)(nil),
 		(*RecoveryStep_Witness)(nil),
+		(*RecoveryStep_Untold)(nil),
 	}
 	file_meta_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}

@@ -1694,6 +1694,7 @@ type LogPoint struct {
 	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`       // In the Raft log.
 	Position      uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"` // Only the timeline's has it.
 	Seal          []byte                 `protobuf:"bytes,5,opt,name=seal,proto3" json:"seal,omitempty"`          // Only a shard's has it: see package warrant.
+	Store         uint32                 `protobuf:"varint,6,opt,name=store,proto3" json:"store,omitempty"`       // Only the timeline's has it: who was told of it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1761,6 +1762,13 @@ func (x *LogPoint) GetSeal() []byte {
 		return x.Seal
 	}
 	return nil
+}
+
+func (x *LogPoint) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
 }
 
 // LogPoints has one for each of some groups.
@@ -2353,13 +2361,14 @@ const file_types_proto_rawDesc = "" +
 	"\x04OVER\x10\x00\x12\n" +
 	"\n" +
 	"\x06HALTED\x10\x01\x12\v\n" +
-	"\aMENDING\x10\x02J\x04\b\b\x10\t\"x\n" +
+	"\aMENDING\x10\x02J\x04\b\b\x10\t\"\x8e\x01\n" +
 	"\bLogPoint\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x14\n" +
 	"\x05reign\x18\x02 \x01(\x06R\x05reign\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\fR\x04seal\"\x91\x01\n" +
+	"\x04seal\x18\x05 \x01(\fR\x04seal\x12\x14\n" +
+	"\x05store\x18\x06 \x01(\rR\x05store\"\x91\x01\n" +
 	"\tLogPoints\x126\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1e.realmfs.LogPoints.GroupsEntryR\x06groups\x1aL\n" +
 	"\vGroupsEntry\x12\x10\n" +
