@@ -27,6 +27,15 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [Draining all three metas of a crew stopped the cluster for good](bug-raft-draining-a-crew-hangs.md) | Fixed |
 | [After a forced recovery, one meta that returned with its old disk destroyed all that was saved since](bug-raft-lost-disk-returns-after-recovery.md) | Fixed |
 | [Metas that all started on empty directories founded a new cluster, and told mounts that confirmed files did not exist](bug-raft-empty-metas-serve-an-empty-tree.md) | Partly fixed |
+| [After one machine was added to a full cluster, new files had all three copies on it, under "Healthy"](bug-store-three-copies-on-one-machine.md) | Fixed |
+| [Two machines that had been off deleted their sound copies on return, and left all three on the third](bug-store-returning-machines-delete-their-copies.md) | Fixed |
+| [A copy that the disk could not read was never repaired, and `status` said Healthy](bug-store-unreadable-copy-counts-as-sound.md) | Fixed |
+| [A store that returned with an intact copy of a given-up file deleted it, because it once had a read error](bug-store-false-damage-drops-the-last-copy.md) | Fixed |
+| [A store whose two stamp files were damaged deleted all its data as it started](bug-store-lost-stamp-wipes-the-disk.md) | Fixed |
+| [Rebuilding a store's index deleted intact files that had been appended to or patched](bug-store-index-rebuild-discards-sound-bytes.md) | Fixed |
+| [A running store had the last copy, but reads hung, fsck called the copy needless, and `stores remove` let it go](bug-store-last-copy-on-a-replaced-store.md) | Fixed |
+| [After one replica was lost, a confirmed file was unreadable for good if its other holder was slow](bug-store-slow-last-copy-is-never-read.md) | Fixed |
+| [A frame was declared lost although each of its blocks was sound on two disks](bug-leads-copies-damaged-in-different-blocks.md) | Fixed |
 
 | Wrong answers | State |
 |---|---|

@@ -253,6 +253,11 @@ The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-seque
 |---|---|---|
 | `checkDiff` takes a link for one that came with its directory, even if another link of the same file had that path. | It [refused a true diff](bug-diff-lacks-a-removal.md). | The diff must now account for the link that had the path. Before, it could leave that out. |
 | After a lost session, a renderer writes a file once more if no image shows whether its last write survived. | It [guessed, and was wrong](bug-link-count-after-a-second-rollback.md). | What may survive is judged as before, and first. The write keeps the file's bytes, and every later comparison is exact. |
+## A third stamp
+
+In `TestDamagedFilesDoNotKeepAStoreDown`, the case "both stamps" wanted the store to be refilled with three copies, and now wants none: the store
+finds its third stamp, and keeps its data. That is stricter. What the case used to check is now `TestAStoreWithoutAnyStampIsRefilled`,
+with the same demands and the same wait.
 ## Leases by the operator's word, and no trust in a majority
 
 | Change | Why it is as strict |
