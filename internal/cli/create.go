@@ -190,7 +190,7 @@ func (c *creation) look() (*frames.Report, error) {
 		return nil, err
 	case report.LacksRange(), report.Verdict == frames.NoFrames && declared == "" && c.wanted.given == nil:
 		return nil, errUnknownRange
-	case len(report.Unchecked) > 0:
+	case report.Obstacle() != "":
 		return nil, cannotCheck(report)
 	}
 	return report, nil

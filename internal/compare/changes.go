@@ -42,7 +42,23 @@ type differ struct {
 	Options
 	changes []Change
 	names   uint64
+	// successors has, for each directory that was replaced, the one that took its place.
+	successors map[uint64]uint64
 }
+
+// place is a name in a directory of the new tree. Equal paths need not be one place,
+// since a rename may have brought another directory there.
+type place struct {
+	dir  uint64
+	name string
+}
+
+// placeOf returns where an edge of the old tree would be in the new, had nothing moved it.
+func (d *differ) placeOf(was Edge) place {
+	return place{cmp.Or(d.successors[was.Dir], was.Dir), was.Name}
+}
+
+func (d *differ) stayedPut(was, now Edge) bool { return d.placeOf(was) == place{now.Dir, now.Name} }
 
 // Changes describes the comparison for people, in the order of paths. A file that
 // another has replaced counts as changed, unless they are alike in all but number.
@@ -61,6 +77,7 @@ func (c *Comparison) Changes(ctx context.Context, options Options) ([]Change, er
 	for _, e := range stayed {
 		d.add(Changed, e)
 	}
+	d.findSuccessors(gone, came)
 	gone, came, err := d.pairByInode(ctx, gone, came)
 	if err != nil {
 		return nil, err
@@ -125,64 +142,89 @@ func (d *differ) mayShow(ctx context.Context, tree *Tree, e Edge) (bool, error) 
 	return true, nil
 }
 
-// pairByInode finds the renames, and returns the other edges.
-func (d *differ) pairByInode(ctx context.Context, gone, came []Edge) (_, unpaired []Edge, _ error) {
-	sources := map[uint64][]int{}
-	for i, e := range gone {
-		sources[e.Ino] = append(sources[e.Ino], i)
-	}
-	// Of a file's several links, those that have kept their paths are paired first.
-	kept := func(e Edge) int {
-		return slices.IndexFunc(sources[e.Ino], func(i int) bool { return gone[i].Path == e.Path })
-	}
-	moved := slices.DeleteFunc(slices.Clone(came), func(e Edge) bool { return kept(e) >= 0 })
-	for _, e := range append(slices.DeleteFunc(came, func(e Edge) bool { return kept(e) < 0 }), moved...) {
-		if len(sources[e.Ino]) == 0 {
-			unpaired = append(unpaired, e)
-			continue
+// findSuccessors leaves out the directories that were renamed.
+func (d *differ) findSuccessors(gone, came []Edge) {
+	wasDir, isDir, arrivals := map[uint64]bool{}, map[uint64]bool{}, map[place]uint64{}
+	for _, e := range gone {
+		if e.IsDir() {
+			wasDir[e.Ino] = true
 		}
-		choice := max(kept(e), 0)
-		from := &gone[sources[e.Ino][choice]]
-		if from.Path != e.Path { // Or only the directories on its path were replaced.
-			d.changes = append(d.changes, Change{Kind: Renamed, Path: e.Path, From: from.Path, Dir: e.IsDir()})
-		}
-		changed := !e.IsDir() && d.Altered(e.Ino)
-		if d.Old.top == 0 { // Nobody has asked the shards what was rewritten below one name.
-			alike, err := d.alike(ctx, *from, e)
-			if changed = !alike; err != nil {
-				return nil, nil, err
+	}
+	for _, e := range came {
+		if e.IsDir() {
+			if isDir[e.Ino] = true; !wasDir[e.Ino] {
+				arrivals[place{e.Dir, e.Name}] = e.Ino
 			}
 		}
-		if changed {
-			d.add(Changed, e)
+	}
+	d.successors = map[uint64]uint64{}
+	for _, was := range gone { // A directory comes before what it had.
+		if now, replaced := arrivals[d.placeOf(was)]; replaced && was.IsDir() && !isDir[was.Ino] {
+			d.successors[was.Ino] = now
 		}
-		sources[e.Ino], from.Ino = slices.Delete(sources[e.Ino], choice, choice+1), 0
+	}
+}
+
+// pairByInode finds the renames, and returns the other edges.
+func (d *differ) pairByInode(ctx context.Context, gone, came []Edge) (_, unpaired []Edge, _ error) {
+	sources := map[uint64][]*Edge{}
+	for i, e := range gone {
+		sources[e.Ino] = append(sources[e.Ino], &gone[i])
+	}
+	// Of a file's several links, those that have kept their places are paired first, then their paths.
+	samePath := func(was, now Edge) bool { return was.Path == now.Path }
+	for _, fits := range []func(was, now Edge) bool{d.stayedPut, samePath, func(_, _ Edge) bool { return true }} {
+		unpaired = nil
+		for _, e := range came {
+			choice := slices.IndexFunc(sources[e.Ino], func(was *Edge) bool { return fits(*was, e) })
+			if choice < 0 {
+				unpaired = append(unpaired, e)
+				continue
+			}
+			from := sources[e.Ino][choice]
+			if err := d.addLink(ctx, *from, e); err != nil {
+				return nil, nil, err
+			}
+			sources[e.Ino], from.Ino = slices.Delete(sources[e.Ino], choice, choice+1), 0
+		}
+		came = unpaired
 	}
 	return slices.DeleteFunc(gone, func(e Edge) bool { return e.Ino == 0 }), unpaired, nil
 }
 
-// pairByPlace finds what was replaced: under its name, in its directory or in the one that
-// replaced that. An equal path would not do, since a rename may have brought another
-// directory there. The rest was added or removed.
-func (d *differ) pairByPlace(ctx context.Context, gone, came []Edge) error {
-	type place struct {
-		dir  uint64
-		name string
+// addLink describes two edges that lead to one inode. It may have been renamed to its own
+// path, out of a directory that was renamed too.
+func (d *differ) addLink(ctx context.Context, was, now Edge) error {
+	if !d.stayedPut(was, now) {
+		d.changes = append(d.changes, Change{Kind: Renamed, Path: now.Path, From: was.Path, Dir: now.IsDir()})
 	}
-	arrivals, successors := map[place]Edge{}, map[uint64]uint64{}
+	changed := !now.IsDir() && d.Altered(now.Ino)
+	if d.Old.top == 0 { // Nobody has asked the shards what was rewritten below one name.
+		alike, err := d.alike(ctx, was, now)
+		if changed = !alike; err != nil {
+			return err
+		}
+	}
+	if changed {
+		d.add(Changed, now)
+	}
+	return nil
+}
+
+// pairByPlace finds what was replaced. The rest was added or removed.
+func (d *differ) pairByPlace(ctx context.Context, gone, came []Edge) error {
+	arrivals := map[place]Edge{}
 	for _, e := range came {
 		arrivals[place{e.Dir, e.Name}] = e
 	}
-	for _, was := range gone { // A directory comes before what it had.
-		at := place{cmp.Or(successors[was.Dir], was.Dir), was.Name}
+	for _, was := range gone {
+		at := d.placeOf(was)
 		now, replaced := arrivals[at]
 		if !replaced || now.Type != was.Type {
 			d.add(Removed, was)
 			continue
 		}
-		if delete(arrivals, at); was.IsDir() {
-			successors[was.Ino] = now.Ino
-		}
+		delete(arrivals, at)
 		if alike, err := d.alike(ctx, was, now); err != nil {
 			return err
 		} else if !alike {

@@ -35,13 +35,14 @@ func split(p string) frame {
 }
 
 // splitFrame is split, but takes no version for a frame's number: comp_v003.nk has
-// none, and that of the picture depth.0001.v003.png is 1.
+// none, and that of depth.0001.v003.png is 1. If it is no picture, the number must follow
+// a dot, since that in sh010_comp_v003.nk is a shot's.
 func splitFrame(p string) frame {
 	f := split(p)
 	for f.digits != "" && version.MatchString(f.before) {
 		dir, name := path.Split(f.before)
 		parts := lastNumber.FindStringSubmatch(name)
-		if parts == nil || !picture.MatchString(p) {
+		if parts == nil || !picture.MatchString(p) && !dottedNumber.MatchString(name) {
 			return frame{before: p}
 		}
 		number, _ := strconv.ParseUint(parts[2], 10, 64)

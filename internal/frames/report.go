@@ -1,6 +1,7 @@
 package frames
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -71,6 +72,23 @@ type Report struct {
 	Unchecked []string `json:"unchecked"`
 	// OtherOpen lists what was being written and is no frame, such as a log.
 	OtherOpen []string `json:"other_open"`
+
+	lasting string // The first line of Unchecked that is about no temporary file.
+}
+
+func (r *Report) noteUnchecked(path, why string, lasting bool) {
+	line := path + ": " + why
+	if r.Unchecked = append(r.Unchecked, line); lasting {
+		r.lasting = cmp.Or(r.lasting, line)
+	}
+}
+
+// Obstacle returns a line of Unchecked that will still be there when the render has ended, or "".
+func (r *Report) Obstacle() string {
+	if r.Verdict == Unchecked {
+		return cmp.Or(r.lasting, r.Unchecked[0])
+	}
+	return r.lasting
 }
 
 // LacksRange reports whether any sequence has no known range.

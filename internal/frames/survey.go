@@ -60,7 +60,9 @@ var (
 	// version matches what comes before the number in comp_v003.nk, which is no frame.
 	version = regexp.MustCompile(`(^|[/._-])[vV]$`)
 	// picture matches the end of a name that is a frame even if it is the only one.
-	picture = regexp.MustCompile(`(?i)\.(exr|sxr|png|jpe?g|dpx|cin|tiff?|tga|hdr)$`)
+	picture = regexp.MustCompile(`(?i)\.(exr|sxr|png|jpe?g|dpx|cin|tiff?|tga|hdr|iff|sgi|rla|pic|bmp|jp2|j2c)$`)
+	// dottedNumber matches what comes before the version's number in smoke.0001.v003.vdb.
+	dottedNumber = regexp.MustCompile(`\.\d+[._-][vV]$`)
 )
 
 // member is a name that is no directory.
@@ -143,7 +145,8 @@ func (s *survey) visit(dir directory) error {
 		sequence := describe(files, *wanted)
 		sequence.RangeKnown, sequence.Checked = known != nil, s.canCheck(files[0])
 		if !images.CanCheck(sequence.Path) {
-			s.report.Unchecked = append(s.report.Unchecked, sequence.Path+": "+unknownFormat)
+			// Anything else may be a renderer's temporary files, such as beauty.1001.exr.tmp.
+			s.report.noteUnchecked(sequence.Path, unknownFormat, picture.MatchString(sequence.Path))
 		}
 		s.report.Sequences = append(s.report.Sequences, sequence)
 	}
@@ -196,9 +199,26 @@ func (s *survey) list(dir string, known *Range) (members []*member, _ error) {
 	return members, nil
 }
 
-// group sorts a directory's files into sequences, and returns the rest. A single file such
-// as notes2.txt is no sequence, unless it is a picture or its number is in the known range.
-func group(members []*member, known *Range) (groups [][]*member, others []*member) {
+// isFrame reports whether a numbered file makes a sequence by itself. notes2.txt does only
+// if its number is in the known range, and so does the still sh010_poster_v2.png.
+func (m *member) isFrame(known *Range) bool {
+	if known == nil {
+		return picture.MatchString(m.Name)
+	}
+	versioned := m.frame != split(m.path())
+	return known.has(m.number) || picture.MatchString(m.Name) && !versioned
+}
+
+// group sorts a directory's files into sequences, and returns the rest.
+func group(files []*member, known *Range) (groups [][]*member, others []*member) {
+	var members []*member
+	for _, m := range files {
+		if m.digits == "" {
+			others = append(others, m)
+		} else {
+			members = append(members, m)
+		}
+	}
 	slices.SortFunc(members, func(a, b *member) int {
 		return cmp.Or(cmp.Compare(a.before, b.before), cmp.Compare(a.after, b.after), cmp.Compare(a.number, b.number))
 	})
@@ -207,7 +227,7 @@ func group(members []*member, known *Range) (groups [][]*member, others []*membe
 		for n < len(members) && members[n].before == first.before && members[n].after == first.after {
 			n++
 		}
-		if n > 1 || first.digits != "" && (picture.MatchString(first.after) || known != nil && known.has(first.number)) {
+		if n > 1 || first.isFrame(known) {
 			groups = append(groups, byPadding(members[:n])...)
 		} else {
 			others = append(others, first)
@@ -273,7 +293,7 @@ func (s *survey) read(files []*member) error {
 
 // noteOther accounts for a file that is in no sequence. It may be a still, or a link to a whole pass.
 func (s *survey) noteOther(m *member) error {
-	note := func(list *[]string, why string) { *list = append(*list, m.path()+": "+why) }
+	bad := func(why string) { s.report.BadStills = append(s.report.BadStills, m.path()+": "+why) }
 	switch isPicture := picture.MatchString(m.Name); {
 	case m.Special:
 		target, err := s.tree.Target(m.path())
@@ -281,20 +301,20 @@ func (s *survey) noteOther(m *member) error {
 			return fmt.Errorf("%q: %w", m.path(), err)
 		}
 		if target != "" && !staysWithin(m.path(), target) {
-			note(&s.report.Unchecked, "a symbolic link that leads out of the tree")
+			s.report.noteUnchecked(m.path(), "a symbolic link that leads out of the tree", true)
 		}
 	case !isPicture:
 		if m.Writing {
 			s.report.OtherOpen = append(s.report.OtherOpen, m.path())
 		}
 	case m.Writing:
-		note(&s.report.BadStills, "still being written")
+		bad("still being written")
 	case m.Empty:
-		note(&s.report.BadStills, "empty")
+		bad("empty")
 	case m.damaged:
-		note(&s.report.BadStills, "cut short or damaged")
+		bad("cut short or damaged")
 	case !images.CanCheck(m.Name):
-		note(&s.report.Unchecked, unknownFormat)
+		s.report.noteUnchecked(m.path(), unknownFormat, true)
 	}
 	return nil
 }

@@ -109,6 +109,11 @@ func TestEveryPictureIsAccountedFor(t *testing.T) {
 		{fakeTree{".": whole + "b.01.v003.png"}, "unfinished | b.##.v003.png: missing 2"},
 		{fakeTree{".": whole + "b.01.v3_v4.png b.02.v3_v4.png<"}, "unfinished | b.##.v3_v4.png: cut short or damaged 2"},
 		{fakeTree{".": whole + "sh1_comp_v003.nk sh2_comp_v003.nk poster_v2.png"}, "safe"},
+		{fakeTree{".": whole + "sh010_poster_v2.png"}, "safe"},
+		{fakeTree{".": whole + "sh010_poster_v2.png<"}, "unfinished | sh010_poster_v2.png: cut short or damaged"},
+		{fakeTree{".": whole + "b.01.v003.vdb"}, "unfinished | b.##.v003.vdb: missing 2"},
+		{fakeTree{".": whole + "b_01_v003.iff"}, "unfinished | b_##_v003.iff: missing 2"},
+		{fakeTree{".": whole + "notes notes7"}, "safe"},
 		{fakeTree{".": whole + "p.png< q_v2.png! r.png+"}, "unfinished | p.png: cut short or damaged | q_v2.png: empty | r.png: still being written"},
 		{fakeTree{".": whole + "b.1.tga b.2.tga"}, "unchecked"},
 		{fakeTree{".": whole + "poster.tga"}, "unchecked"},
@@ -121,6 +126,20 @@ func TestEveryPictureIsAccountedFor(t *testing.T) {
 	} {
 		if got := summary(test.tree, Options{}); got != test.want {
 			t.Errorf("%v:\n got %s\nwant %s", test.tree, got, test.want)
+		}
+	}
+}
+
+func TestARenderersTemporaryFileIsWorthWaitingFor(t *testing.T) {
+	for files, hopeless := range map[string]bool{
+		"a.1.png a.2.png.tmp+":            false,
+		"a.1.png a.2.png.tmp":             false,
+		"a.1.png b.1.tga":                 true,
+		"a.1.png a.2.png b.1.vdb b.2.vdb": true,
+	} {
+		report, err := Survey(fakeTree{".": "=1-2 " + files}, Options{NamesOnly: true})
+		if err != nil || report.Ready || (report.Obstacle() != "") != hopeless {
+			t.Errorf("%s: got %+v, %v", files, report, err)
 		}
 	}
 }

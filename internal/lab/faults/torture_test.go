@@ -42,6 +42,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if len(report.Faults) < 3 || report.Checked[history.CheckedSnapshots] < 20 || report.Checked[history.CheckedRollbacks] < 3 {
 		t.Error("too little happened for this to prove anything")
 	}
+	// Under the race detector, a busy machine needs most of the run to set a full stage up.
+	if !labtest.Race() && report.Checked[history.CheckedFullRollbacks] < 3 {
+		t.Error("too few full stages were rolled back")
+	}
 	for _, what := range []string{
 		history.CheckedRefusals, history.CheckedScheduled, history.CheckedOpenFrames, history.CheckedLinks,
 		history.CheckedMappings, history.CheckedChildren, history.CheckedLookups, history.CheckedAfterQuiet, history.CheckedVia(history.ViaUser),

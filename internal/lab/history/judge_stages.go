@@ -11,14 +11,15 @@ const Restores = "R16"
 
 // What Report.Checked counts of stages.
 const (
-	CheckedRollbacks  = "rollbacks"
-	CheckedClones     = "clones"
-	checkedUnfinished = "rollbacks and clones whose caller got no answer or an error"
-	checkedUnderFault = "rollbacks and clones during a fault of a server"
-	checkedStageTrees = "readings of stages and their snapshots"
-	checkedMeanwhile  = "snapshots and live readings during a rollback or a clone"
-	checkedRivals     = "rollbacks under a writer"
-	checkedLostRivals = "rollbacks under a writer whose mount was faulted"
+	CheckedRollbacks     = "rollbacks"
+	CheckedFullRollbacks = "rollbacks of full stages"
+	CheckedClones        = "clones"
+	checkedUnfinished    = "rollbacks and clones whose caller got no answer or an error"
+	checkedUnderFault    = "rollbacks and clones during a fault of a server"
+	checkedStageTrees    = "readings of stages and their snapshots"
+	checkedMeanwhile     = "snapshots and live readings during a rollback or a clone"
+	checkedRivals        = "rollbacks under a writer"
+	checkedLostRivals    = "rollbacks under a writer whose mount was faulted"
 )
 
 // rolledBackBy reports whether the rollback under a rival had begun when that stopped.
@@ -56,6 +57,9 @@ func (j *judge) countRestore(e *Event) {
 		j.report.Checked[checkedUnfinished]++
 	case e.Kind == Rollback:
 		j.report.Checked[CheckedRollbacks]++
+		if !e.Small {
+			j.report.Checked[CheckedFullRollbacks]++
+		}
 	default:
 		j.report.Checked[CheckedClones]++
 	}

@@ -101,6 +101,7 @@ type Event struct {
 	Err   string `json:"err,omitempty"` // The errno's name, or ShortWrite.
 
 	Stage  string `json:"stage,omitempty"` // Set in all that concerns a stage; see StagesDir.
+	Small  bool   `json:"small,omitempty"` // Set in a rollback of a stage that was made small to save time.
 	Reel   string `json:"reel,omitempty"`  // The same for a reel.
 	Area   string `json:"area,omitempty"`  // The same for an area.
 	Via    string `json:"via,omitempty"`   // How the call was made; see ViaRing.

@@ -487,6 +487,39 @@ func TestDiffOfADirectoryThatWasRenamedOverAnother(t *testing.T) {
 	})
 }
 
+// Without a line of its own, the file would seem to have left with its directory.
+func TestDiffOfAFileThatWasMovedBackToItsPath(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/shot/d/back", "one", "x/shot/d/left", "two")
+		first := s.snapshot("x", "first")
+		s.must(s.a.Rename(s.ctx, "x/shot/d", "x/shot/e", 0), s.a.Mkdir(s.ctx, "x/shot/d", 0o755), s.a.Rename(s.ctx, "x/shot/e/back", "x/shot/d/back", 0))
+		const want = "[{added shot/d  true} {renamed shot/d/back shot/d/back false} {renamed shot/e shot/d true}]"
+		for _, name := range []string{"", "shot"} {
+			changes, err := s.boss.Diff(s.ctx, client.Place{Dir: s.dir("x").Dir, Name: name}, first.Sequence, 0, client.DiffOptions{})
+			if got := fmt.Sprint(changes); err != nil || got != want {
+				t.Errorf("the diff of %q is %s, %v", name, got, err)
+			}
+		}
+	})
+}
+
+func TestDiffOfADirectoryThatWasReplacedInARenamedOne(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/shot/a/d/f", "one", "x/shot/a/d/kept", "two")
+		first := s.snapshot("x", "first")
+		s.must(s.a.Rename(s.ctx, "x/shot/a", "x/shot/b", 0), s.a.Rename(s.ctx, "x/shot/b/d", "y/d", 0))
+		s.write("x/shot/b/d/f", "three")
+		s.must(s.a.Rename(s.ctx, "y/d/kept", "x/shot/b/d/kept", 0))
+		const want = "[{renamed shot/b shot/a true} {changed shot/b/d/f  false}]"
+		for _, name := range []string{"", "shot"} {
+			changes, err := s.boss.Diff(s.ctx, client.Place{Dir: s.dir("x").Dir, Name: name}, first.Sequence, 0, client.DiffOptions{})
+			if got := fmt.Sprint(changes); err != nil || got != want {
+				t.Errorf("the diff of %q is %s, %v", name, got, err)
+			}
+		}
+	})
+}
+
 func TestCheckDiffFollowsALinkToThePathOfAnother(t *testing.T) {
 	const top, old, renamed, file = 1, 2, 3, 4
 	dir := func(entries map[string]id) *node { return &node{mode: syscall.S_IFDIR, entries: entries} }

@@ -52,6 +52,7 @@ type director struct {
 	id        history.WriterID
 	steps     int
 	failed    bool
+	small     bool
 	dirs      []string   // Those that stay.
 	snapshots []snapshot // Each holds at least the shot.
 }
@@ -76,6 +77,7 @@ func direct(ctx context.Context, c *client, random *rand.Rand) {
 // direct may need most of a short run for the forty steps before its first rollback.
 func rehearse(ctx context.Context, c *client, random *rand.Rand) {
 	d := newDirector(c, random, shotDirs(shotDir)[:3])
+	d.small = true
 	d.write(d.path(inkFile))
 	d.keep()
 	for d.steps < stageSteps && !d.failed && ctx.Err() == nil {
@@ -271,7 +273,7 @@ func (d *director) restore(e *history.Event, from snapshot, call func() error) {
 }
 
 func (d *director) rollBack(name string, to snapshot) (undo snapshot) {
-	e := &history.Event{Kind: history.Rollback, Path: name, Name: to.name}
+	e := &history.Event{Kind: history.Rollback, Path: name, Name: to.name, Small: d.small}
 	d.restore(e, to, func() (err error) {
 		dir, base := d.subject(name)
 		decorated, err := d.load.Restorer.Rollback(dir, base, to.name)
