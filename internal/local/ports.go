@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Ports come from below Linux's range for outgoing connections, one of which
@@ -59,20 +61,35 @@ func claimPorts(count int, owner string, save func(first int) error) error {
 	return fmt.Errorf("no run of %d ports is free: remove the directories of the clusters in %s that you no longer need", count, claims)
 }
 
+// reserve takes a shared lock on a range of the directory's offsets, and reports whether
+// nobody else has one there. A directory cannot be opened in a way that allows an exclusive lock.
+func reserve(dir *os.File, first, count int) (bool, error) {
+	lock := unix.Flock_t{Type: unix.F_RDLCK, Start: int64(first), Len: int64(count)}
+	if err := unix.FcntlFlock(dir.Fd(), unix.F_OFD_SETLK, &lock); err != nil {
+		return false, err
+	}
+	lock.Type = unix.F_WRLCK
+	err := unix.FcntlFlock(dir.Fd(), unix.F_OFD_GETLK, &lock)
+	return lock.Type == unix.F_UNLCK, err
+}
+
 // claimRun reports whether some blocks in a row were to be had.
 //
-// A claim looks stale until save has made its owner. So meanwhile each block is reserved by
-// the name of a socket, which nobody waits for: whoever finds it taken tries other blocks.
+// A claim looks stale until save has made its owner. So meanwhile the ports are reserved by
+// a lock that nobody waits for: whoever finds it taken tries other blocks.
 func claimRun(claims string, first, blocks int, owner string, save func(first int) error) (bool, error) {
+	dir, err := os.Open(claims)
+	if err != nil {
+		return false, fmt.Errorf("choosing ports: %w", err)
+	}
+	defer dir.Close()
+	if alone, err := reserve(dir, first, blocks*portBlock); err != nil {
+		return false, fmt.Errorf("choosing ports: %w", err)
+	} else if !alone {
+		return false, nil
+	}
 	var links []string
 	for port := first; port < first+blocks*portBlock; port += portBlock {
-		reservation, err := net.Listen("unix", fmt.Sprint("@realmfs-ports/", port))
-		if errors.Is(err, syscall.EADDRINUSE) {
-			return false, nil
-		} else if err != nil {
-			return false, fmt.Errorf("choosing ports: %w", err)
-		}
-		defer reservation.Close()
 		link := filepath.Join(claims, strconv.Itoa(port))
 		if !vacate(link) || !blockIsFree(port) {
 			return false, nil
@@ -81,7 +98,7 @@ func claimRun(claims string, first, blocks int, owner string, save func(first in
 	}
 	for _, link := range links {
 		if err := os.Symlink(owner, link); errors.Is(err, fs.ErrExist) {
-			return false, nil // A cluster in another network namespace has it.
+			return false, nil // Any user can make a link here.
 		} else if err != nil {
 			return false, fmt.Errorf("choosing ports: %w", err)
 		}

@@ -3,6 +3,8 @@ package local
 import (
 	"os"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"syscall"
 	"testing"
 )
@@ -24,6 +26,29 @@ func TestAClusterThatIsStuckWhileItClaimsPortsHoldsUpNoOther(t *testing.T) {
 			t.Errorf("ports that are being claimed were not passed over: %v", err)
 		}
 		return claimPorts(count, "other", func(int) error { return nil })
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Otherwise a third cluster, in the first one's namespace, could get the same ports.
+func TestAClaimIsNotTakenForStaleFromAnotherNetworkNamespace(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	claims := filepath.Join(os.TempDir(), "realmfs-ports")
+	err := claimPorts(1, "not there yet", func(port int) error {
+		done := make(chan error)
+		go func() {
+			runtime.LockOSThread()                    // For good, so that the thread ends with its namespace.
+			_ = syscall.Unshare(syscall.CLONE_NEWNET) // Without root, the test shows less.
+			_, err := claimRun(claims, port, 1, "other", func(int) error { return nil })
+			done <- err
+		}()
+		err := <-done
+		if owner, _ := os.Readlink(filepath.Join(claims, strconv.Itoa(port))); owner != "not there yet" {
+			t.Errorf("the claim has gone to %q", owner)
+		}
+		return err
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -14,7 +14,7 @@ import (
 // With so few names, directories often take each other's paths, and files return to theirs.
 func TestADiffLeadsFromTheOldTreeToTheNew(t *testing.T) {
 	supervise(t, func(s supervised) {
-		for round := range uint64(40) {
+		for round := range uint64(50) {
 			random, top := rand.New(rand.NewPCG(round, 0)), fmt.Sprint("x", round)
 			s.write(top+"/s/a/f", "1", top+"/s/a/a/f", "2", top+"/s/b/f", "3", top+"/s/b/a/f", "4")
 			s.shuffle(random, top, 20)
