@@ -20,6 +20,14 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 
 | Lost data | State |
 |---|---|
+| [After a fence, a snapshot had the done marker without its frame, and no program saw an error](bug-mount-done-marker-without-frame.md) | Fixed |
+| [A half-written file on a fenced node counted as finished](bug-tools-fenced-half-frame-counts-as-finished.md) | Fixed |
+| [A fenced client went on writing under a lock that it had lost, and replaced the next holder's work](bug-mount-fenced-lock-holder-writes-on.md) | Fixed |
+| [Two programs held one exclusive flock at the same time](bug-mount-flock-dropped-by-earlier-close.md) | Fixed |
+| [Two programs held one exclusive open file description lock at the same time](bug-leads-ofd-lock-dropped-by-earlier-close.md) | Fixed |
+| [When a mount was stopped, close gave EINTR for data that was then lost](bug-mount-close-says-eintr-for-lost-data.md) | Fixed |
+| [After a fence, a write() that returned a count was lost, and later changes succeeded](bug-leads-short-write-counts-as-a-report.md) | Fixed |
+| [A mount that was not fenced lost its open files that had no name](bug-leads-open-removed-file-lost-without-a-fence.md) | Fixed |
 | [A mount on a paused virtual machine lost confirmed saves, and overwrote the wrong file](bug-reads-paused-vm-mount.md) | Fixed |
 | [A meta node on a paused virtual machine let healthy mounts read replaced files](bug-reads-paused-vm-meta.md) | Fixed |
 | [After a cluster was restored from a cold backup, `--cache-dir` gave one file another's bytes](bug-reads-disk-cache-gives-other-files-bytes.md) | Fixed |
@@ -27,6 +35,11 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [Draining all three metas of a crew stopped the cluster for good](bug-raft-draining-a-crew-hangs.md) | Fixed |
 | [After a forced recovery, one meta that returned with its old disk destroyed all that was saved since](bug-raft-lost-disk-returns-after-recovery.md) | Fixed |
 | [Metas that all started on empty directories founded a new cluster, and told mounts that confirmed files did not exist](bug-raft-empty-metas-serve-an-empty-tree.md) | Partly fixed |
+| [A forced recovery that lost nothing left a shot without any of its scheduled snapshots](bug-raft-recovery-deletes-all-scheduled-snapshots.md) | Fixed |
+| [Metas that started on old disks made the stores delete confirmed data within seconds](bug-raft-old-disks-make-stores-delete.md) | Fixed |
+| [The timeline had a store's proof that events were lost, forgot it, and went on as healthy](bug-leads-proof-of-old-disks-is-forgotten.md) | Fixed |
+| [After a crew started on old disks under running mounts, a write landed in another client's file, and a snapshot changed](bug-raft-old-disks-write-lands-in-other-file.md) | Fixed |
+| [On a shard with many hard links, a forced recovery never ended](bug-leads-hard-links-hang-a-recovery.md) | Fixed |
 | [After one machine was added to a full cluster, new files had all three copies on it, under "Healthy"](bug-store-three-copies-on-one-machine.md) | Fixed |
 | [Two machines that had been off deleted their sound copies on return, and left all three on the third](bug-store-returning-machines-delete-their-copies.md) | Fixed |
 | [A copy that the disk could not read was never repaired, and `status` said Healthy](bug-store-unreadable-copy-counts-as-sound.md) | Fixed |
@@ -36,6 +49,14 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A running store had the last copy, but reads hung, fsck called the copy needless, and `stores remove` let it go](bug-store-last-copy-on-a-replaced-store.md) | Fixed |
 | [After one replica was lost, a confirmed file was unreadable for good if its other holder was slow](bug-store-slow-last-copy-is-never-read.md) | Fixed |
 | [A frame was declared lost although each of its blocks was sound on two disks](bug-leads-copies-damaged-in-different-blocks.md) | Fixed |
+| [A rollback that was resumed while it switched names ended half done, said ENOENT, and deleted its undo snapshot](bug-snap-resumed-rollback-refused-half-way.md) | Fixed |
+| [An ordinary user destroyed files in a directory that she could not even enter, by rolling back her own](bug-security-rollback-destroys-protected-files.md) | Fixed |
+| [Root held a snapshot and was told "Held", but an artist could still release and delete it](bug-security-second-hold-protects-nothing.md) | Fixed |
+| [In a sticky directory, a user on another mount replaced somebody's saved file](bug-security-sticky-directory-across-mounts.md) | Fixed |
+| [Through a read-only mount, a user could roll a shot back, clone, release holds and add schedules](bug-tools-read-only-mount-rolls-back.md) | Fixed |
+| [`snapshot delete` asked about one snapshot and deleted another of the same name](bug-tools-delete-destroys-a-newer-snapshot.md) | Fixed |
+| [`rollback` and `frames` silently used the newest ancestor's snapshot of a name, which anybody could plant](bug-tools-name-picks-another-snapshot.md) | Fixed |
+| [After a directory was swapped in by renaming, `rollback`, `diff` and `frames` answered for the wrong directory](bug-tools-swapped-directory-wrong-source.md) | Fixed |
 
 | Wrong answers | State |
 |---|---|
@@ -60,9 +81,9 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A DPX or TIFF frame that is cut in half is "Safe to review"](bug-tools-cut-dpx-is-safe-to-review.md) | Fixed |
 | [A shot with half a pass is "Safe to review" if that pass has mixed padding, a trailing version, or is behind a link](bug-tools-half-a-pass-is-safe-to-review.md) | Fixed |
 | [A snapshot is "Safe to review" although the middle of a frame has been given up as lost](bug-leads-given-up-frame-is-safe-to-review.md) | Open |
-| [After a forced recovery, half of a rollback is served as the live tree](bug-raft-half-done-rollback-is-served.md) | Open |
+| [After a forced recovery, half of a rollback was served as the live tree](bug-raft-half-done-rollback-is-served.md) | Partly fixed |
 | [The undo that a rollback prints is refused, if the rollback brought back a removed file or directory](bug-tools-undo-of-a-restore-is-refused.md) | Open |
-| [A clone that is refused when it is resumed leaves its hidden copies for good, and the shard's audit fails](bug-leads-refused-clone-leaves-its-copies.md) | Open |
+| [A clone that was refused when it was resumed left its hidden copies for good, and the shard's audit failed](bug-leads-refused-clone-leaves-its-copies.md) | Fixed |
 | [After `shards add`, a supervisor with a subtree can no longer diff or roll back from older snapshots](bug-snap-diff-stale-after-shard-added.md) | Open |
 | [`snapshot diff` of a mistyped path says "No changes." and exits 0](bug-leads-diff-of-a-typo-says-no-changes.md) | Open |
 | [A schedule's pattern is accepted without a warning, and then snapshots other directories than the shell would](bug-tools-schedule-pattern-skips-shots.md) | Fixed |
@@ -72,6 +93,8 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [fsck says "No problems" while two of the three copies of the metadata have rotted](bug-leads-fsck-skips-the-followers.md) | Open |
 | [fsck says "No problems" with two disks, because it counts one of them twice](bug-store-fsck-counts-one-disk-twice.md) | Open |
 | [The console goes on showing "Healthy" when its server and the whole cluster have fallen silent](bug-tools-console-stays-healthy.md) | Fixed |
+| [A diff called a file changed, where one was removed and another added](bug-diff-lacks-a-removal.md) | Fixed |
+| [A rollback that had succeeded was repeated, and gave EEXIST or the wrong undo snapshot](bug-rollback-repeated-after-success.md) | Fixed |
 
 | Hangs and crashes | State |
 |---|---|
@@ -97,6 +120,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [During an outage, `realmfs quota` ignores SIGTERM and the first Ctrl-C, and waits without a word](bug-tools-quota-ignores-sigterm.md) | Fixed |
 | [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | Open |
 | [After `stores remove`, `realmfs up` fails and no longer restarts dead mounts](bug-leads-up-fails-after-stores-remove.md) | Open |
+| [Removing a small tree from a busy mount can take more than 5 s](bug-slow-removal-of-a-tree.md) | Open |
 
 | Security | State |
 |---|---|
@@ -109,15 +133,27 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A read-only client that repeats call numbers takes a server's memory outside every budget](bug-leads-repeated-call-numbers-leak.md) | Open |
 | [A read-only client of one subtree shuts every mount out of any directory, the top one included](bug-security-reader-locks-everybody-out.md) | Open |
 | [One machine with twenty addresses gets the machines that share its credential fenced](bug-security-one-machine-fences-its-credential.md) | Open |
-| [A read-only client keeps a whole shard from ever freeing removed files](bug-security-reader-stops-all-reaping.md) | Open |
+| [A read-only client kept a whole shard from ever freeing removed files](bug-security-reader-stops-all-reaping.md) | Fixed |
 | [A render client's writes of one byte all but stop repair while a store is silent](bug-leads-made-up-bases-starve-repair.md) | Open |
 | [A render node can stop a schedule from ever taking a snapshot, by taking its names first](bug-snap-schedule-name-taken.md) | Open |
 | [Any user can stop every listing of `.snap`, diff, clone and rollback in the cluster, in half a minute](bug-snap-many-snapshots-block-every-rollback.md) | Open |
 | [Twenty snapshots by any user make `realmfs snapshot list-all` fail for everybody](bug-snap-list-all-fails-on-long-paths.md) | Open |
 | [80 snapshots by an ordinary user put fsck, list-all and the console out of action](bug-security-deep-snapshots-stop-fsck.md) | Open |
 | [One user's long paths make `schedule list`, `schedule remove` and `quota list` fail for everybody](bug-leads-long-paths-break-schedule-and-quota-lists.md) | Open |
-| [A forced recovery shows the contents of private directories to every user](bug-raft-lost-found-shows-private-files.md) | Open |
+| [A forced recovery showed the contents of private directories to every user](bug-raft-lost-found-shows-private-files.md) | Fixed |
 | [A limited credential learns names from outside its subtrees](bug-security-names-leak-from-outside-a-subtree.md) | Open |
 | [Whoever deletes a snapshot can make `realmfs audit` show another name in place of their credential](bug-tools-audit-hides-who-deleted.md) | Fixed |
 | [`realmfs up` takes a directory that another user may write to through an ACL](bug-security-up-trusts-a-directory-with-an-acl.md) | Open |
-| [Any local user can make everybody's first `realmfs up` hang](bug-leads-any-user-stalls-up.md) | Open |
+| [Any local user could make everybody's first `realmfs up` hang](bug-leads-any-user-stalls-up.md) | Fixed |
+
+| Others | State |
+|---|---|
+| [`go test ./client` hung once](bug-client-tests-hung-once.md) | Not found |
+| [`FuzzConnection` hung about once in 300 runs](bug-fuzz-connection-hangs.md) | Fixed |
+| [The simulation expected another link count after a file's second rollback](bug-link-count-after-a-second-rollback.md) | No bug |
+| [The judge said that a schedule had let go one of its newest snapshots](bug-load-cuts-sequences.md) | Fixed |
+| [On a busy mount, a command's proof failed now and then with EIO](bug-proof-fails-on-a-busy-mount.md) | Fixed |
+| [A test script sometimes exited with 141](bug-scripts-die-of-sigpipe.md) | Fixed |
+| [Ten seeds of the simulation failed with "a flush counted as the report of a loss"](bug-sim-flush-counted-as-report.md) | No bug |
+| [The fault test's final reading ran out of its two minutes](bug-slow-final-reading.md) | No bug |
+| [CI refused a sound tree, because the fault test saw fewer than three rollbacks](bug-too-few-rollbacks.md) | Fixed |

@@ -239,6 +239,50 @@ is still open. The script runs with its old limit in the ordinary suite.
 `p5-snapshot-waits-for-writers` follows the new signature of the timeline's `flush`. It still makes every snapshot wait the
 longest time for its writers, and the independent check caught it. The refresh itself has had no second reader.
 
+## Changes that came with the stricter rule for reports
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| The simulation's renderer judges "a flush counted as the report of a loss" for each handle, and no longer by whether the client is still stuck. | [Another renderer on the same mount](bug-sim-flush-counted-as-report.md) may report the loss at that moment. | A handle that held the client up before its flush must do so afterwards, and the client must be stuck. The old rule missed a flush that freed one handle of two. |
+| `TestAFenceThatLosesOnlyLocksFailsOnlyTheirHandles` is now `TestAFenceThatLosesALockStopsAllChangesUntilItsOwnerLetsGo`. | It demanded [a bug](bug-mount-fenced-lock-holder-writes-on.md): a save under a lost lock. | That save must fail. Every other check is kept, and comes after the owner has let go. |
+| `TestFencedWriters`: "a writer that exits frees the mount" is now "a writer that has had an error may exit". | It demanded [a bug](bug-mount-done-marker-without-frame.md). | The old case must now need a reset, in `TestAnErrorThatNoProgramReceivesReportsNoLoss`. |
+| `TestP5AFencedMappingIsNotWrittenBackThroughANewHandle` expects EIO from a write and an fsync before its write succeeds. | The refused write-back is a loss that no program has heard of. | Two checks were added, and none removed. |
+| `TestAFileIsUnfinishedUntilEachWriterHasClosedOrEnded` lost its last two words, and expects a fenced writer's file to stay unfinished. | It demanded [a bug](bug-tools-fenced-half-frame-counts-as-finished.md). | It checks the same moment, for the opposite answer. |
+| `TestOrphansStayUntilTheHolderHasReported` expects orphans to stay until the session ends, and no longer to go after a time. | It demanded [a bug](bug-leads-open-removed-file-lost-without-a-fence.md). | `TestASessionThatNeverSaysWhatItHasOpenIsFenced` checks that they still go. |
+| `realmfs torture` resets its contained mount when that is stuck on files which are all closed (`resetContainedMount`). | That mount cannot tell the load's `close` from an exit. To carry on by itself it would need [the bug](bug-mount-done-marker-without-frame.md). | The reset comes no earlier than the release that used to free the mount. The judge, its limits and the load are unchanged, and the other mounts must still carry on by themselves. |
+| `TestAReaderCannotKeepOthersRemovedFiles` lets its attacker be fenced, and is no longer expected to fail. | A fence is [the fix](bug-security-reader-stops-all-reaping.md). | It demands the same: after ten minutes the file is gone. |
+| The planted bug `p1-loss-is-silent` was refreshed. | Two lines that it removes have changed. | It plants the same mistake. |
+## What a recovery finds lies one level deeper
+
+`TestShardThatIsForcedBackPastForgottenEventsServesAgain` looked for the found directory in the top one. It now looks in `/lost+found.ERA`, makes
+the same checks there, and also requires that only root may enter. `TestWhatBecomesOfNamesThatDisagree` expects the same edits as before, with that
+directory in place of the top one, after one that names it.
+
+## The planted bug in which a schedule waits for readers
+
+A schedule now takes a snapshot before it expires the old one, in a command of its own. So with the same patch the new snapshot no longer waits, and
+`TestR17AScheduleWaitsForNoReaderOfWhatExpires`, which is unchanged, passes. What the patch still holds up is the rest of the round. It now names a new
+test, `TestR17AnExpiryWaitsForNoReaderInAnotherDirectory`, which fails with it.
+
+## Half of a rollback
+
+`TestNoRecoveryLeavesHalfOfARollback` was expected to fail, and allowed a refusal or any two frames that agree. Its successor,
+`TestARecoveryRepeatsAHalfDoneRollback`, requires the snapshot's contents in both,
+also for a rollback by name, and that the later work is in the undo snapshot which `status` names, or among what the recovery has found.
+## Changes that came with the fixes to rollbacks
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| `TestResumedCloneIsFinishedOrLeavesNothing` is no longer expected to fail, and runs with the heavy tests. | [Its bug](bug-leads-refused-clone-leaves-its-copies.md) is fixed. | It is stricter: the clone must succeed, and a failed set-up fails the test. |
+| `TestEachRoleMayCallTheseMethodsOnly` lets supervisors call `Arrival`. | It is a new call, [for a rollback's rights](bug-security-rollback-destroys-protected-files.md). | The lists are still exact. |
+| The load's `Hold` and `Release` pass a snapshot in place of a name. | The signatures changed. | They give no sequence, and so go by name as before. |
+
+These have had no second reader yet.
+## A third stamp
+
+In `TestDamagedFilesDoNotKeepAStoreDown`, the case "both stamps" wanted the store to be refilled with three copies, and now wants none: the store
+finds its third stamp, and keeps its data. That is stricter. What the case used to check is now `TestAStoreWithoutAnyStampIsRefilled`,
+with the same demands and the same wait.
 ## The load rehearses rollbacks
 
 The 40 s test demands three rollbacks, and [the load left their number to the machine's speed](bug-too-few-rollbacks.md). Each mount now has one more director, with a small stage.
@@ -253,11 +297,6 @@ The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-seque
 |---|---|---|
 | `checkDiff` takes a link for one that came with its directory, even if another link of the same file had that path. | It [refused a true diff](bug-diff-lacks-a-removal.md). | The diff must now account for the link that had the path. Before, it could leave that out. |
 | After a lost session, a renderer writes a file once more if no image shows whether its last write survived. | It [guessed, and was wrong](bug-link-count-after-a-second-rollback.md). | What may survive is judged as before, and first. The write keeps the file's bytes, and every later comparison is exact. |
-## A third stamp
-
-In `TestDamagedFilesDoNotKeepAStoreDown`, the case "both stamps" wanted the store to be refilled with three copies, and now wants none: the store
-finds its third stamp, and keeps its data. That is stricter. What the case used to check is now `TestAStoreWithoutAnyStampIsRefilled`,
-with the same demands and the same wait.
 ## Leases by the operator's word, and no trust in a majority
 
 | Change | Why it is as strict |

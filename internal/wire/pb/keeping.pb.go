@@ -429,8 +429,10 @@ type Chore struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Schedule      uint64                 `protobuf:"varint,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	Dir           uint64                 `protobuf:"varint,2,opt,name=dir,proto3" json:"dir,omitempty"`
-	Take          []byte                 `protobuf:"bytes,3,opt,name=take,proto3" json:"take,omitempty"`     // The name of a new snapshot, if any.
-	Expire        [][]byte               `protobuf:"bytes,4,rep,name=expire,proto3" json:"expire,omitempty"` // Those that are held, or not the schedule's, stay.
+	Take          []byte                 `protobuf:"bytes,3,opt,name=take,proto3" json:"take,omitempty"`                                        // The name of a new snapshot, if any.
+	Expire        [][]byte               `protobuf:"bytes,4,rep,name=expire,proto3" json:"expire,omitempty"`                                    // Those that are held, or not the schedule's, stay.
+	Successor     uint64                 `protobuf:"varint,5,opt,name=successor,proto3" json:"successor,omitempty"`                             // Nothing expires unless the snapshot with this sequence exists,
+	SuccessorName []byte                 `protobuf:"bytes,6,opt,name=successor_name,json=successorName,proto3" json:"successor_name,omitempty"` // under this name.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +491,20 @@ func (x *Chore) GetTake() []byte {
 func (x *Chore) GetExpire() [][]byte {
 	if x != nil {
 		return x.Expire
+	}
+	return nil
+}
+
+func (x *Chore) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
+}
+
+func (x *Chore) GetSuccessorName() []byte {
+	if x != nil {
+		return x.SuccessorName
 	}
 	return nil
 }
@@ -1013,7 +1029,9 @@ type KeepRequest_SetHold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
 	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Hold          *Hold                  `protobuf:"bytes,3,opt,name=hold,proto3" json:"hold,omitempty"` // Unset to release.
+	Hold          *Hold                  `protobuf:"bytes,3,opt,name=hold,proto3" json:"hold,omitempty"`          // Unset to release.
+	Only          *Hold                  `protobuf:"bytes,4,opt,name=only,proto3" json:"only,omitempty"`          // In a release: the one hold that goes. If unset, all do.
+	Sequence      uint64                 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"` // As in DeleteSnapshotRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1067,6 +1085,20 @@ func (x *KeepRequest_SetHold) GetHold() *Hold {
 		return x.Hold
 	}
 	return nil
+}
+
+func (x *KeepRequest_SetHold) GetOnly() *Hold {
+	if x != nil {
+		return x.Only
+	}
+	return nil
+}
+
+func (x *KeepRequest_SetHold) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 type CatalogReply_Realm struct {
@@ -1276,28 +1308,32 @@ const file_keeping_proto_rawDesc = "" +
 	"\x0eskip_unchanged\x18\t \x01(\bR\rskipUnchanged\x12\x10\n" +
 	"\x03uid\x18\n" +
 	" \x01(\rR\x03uid\x12\x12\n" +
-	"\x04path\x18\v \x01(\fR\x04path\"\x87\x02\n" +
+	"\x04path\x18\v \x01(\fR\x04path\"\xc7\x02\n" +
 	"\vKeepRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x122\n" +
 	"\x04hold\x18\x02 \x01(\v2\x1c.realmfs.KeepRequest.SetHoldH\x00R\x04hold\x12%\n" +
 	"\x03add\x18\x03 \x01(\v2\x11.realmfs.ScheduleH\x00R\x03add\x12\x18\n" +
-	"\x06remove\x18\x04 \x01(\x04H\x00R\x06remove\x1aR\n" +
+	"\x06remove\x18\x04 \x01(\x04H\x00R\x06remove\x1a\x91\x01\n" +
 	"\aSetHold\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12!\n" +
-	"\x04hold\x18\x03 \x01(\v2\r.realmfs.HoldR\x04holdB\x06\n" +
+	"\x04hold\x18\x03 \x01(\v2\r.realmfs.HoldR\x04hold\x12!\n" +
+	"\x04only\x18\x04 \x01(\v2\r.realmfs.HoldR\x04only\x12\x1a\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequenceB\x06\n" +
 	"\x04what\"\x85\x01\n" +
 	"\tKeepReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12-\n" +
 	"\bschedule\x18\x03 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"A\n" +
 	"\x0eSchedulesReply\x12/\n" +
-	"\tschedules\x18\x01 \x03(\v2\x11.realmfs.ScheduleR\tschedules\"a\n" +
+	"\tschedules\x18\x01 \x03(\v2\x11.realmfs.ScheduleR\tschedules\"\xa6\x01\n" +
 	"\x05Chore\x12\x1a\n" +
 	"\bschedule\x18\x01 \x01(\x04R\bschedule\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04take\x18\x03 \x01(\fR\x04take\x12\x16\n" +
-	"\x06expire\x18\x04 \x03(\fR\x06expire\"(\n" +
+	"\x06expire\x18\x04 \x03(\fR\x06expire\x12\x1c\n" +
+	"\tsuccessor\x18\x05 \x01(\x04R\tsuccessor\x12%\n" +
+	"\x0esuccessor_name\x18\x06 \x01(\fR\rsuccessorName\"(\n" +
 	"\x0eCatalogRequest\x12\x16\n" +
 	"\x06resume\x18\x01 \x01(\fR\x06resume\"\xa9\x01\n" +
 	"\fCatalogReply\x123\n" +
@@ -1420,13 +1456,14 @@ var file_keeping_proto_depIdxs = []int32{
 	21, // 12: realmfs.Deed.credential:type_name -> realmfs.Holder
 	11, // 13: realmfs.DeedsReply.deeds:type_name -> realmfs.Deed
 	22, // 14: realmfs.KeepRequest.SetHold.hold:type_name -> realmfs.Hold
-	19, // 15: realmfs.CatalogReply.Realm.snapshots:type_name -> realmfs.Snapshot
-	23, // 16: realmfs.ExclusiveReply.Share.version:type_name -> realmfs.Version
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 15: realmfs.KeepRequest.SetHold.only:type_name -> realmfs.Hold
+	19, // 16: realmfs.CatalogReply.Realm.snapshots:type_name -> realmfs.Snapshot
+	23, // 17: realmfs.ExclusiveReply.Share.version:type_name -> realmfs.Version
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_keeping_proto_init() }
