@@ -18,4 +18,11 @@ Seeds 880000 to 881499 pass with both.
 
 **Cost** None known.
 
-**Attack**
+**Attack** A second reader found two more wrong diffs of the same class, and mended them. Each test fails without that.
+
+- Rename a directory, and move one of its files back to its old path. The diff had no line for the file, which so seemed to have left with the directory. Now an edge has no line only if it kept its *place*,
+  and such a file is "renamed" to its own path (`TestDiffOfAFileThatWasMovedBackToItsPath`). The same rule makes a renamed directory one line in the diff of a single name, where each file in it had another.
+- Move a directory into one that the caller may not list, and make a new one in its place. The diff was empty. Now it has a removal and an addition (`TestDiffOfADirectoryThatWasMovedIntoAHiddenOne`).
+
+`checkDiff` accepts a diff that lacks the first line. So `TestADiffLeadsFromTheOldTreeToTheNew` replays diffs with no guesses, after random changes among few names. The old code failed 12 of its first 200 rounds.
+A replaced directory in a renamed one was already right. Both seeds still pass.

@@ -12,4 +12,4 @@
 
 **Cost** None known.
 
-**Attack**
+**Attack** A second reader found that the test now stops its server in the same order as `Listen`, and keeps all its checks. 2,000 runs of its corpus on a busy machine passed.

@@ -10,12 +10,14 @@ its child needs to enter its working directory, which may be on a paused mount. 
 
 The lock on a cluster's own directory could be taken by any user too, which held up `up` and `down`.
 
-**Fix** There is no shared lock. A block of ports is reserved by the name of a socket while it is claimed, and whoever finds that taken tries another block. A cluster's own lock is on a file with mode 600.
+**Fix** Nobody waits for a shared lock. While a block of ports is claimed, it is reserved by a lock on its range of the directory, for which nobody waits: whoever finds it taken tries another block. A cluster's own lock is on a file with mode 600.
 
-A user can still claim every block, as any user can listen on every port. `up` then fails at once, and says where the claims are. Ports that are claimed but free are not used instead, since a stopped node needs them again.
+A user can still claim or reserve every block, as any user can listen on every port. `up` then fails at once, and says where the claims are. Ports that are claimed but free are not used instead, since a stopped node needs them again.
 
 **Test** `TestAClusterThatIsStuckWhileItClaimsPortsHoldsUpNoOther` and `TestOnlyItsOwnerCanLockACluster` in `internal/local`. With the old locks both hang. The original reproducer now says "right".
 
-**Cost** A cluster's directory has one more file, `lock`. Clusters in different network namespaces may choose the same ports, which does them no harm.
+**Cost** A cluster's directory has one more file, `lock`.
 
-**Attack**
+**Attack** A second reader had six processes in two network namespaces make 576 claims at once, with a slow save. In four of five runs, two clusters of *one* namespace got the same ports.
+The first fix reserved a block by a socket's name, which other namespaces don't see, so they removed claims that were being made. With the lock on a range, five such runs gave no block twice.
+`TestAClaimIsNotTakenForStaleFromAnotherNetworkNamespace` fails with the socket. The original reproducer passes.

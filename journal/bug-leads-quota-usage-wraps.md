@@ -17,3 +17,6 @@
 **Test** `TestUsageBeyond64BitsStaysOverTheLimit` in internal/shard/quota. The original reproducer passes.
 
 **Cost** None known.
+
+**Attack** A second reader read the carries in both directions, the sums in `Fits` and in a batch of steps, and the client's room, and found no way past a limit.
+`Urgent` can still overflow for a change of 2^59 bytes, which only delays the word to other shards until their next report. The original reproducer passes. Its author saw each new Go test fail without the fix.

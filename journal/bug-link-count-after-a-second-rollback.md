@@ -15,4 +15,4 @@ With nothing changed except that the model carries on from 49, the same calls al
 
 **Cost** None known.
 
-**Attack**
+**Attack** A second reader read `settle`. It runs after the judging of what survived, only where two states fit that disagree, and closes the file, so its write is confirmed. The old seed was not traced again.

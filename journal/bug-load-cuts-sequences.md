@@ -12,4 +12,4 @@
 
 **Cost** Records of the load from before this change lack the sequences, so their snapshots are ordered by name.
 
-**Attack**
+**Attack** A second reader found that the one writer and the one reader of the field have both changed, and that the story's 2^32 would be the oldest sequence if it were cut.

@@ -13,4 +13,4 @@ The reproducers' other pipes into `head` or `grep -m` remain, since nothing uses
 
 **Cost** None known.
 
-**Attack**
+**Attack** A second reader read each changed pipe. All keep their patterns and their exit codes.

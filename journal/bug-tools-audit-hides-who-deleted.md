@@ -18,3 +18,5 @@
 **Test** `TestTheAuditTakesNoNameForAFormat` in internal/cli. The original reproducer passes.
 
 **Cost** None known.
+
+**Attack** A second reader read the change, and ran the original reproducer, which passes. Its author saw each new Go test fail without the fix.

@@ -17,3 +17,5 @@
 **Test** `TestConsole` in internal/console, whose last step holds every call back in the browser. The original reproducer passes.
 
 **Cost** That test takes 20 s longer.
+
+**Attack** A second reader checked that the server gives all three polled calls 15 s, so that the page gives up none which could still succeed. The original reproducer passes. Its author saw each new Go test fail without the fix.

@@ -18,3 +18,12 @@ In the other two the depth pass, with two of four frames (one of them empty in t
 **Test** `TestEveryPictureIsAccountedFor` in internal/frames, and frame-ranges.sh in internal/e2e/mounts. The original reproducer passes.
 
 **Cost** Stills are read as well as frames. Any link that leads out of the shot withholds "safe", even one to a script, since the snapshot does not say what it led to. The JSON report has `bad_stills`.
+
+**Attack** A second reader broke the fix in three ways, which are mended, and which `TestEveryPictureIsAccountedFor` showed first.
+
+- **The survey looped until it ran out of memory** on two names such as `notes` and `notes7`. The first has no number, and fitted no padding. `snapshot create` and the console survey too.
+- Half a pass was still safe if it had a trailing version and an unlisted format, as `smoke.0001.v003.vdb` or `depth_0001_v003.iff`. A number after a dot now counts in any format, and more formats count as pictures.
+  One that is in no such list and has no dot, as `smoke_0001_v003.vdb`, still looks like `sq10_010_v003.nk`, and is no sequence.
+- The still `sh010_poster_v2.png` made a whole shot unfinished, as frame 10 of a pass. Alone and outside the range, it is now checked as a still.
+
+The original reproducer passes. Its author saw each new Go test fail without the fix.

@@ -17,3 +17,5 @@
 **Test** `TestCommandsThatAskAMountCanBeSignalled` in internal/cli. The original reproducer passes.
 
 **Cost** None known.
+
+**Attack** A second reader read `attend`, which reaches all four subcommands, and ran the original reproducer, which passes. Its author saw each new Go test fail without the fix.

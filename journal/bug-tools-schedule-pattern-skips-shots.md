@@ -17,3 +17,6 @@
 **Test** `TestPatternsMatchAsInAShell` in internal/schedule, and `TestAScheduleWarnsOfTheLinksThatItWillNotFollow` in internal/cli. The original reproducer passes.
 
 **Cost** An existing schedule with `[!` changes its meaning to the one that was intended.
+
+**Attack** A second reader read the matcher against a shell's. `[]a]` and `[!]a]` are refused, and braces match only themselves, which brings the warning. The stricter check runs before a request is logged,
+so no replica replays an old log differently; a schedule that already has `[[:digit:]]` keeps its wrong meaning. The original reproducer passes. Its author saw each new Go test fail without the fix.

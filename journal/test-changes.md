@@ -289,7 +289,11 @@ The 40 s test demands three rollbacks, and [the load left their number to the ma
 It starts after the old jobs, which keep their random numbers and their steps. Its rollbacks are watched and judged by the same rules. No seed, length, limit or demand has changed.
 One thing is different: the three rollbacks may now be of small stages, so the test no longer fails merely because the large ones were slow to set up.
 
-The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-sequences.md). The rule that uses them is unchanged.
+A second reader judged that **looser**, since a small stage has no rollback of a part, under a rival or of many changes. So the judge counts the rollbacks of full stages apart, and without the race detector
+the test demands three of those, with the old seed and length. Under the race detector it takes any three, and there it remains looser: the old demand measured how fast the detector is on a busy machine.
+CI runs both, so it passes nothing that lacks the three full rollbacks. Every rollback is judged in both.
+
+The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-sequences.md). The rule that uses them is unchanged, and a second reader found it as strict.
 
 ## Two mistakes in the simulation's model
 
@@ -297,6 +301,10 @@ The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-seque
 |---|---|---|
 | `checkDiff` takes a link for one that came with its directory, even if another link of the same file had that path. | It [refused a true diff](bug-diff-lacks-a-removal.md). | The diff must now account for the link that had the path. Before, it could leave that out. |
 | After a lost session, a renderer writes a file once more if no image shows whether its last write survived. | It [guessed, and was wrong](bug-link-count-after-a-second-rollback.md). | What may survive is judged as before, and first. The write keeps the file's bytes, and every later comparison is exact. |
+
+A second reader found both as strict. The first changes the answer only where one file has both paths, and then demands a line for the link that really went. The second replaces a guess, and excuses nothing.
+`checkDiff` has always had [a blind spot](bug-diff-lacks-a-removal.md), which a new test covers.
+
 ## Leases by the operator's word, and no trust in a majority
 
 | Change | Why it is as strict |

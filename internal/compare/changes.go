@@ -77,7 +77,9 @@ func (c *Comparison) Changes(ctx context.Context, options Options) ([]Change, er
 	for _, e := range stayed {
 		d.add(Changed, e)
 	}
-	d.findSuccessors(gone, came)
+	if err := d.findSuccessors(ctx, gone, came); err != nil {
+		return nil, err
+	}
 	gone, came, err := d.pairByInode(ctx, gone, came)
 	if err != nil {
 		return nil, err
@@ -142,27 +144,49 @@ func (d *differ) mayShow(ctx context.Context, tree *Tree, e Edge) (bool, error) 
 	return true, nil
 }
 
-// findSuccessors leaves out the directories that were renamed.
-func (d *differ) findSuccessors(gone, came []Edge) {
-	wasDir, isDir, arrivals := map[uint64]bool{}, map[uint64]bool{}, map[place]uint64{}
-	for _, e := range gone {
-		if e.IsDir() {
-			wasDir[e.Ino] = true
-		}
+// findSuccessors pairs the directories that only one tree has.
+func (d *differ) findSuccessors(ctx context.Context, gone, came []Edge) error {
+	removed, err := dirsOnlyIn(ctx, gone, came, d.New)
+	if err != nil {
+		return err
 	}
-	for _, e := range came {
-		if e.IsDir() {
-			if isDir[e.Ino] = true; !wasDir[e.Ino] {
-				arrivals[place{e.Dir, e.Name}] = e.Ino
-			}
-		}
+	added, err := dirsOnlyIn(ctx, came, gone, d.Old)
+	if err != nil {
+		return err
+	}
+	arrivals := map[place]uint64{}
+	for _, e := range added {
+		arrivals[place{e.Dir, e.Name}] = e.Ino
 	}
 	d.successors = map[uint64]uint64{}
-	for _, was := range gone { // A directory comes before what it had.
-		if now, replaced := arrivals[d.placeOf(was)]; replaced && was.IsDir() && !isDir[was.Ino] {
+	for _, was := range removed { // A directory comes before what it had.
+		if now, replaced := arrivals[d.placeOf(was)]; replaced {
 			d.successors[was.Ino] = now
 		}
 	}
+	return nil
+}
+
+// dirsOnlyIn returns the edges to directories that the other side lacks. Its edges do
+// not show those that it has in a hidden place, and its tree not those below one name.
+func dirsOnlyIn(ctx context.Context, edges, others []Edge, other *Tree) (dirs []Edge, _ error) {
+	renamed := map[uint64]bool{}
+	for _, e := range others {
+		if e.IsDir() {
+			renamed[e.Ino] = true
+		}
+	}
+	for _, e := range edges {
+		if !e.IsDir() || renamed[e.Ino] {
+			continue
+		}
+		if _, shared, err := other.Locate(ctx, e.Ino); err != nil {
+			return nil, err
+		} else if !shared {
+			dirs = append(dirs, e)
+		}
+	}
+	return dirs, nil
 }
 
 // pairByInode finds the renames, and returns the other edges.
@@ -220,7 +244,7 @@ func (d *differ) pairByPlace(ctx context.Context, gone, came []Edge) error {
 	for _, was := range gone {
 		at := d.placeOf(was)
 		now, replaced := arrivals[at]
-		if !replaced || now.Type != was.Type {
+		if !replaced || now.Type != was.Type || was.IsDir() && d.successors[was.Ino] != now.Ino {
 			d.add(Removed, was)
 			continue
 		}

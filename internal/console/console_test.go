@@ -218,6 +218,11 @@ func testVerdicts(t *testing.T, b *browser, c *client.Client) {
 	take("inherited", "Not ready: 1 unfinished")
 	declare(dir+"/fx", "1013-1018")
 	take("declared", "Safe to review")
+	check(t, fs.Symlink(ctx, "/scratch", dir+"/matte"))
+	take("linked", "Cannot be checked")
+	b.await("#frames", "matte: a symbolic link that leads out of the tree")
+	check(t, fs.WriteFile(ctx, dir+"/poster.png", picture.Bytes()[:40]))
+	take("poster", "Not ready: 1 unfinished picture")
 }
 
 // awaitSaves keeps saving, since the timeline may change leaders at any time, and a

@@ -520,6 +520,21 @@ func TestDiffOfADirectoryThatWasReplacedInARenamedOne(t *testing.T) {
 	})
 }
 
+// Its files have no lines, since they went with it. So it must not pass for the new one.
+func TestDiffOfADirectoryThatWasMovedIntoAHiddenOne(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/d/frame", "one")
+		s.must(s.a.Mkdir(s.ctx, "x/private", 0o700))
+		first := s.snapshot("x", "first")
+		s.must(s.a.Rename(s.ctx, "x/d", "x/private/secret", 0), s.a.Mkdir(s.ctx, "x/d", 0o755))
+		public := client.DiffOptions{MayList: func(dir client.Attr) bool { return dir.Mode&0o004 != 0 }}
+		changes, err := s.boss.Diff(s.ctx, s.dir("x"), first.Sequence, 0, public)
+		if got := fmt.Sprint(changes); err != nil || got != "[{removed d  true} {added d  true}]" {
+			t.Fatalf("the diff is %s, %v", got, err)
+		}
+	})
+}
+
 func TestCheckDiffFollowsALinkToThePathOfAnother(t *testing.T) {
 	const top, old, renamed, file = 1, 2, 3, 4
 	dir := func(entries map[string]id) *node { return &node{mode: syscall.S_IFDIR, entries: entries} }
