@@ -1,6 +1,7 @@
 package realm
 
 import (
+	"container/heap"
 	"iter"
 	"slices"
 )
@@ -73,61 +74,99 @@ func lastParent(tree Tree, of stretch) stretch {
 	return stretch{}
 }
 
+// Own returns the newest live snapshot in the span that is of the directory itself, or 0.
+func (t *Table) Own(dir Ino, span Span) Position {
+	if own := during(t.byDir[dir], span); len(own) > 0 {
+		return own[len(own)-1]
+	}
+	return 0
+}
+
 // Newest returns the newest live snapshot in the span that holds the directory,
 // or 0. It costs one search for each ancestor, however many snapshots there are.
 func (t *Table) Newest(tree Tree, dir Ino, span Span) Position {
-	return t.newest(tree, stretch{dir, span}, nil)
+	return t.NewestOfAny(tree, []uint64{uint64(dir)}, span)
 }
 
-// NewestOfAny is Newest for a file that has links in several directories. It searches
-// the ancestors that they share only once.
+// NewestOfAny is Newest for a file that has links in several directories.
+//
+// The search goes back in time, and each snapshot that it finds narrows the rest to newer
+// ones. In that order, what it has searched of a directory is always one span, so it climbs
+// from a shared ancestor only with what is new. That is seldom: the tree keeps a former parent
+// only for a snapshot that holds it, and the search ends when it has gone back to that one.
 func (t *Table) NewestOfAny(tree Tree, dirs []uint64, span Span) (newest Position) {
-	var searched map[stretch]bool
-	if len(dirs) > 1 {
-		searched = map[stretch]bool{}
+	if !t.Any(span) {
+		return 0
+	}
+	pending := make(frontier, 0, len(dirs)+4)
+	add := func(dir Ino, span Span, resumed bool) {
+		// Spans that have the same snapshots in them become equal.
+		if live := during(t.all, span); len(live) > 0 {
+			pending.add(lead{stretch{dir, Span{live[0] - 1, live[len(live)-1]}}, resumed})
+		}
 	}
 	for _, dir := range dirs {
-		if holder := t.newest(tree, stretch{Ino(dir), span}, searched); holder != 0 {
-			newest, span.Born = holder, holder
+		add(Ino(dir), span, false)
+	}
+	var covered map[Ino]Position // How far back. One link alone never leads to the same stretch twice.
+	if len(dirs) > 1 {
+		covered = map[Ino]Position{}
+	}
+	for len(pending) > 0 && pending[0].span.Died > newest {
+		next := pending.take()
+		next.span.Born = max(next.span.Born, newest)
+		if covered != nil && !next.resumed {
+			if back, seen := covered[next.dir]; seen && back < next.span.Died {
+				add(next.dir, Span{next.span.Born, back}, false)
+				continue
+			}
+			covered[next.dir] = next.span.Born
+		}
+		if own := t.Own(next.dir, next.span); own != 0 {
+			newest, next.span.Born = own, own
+		}
+		if !next.span.Empty() {
+			parent := lastParent(tree, next.stretch)
+			add(parent.dir, parent.span, false)
+			add(next.dir, Span{next.span.Born, parent.span.Born}, true)
 		}
 	}
 	return newest
 }
 
-// newest climbs along the latest parents, and comes back for the earlier ones. Each
-// snapshot that it finds narrows the rest of the search to newer ones. If searched is
-// not nil, it notes there what it has searched, and skips what it finds there.
-func (t *Table) newest(tree Tree, start stretch, searched map[stretch]bool) (newest Position) {
-	pending := append(make([]stretch, 0, 16), start)
-	for len(pending) > 0 {
-		next := pending[len(pending)-1]
-		pending = pending[:len(pending)-1]
-		next.span.Born = max(next.span.Born, newest)
-		live := during(t.all, next.span)
-		if len(live) == 0 {
-			continue
-		}
-		// Spans that have the same snapshots in them become equal.
-		next.span = Span{live[0] - 1, live[len(live)-1]}
-		if searched[next] {
-			continue
-		} else if searched != nil {
-			searched[next] = true
-		}
-		if own := during(t.byDir[next.dir], next.span); len(own) > 0 {
-			newest = own[len(own)-1]
-			next.span.Born = newest
-		}
-		if next.span.Empty() {
-			continue
-		}
-		parent := lastParent(tree, next)
-		if earlier := (Span{next.span.Born, parent.span.Born}); !earlier.Empty() {
-			pending = append(pending, stretch{next.dir, earlier})
-		}
-		pending = append(pending, parent)
-	}
-	return newest
+// lead is a stretch that a search has still to look at.
+type lead struct {
+	stretch
+	resumed bool // It is the rest of one that was begun, from before the directory last moved.
+}
+
+// frontier is a heap. The lead that ends last comes first, and of those that end together the longest.
+type frontier []lead
+
+func (f *frontier) add(l lead) {
+	*f = append(*f, l)
+	heap.Fix(f, len(*f)-1)
+}
+
+func (f *frontier) take() lead {
+	first := (*f)[0]
+	heap.Pop(f)
+	return first
+}
+
+func (f *frontier) Len() int      { return len(*f) }
+func (f *frontier) Swap(i, j int) { (*f)[i], (*f)[j] = (*f)[j], (*f)[i] }
+func (f *frontier) Push(l any)    { *f = append(*f, l.(lead)) }
+
+// Pop returns nothing, which spares each step an allocation.
+func (f *frontier) Pop() any {
+	*f = (*f)[:len(*f)-1]
+	return nil
+}
+
+func (f *frontier) Less(i, j int) bool {
+	a, b := (*f)[i].span, (*f)[j].span
+	return a.Died > b.Died || a.Died == b.Died && a.Born < b.Born
 }
 
 // Eldest returns the oldest live snapshot in the span of the directory, or of an

@@ -36,7 +36,7 @@ import (
 //	| version (4) | pb.MetaIdentity | CRC-32 of all before it (4) |
 const (
 	// Format is that version.
-	Format = 6
+	Format = 7
 
 	dataDir      = "raft"
 	identityFile = "identity"

@@ -76,7 +76,7 @@ func (u *update) commit(request *pb.CommitRequest) any {
 			return err
 		}
 		outcomes, size = append(outcomes, outcome), size+proto.Size(outcome)
-		if outcome.Errno != 0 && step.GetChanges() != nil {
+		if outcome.Errno != 0 && step.GetChanges() != nil || u.spent() {
 			break
 		}
 	}

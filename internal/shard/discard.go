@@ -31,7 +31,7 @@ func (u *update) discard(request *pb.DiscardRequest) *pb.DiscardReply {
 	first, budget := max(first, realm.Ino(request.From.GetIno())), trimBudget
 	if !request.From.GetInodes() {
 		for dir, entry := range u.EntriesFrom(first, request.From.GetName(), end) {
-			if budget == 0 {
+			if budget == 0 || u.spent() {
 				return &pb.DiscardReply{Next: &pb.Bookmark{Ino: uint64(dir), Name: entry.Name}}
 			}
 			budget--
@@ -40,7 +40,7 @@ func (u *update) discard(request *pb.DiscardRequest) *pb.DiscardReply {
 		return &pb.DiscardReply{Next: &pb.Bookmark{Inodes: true}}
 	}
 	for inode := range u.InodesFrom(first, end) {
-		if budget == 0 {
+		if budget == 0 || u.spent() {
 			return &pb.DiscardReply{Next: &pb.Bookmark{Inodes: true, Ino: inode.Ino}}
 		}
 		budget--

@@ -142,10 +142,10 @@ func (l *leader) follow() {
 			news.Events = l.lightEvents(news.Events)
 			command := &pb.ShardCommand{What: &pb.ShardCommand_Advance{Advance: news}}
 			if hasSnapshot(news.Events) {
-				command.Finished = l.closed.list()
+				command.Finished = l.closed.forSnapshot()
 			}
 			if err = l.run(l.ctx, command); err == nil {
-				l.closed.forget(command.Finished)
+				l.forgetGone(command.Finished)
 			}
 		}
 		if err != nil {

@@ -114,15 +114,11 @@ func (l *leader) pushContexts(state pebble.Reader, events []*pb.Event) {
 		return
 	}
 	r := l.machine.records.Read(state)
-	span := realm.Span{Born: realm.Position(events[0].Position - 1), Died: realm.Forever}
-	holders := map[uint64]realm.Position{}
+	holder := r.HoldersSince(realm.Position(events[0].Position - 1))
 	for ino, lease := range l.machine.leases {
 		var newest realm.Position
 		for _, parent := range lease.parents {
-			if _, known := holders[parent]; !known {
-				holders[parent] = r.DirHolder(realm.Ino(parent), span)
-			}
-			newest = max(newest, holders[parent])
+			newest = max(newest, holder(realm.Ino(parent)))
 		}
 		if newest != 0 {
 			l.guests.push(lease.session, ino, r.Context(newest))
@@ -133,9 +129,9 @@ func (l *leader) pushContexts(state pebble.Reader, events []*pb.Event) {
 func (l *leader) flush(ctx context.Context, request *pb.FlushRequest) (*pb.Empty, error) {
 	var writers []realm.Session
 	l.group.View(func(state pebble.Reader) {
-		r := l.machine.records.Read(state)
+		below := l.machine.records.Read(state).Below(realm.Ino(request.Dir))
 		for _, lease := range l.machine.leases {
-			if r.AnyUnder(lease.parents, realm.Ino(request.Dir)) {
+			if below(lease.parents) {
 				writers = append(writers, lease.session)
 			}
 		}

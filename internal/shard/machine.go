@@ -63,7 +63,7 @@ type Machine struct {
 	id   realm.Shard
 	keys keys
 
-	maxHeld, dropsPerCommand int // Only tests change them from the constants.
+	maxHeld, dropsPerCommand, maxStepWeight int // Only tests change them from the constants.
 
 	// The node's other shards read these two, to pace their trimming.
 	commits  atomic.Uint64 // Applied since the process started.
@@ -104,7 +104,7 @@ func leaseOf(inode *pb.Inode) lease {
 // NewMachine returns the state machine of a shard.
 func NewMachine(id realm.Shard) *Machine {
 	p := kv.Key(replica.Prefix(id))
-	return &Machine{id: id, maxHeld: maxHeld, dropsPerCommand: dropsPerCommand, keys: keys{
+	return &Machine{id: id, maxHeld: maxHeld, dropsPerCommand: dropsPerCommand, maxStepWeight: wire.MaxStepWeight, keys: keys{
 		records: p.Byte('r'), totals: p.Byte('c'), sessions: p.Byte('s'), prepared: p.Byte('p'), leases: p.Byte('l'),
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
 		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'), traces: p.Byte('J'),
@@ -170,9 +170,7 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	u.watchInodes()
 	command := kv.Decode[pb.ShardCommand](encoded)
 	u.recalled = command.Recalled
-	for _, mark := range command.Finished {
-		u.unmark(realm.Session(mark.Session), realm.Ino(mark.Ino), mark.Number)
-	}
+	u.unmarkSome(command)
 	switch what := command.What.(type) {
 	case *pb.ShardCommand_Advance:
 		if page := what.Advance.Seed; page != nil {
@@ -233,10 +231,12 @@ func (u *update) finish() {
 	kv.Put(u.state, u.keys.totals, u.totals)
 }
 
-// advance skips the events that an earlier leader's command has brought already.
+// advance skips the events that an earlier leader's command has brought already. It has
+// a budget of its own, so that marks never keep it from getting on.
 func (u *update) advance(events []*pb.Event) {
+	limit := u.Work() + maxCommandWeight
 	for _, event := range events {
-		if event.Position != u.totals.Position+1 {
+		if event.Position != u.totals.Position+1 || u.Work() >= limit {
 			continue
 		}
 		if event.Position == 1 && u.id == realm.Root.Shard() {

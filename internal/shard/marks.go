@@ -19,10 +19,17 @@ import (
 //
 // Taking a mark away has no caller who waits, and costs a save no commit: the leader
 // only notes that the file was closed. It writes that down at its next tick, or with
-// the next snapshot if that comes first.
+// the next snapshot if that comes first. A snapshot waits for only so many. If more
+// than that have just been closed, it shows the others as still being written.
 
-// marksPerCommand is larger than trimBudget, since it must keep up with the saves.
-const marksPerCommand = 128
+const (
+	// marksPerCommand is larger than trimBudget, since it must keep up with the saves.
+	marksPerCommand = 128
+	// snapshotMarksWeight is the most work that a snapshot's command spends on marks,
+	// and marksPerSnapshot is as many as that can ever be.
+	snapshotMarksWeight = 4 * maxCommandWeight
+	marksPerSnapshot    = snapshotMarksWeight / wire.RecordWeight
+)
 
 func (m *Machine) loadMarks(state pebble.Reader) {
 	m.marks = map[realm.Session]map[realm.Ino]uint64{}
@@ -83,6 +90,26 @@ func (u *update) unmark(session realm.Session, ino realm.Ino, upTo uint64) {
 	}
 }
 
+// unmarkSome takes away the marks that come with a command, until its budget is spent.
+func (u *update) unmarkSome(command *pb.ShardCommand) {
+	limit := maxCommandWeight
+	if command.GetAdvance() != nil {
+		limit = snapshotMarksWeight
+	}
+	for _, mark := range command.Finished {
+		if u.Work() >= limit {
+			return
+		}
+		u.unmark(realm.Session(mark.Session), realm.Ino(mark.Ino), mark.Number)
+	}
+}
+
+// stands reports whether a mark that has been taken back is still in the state.
+func (m *Machine) stands(mark *pb.Mark) bool {
+	number, marked := m.marks[realm.Session(mark.Session)][realm.Ino(mark.Ino)]
+	return marked && number <= mark.Number
+}
+
 type markID struct{ session, ino uint64 }
 
 // closedFiles holds the marks that have been taken back and are still in the state.
@@ -114,6 +141,20 @@ func sortMarks(marks []*pb.Mark) {
 	slices.SortFunc(marks, func(a, b *pb.Mark) int { return cmp.Or(cmp.Compare(a.Ino, b.Ino), cmp.Compare(a.Session, b.Session)) })
 }
 
+// forSnapshot lets the sessions take turns, each from its latest mark back. So one that has
+// just closed a great many files does not make the others' frames look unfinished.
+func (c *closedFiles) forSnapshot() []*pb.Mark {
+	marks := c.list()
+	slices.SortStableFunc(marks, func(a, b *pb.Mark) int { return cmp.Compare(b.Number, a.Number) })
+	turns, taken := make(map[*pb.Mark]int, len(marks)), map[uint64]int{}
+	for _, mark := range marks {
+		turns[mark] = taken[mark.Session]
+		taken[mark.Session]++
+	}
+	slices.SortStableFunc(marks, func(a, b *pb.Mark) int { return cmp.Compare(turns[a], turns[b]) })
+	return marks[:min(len(marks), marksPerSnapshot)]
+}
+
 // forget comes only after the command, or a snapshot could overtake that.
 func (c *closedFiles) forget(marks []*pb.Mark) {
 	c.mu.Lock()
@@ -137,13 +178,37 @@ func (l *leader) finished(_ context.Context, request *pb.FinishedRequest) (*pb.E
 	return &pb.Empty{}, nil
 }
 
-func (l *leader) removeMarks() {
-	for marks := range slices.Chunk(l.closed.list(), marksPerCommand) {
-		if l.paced(&pb.ShardCommand{Finished: marks}, 1) != nil {
-			return
+// forgetGone follows a command that came with some marks. It returns those that it did not get to.
+func (l *leader) forgetGone(marks []*pb.Mark) (left []*pb.Mark) {
+	var gone []*pb.Mark
+	l.group.View(func(pebble.Reader) {
+		for _, mark := range marks {
+			if l.machine.stands(mark) {
+				left = append(left, mark)
+			} else {
+				gone = append(gone, mark)
+			}
 		}
-		l.closed.forget(marks)
+	})
+	l.closed.forget(gone)
+	return left
+}
+
+// drainMarks takes marks away, in as many commands as that needs.
+func (l *leader) drainMarks(marks []*pb.Mark, run func(*pb.ShardCommand) error) error {
+	for some := range slices.Chunk(marks, marksPerCommand) {
+		for ; len(some) > 0; some = l.forgetGone(some) {
+			if err := run(&pb.ShardCommand{Finished: some}); err != nil {
+				return err
+			}
+		}
 	}
+	return nil
+}
+
+func (l *leader) removeMarks() {
+	// A failure is tried again at the next tick.
+	_ = l.drainMarks(l.closed.list(), func(command *pb.ShardCommand) error { return l.paced(command, 1) })
 }
 
 // checkMarks finds the marks whose end was told to an earlier leader, or to none. A
@@ -160,7 +225,7 @@ func (l *leader) checkMarks(ctx context.Context, request *pb.AttendRequest) erro
 			}
 		}
 	})
-	if sortMarks(stale); request.Leaving && len(stale) > 0 && l.run(ctx, &pb.ShardCommand{Finished: stale}) != nil {
+	if sortMarks(stale); request.Leaving && l.drainMarks(stale, func(command *pb.ShardCommand) error { return l.run(ctx, command) }) != nil {
 		return wire.Unavailable("shard %d could not note that files were closed", l.machine.id)
 	}
 	return nil

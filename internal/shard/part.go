@@ -100,7 +100,7 @@ func (u *update) checkChanges(session realm.Session, changes *pb.Changes) error 
 	if !durable {
 		return syscall.EAGAIN
 	}
-	return nil
+	return u.settle(session, changes)
 }
 
 // carryOut applies a part that has passed check, and has been locked since.

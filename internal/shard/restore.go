@@ -204,7 +204,7 @@ func (u *update) applyEdits(request *pb.EditsRequest) any {
 	if err := u.checkRecalled(brokenByEdits(u.Reader, nextEdits(job, request))); err != nil {
 		return err
 	}
-	for budget := editBudget; budget > 0 && job.Applied-request.First < uint64(len(request.Edits)); budget-- {
+	for budget := editBudget; budget > 0 && !u.spent() && job.Applied-request.First < uint64(len(request.Edits)); budget-- {
 		switch what := request.Edits[job.Applied-request.First].What.(type) {
 		case *pb.Edit_Copy_:
 			budget -= u.copyInode(job, what.Copy, budget)

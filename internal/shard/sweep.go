@@ -147,7 +147,7 @@ func (u *update) freeFiles(id realm.Session, limit int) bool {
 
 // affords reports whether the command may free one more file, and if so counts its weight.
 func (u *update) affords(ino realm.Ino, limit int) bool {
-	if u.freed >= limit {
+	if max(u.freed, u.Work()) >= limit {
 		return false
 	}
 	s := scale{Machine: u.Machine, Reader: u.Reader}

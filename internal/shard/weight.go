@@ -3,6 +3,8 @@ package shard
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,6 +27,10 @@ import (
 //   - What is left is an operation on one file or one name, or one event. The limits on
 //     depth, links, extended attributes, locks and open files bound those. A truncation and
 //     the end of a session leave what is too much to the sweep (see sweep.go).
+//
+// The scale sees only the tree of today, but the search for a record's holder also goes through
+// the tree's past. So Apply counts its work too (see records.Writer.Work), and every command
+// that has several parts ends after the part that spends its budget. Whoever sent it sends the rest again.
 
 const (
 	maxCommandWeight = 8 << 20
@@ -38,6 +44,38 @@ const (
 )
 
 var errTooHeavy = wire.Malformed("a step may change at most %d files, and fewer if they are large or deep in the tree", wire.MaxStepFiles)
+
+// errSettling is to be tried again, like any errLocked.
+var errSettling = fmt.Errorf("the files of the step take more than one command to settle: %w", errLocked)
+
+// spent reports whether the command has done as much as one should.
+func (u *update) spent() bool { return u.Work() >= maxCommandWeight }
+
+// settle bounds a step that changes several files, and so cannot be cut. If the searches for
+// their holders are too much, it fails, but first stores the files that it has got through,
+// unchanged. Their past is then dealt with, and the next try gets further.
+func (u *update) settle(session realm.Session, changes *pb.Changes) error {
+	if isOneFile(changes) {
+		return nil
+	}
+	files := slices.Clone(changes.Releases)
+	for _, file := range changes.Files {
+		files = append(files, file.Ino)
+	}
+	slices.Sort(files)
+	files = slices.DeleteFunc(slices.Compact(files), func(ino uint64) bool { return u.leases[realm.Ino(ino)].session != session })
+	limit := u.Work() + u.maxStepWeight
+	for i, ino := range files {
+		if u.Work() > limit {
+			for _, ino := range files[:i] {
+				u.Put(u.Edit(realm.Ino(ino)))
+			}
+			return errSettling
+		}
+		u.Foresee(realm.Ino(ino))
+	}
+	return nil
+}
 
 // scale adds up weights. It stops reading records once it is past wire.MaxStepWeight.
 type scale struct {

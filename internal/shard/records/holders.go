@@ -7,6 +7,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -47,6 +48,7 @@ func (r Reader) Parents(dir realm.Ino, span realm.Span) iter.Seq2[realm.Ino, rea
 		if dir == realm.Root {
 			return
 		}
+		r.count(wire.AncestorWeight)
 		if l := r.link(dir); l.TreeLink != nil {
 			part := span.Within(realm.Span{Born: l.born, Died: realm.Forever})
 			if !part.Empty() && !yield(realm.Ino(l.Parent), part) || !l.Moved || l.born <= span.Born {
@@ -111,6 +113,27 @@ func (r Reader) AnyUnder(dirs []uint64, ancestors ...realm.Ino) bool {
 	return false
 }
 
+// Below returns AnyUnder for one ancestor and many questions, for as long as the tree does
+// not change. It climbs from each directory only once.
+func (r Reader) Below(ancestor realm.Ino) func(dirs []uint64) bool {
+	known := map[realm.Ino]bool{ancestor: true}
+	known[0] = false
+	return func(dirs []uint64) bool {
+		return slices.ContainsFunc(dirs, func(start uint64) bool {
+			var climbed []realm.Ino
+			dir := realm.Ino(start)
+			below, seen := known[dir]
+			for ; !seen; below, seen = known[dir] {
+				climbed, dir = append(climbed, dir), r.Parent(dir, realm.Live)
+			}
+			for _, dir := range climbed {
+				known[dir] = below
+			}
+			return below
+		})
+	}
+}
+
 // Path returns where a directory is now.
 func (r Reader) Path(dir realm.Ino) []byte {
 	var names [][]byte
@@ -147,6 +170,29 @@ func (r Reader) DirHolder(dir realm.Ino, span realm.Span) realm.Position {
 	return r.table.Newest(r, dir, span)
 }
 
+// HoldersSince returns DirHolder for all that has followed a position and for many questions,
+// for as long as the records do not change. It climbs only once from each directory that has
+// stayed in its place since then.
+func (r Reader) HoldersSince(position realm.Position) func(dir realm.Ino) realm.Position {
+	known, span := map[realm.Ino]realm.Position{}, realm.Span{Born: position, Died: realm.Forever}
+	return func(dir realm.Ino) realm.Position {
+		var climbed []realm.Ino
+		holder, seen := known[dir]
+		for ; !seen; holder, seen = known[dir] {
+			if l := r.link(dir); l.TreeLink != nil && l.born <= position {
+				climbed, dir = append(climbed, dir), realm.Ino(l.Parent)
+			} else {
+				known[dir] = r.DirHolder(dir, span)
+			}
+		}
+		for _, dir := range slices.Backward(climbed) {
+			holder = max(holder, r.table.Own(dir, span))
+			known[dir] = holder
+		}
+		return holder
+	}
+}
+
 // Context returns the context that names a live snapshot.
 func (r *Records) Context(sequence realm.Position) *pb.Context {
 	return &pb.Context{Realm: r.snapshots[sequence].Dir, Sequence: uint64(sequence)}
@@ -171,6 +217,7 @@ func (r Reader) objectHolder(ino realm.Ino, span realm.Span) realm.Position {
 		if !r.table.Any(part) {
 			continue
 		}
+		r.count(len(v))
 		if holder := r.inodeHolder(decode[pb.Inode](v), part); holder != 0 {
 			return holder
 		}
@@ -203,6 +250,7 @@ func (r Reader) eldest(k kind, id kv.Key, v value, span realm.Span) realm.Positi
 		return r.inodeEldest(decode[pb.Inode](v), span)
 	case objectKind:
 		for key, state := range kv.Range(r.state, r.oldKey(inodeKind, idOf(ino), span.Born+1), r.oldKey(inodeKind, idOf(ino), realm.Forever)) {
+			r.count(seekWeight + len(state))
 			part := span.Within(realm.Span{Born: value(state).born(), Died: realm.Position(key.LastUint())})
 			if eldest := r.inodeEldest(decode[pb.Inode](state), part); eldest != 0 {
 				return eldest

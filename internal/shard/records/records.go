@@ -35,6 +35,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -165,8 +166,8 @@ func decode[M any](v value) *M {
 // to the caller.
 type Reader struct {
 	*Records
-	state   pebble.Reader
-	writing bool
+	state pebble.Reader
+	work  *int // Only in a Writer. See Work.
 }
 
 // Read returns a reader of a state that agrees with r.
@@ -177,7 +178,7 @@ func (r Reader) live(k kind, id kv.Key) value {
 	v, known := r.recent.get(key)
 	if !known {
 		kv.Read(r.state, key, func(stored []byte) { v = bytes.Clone(stored) })
-		if r.writing {
+		if r.work != nil {
 			r.recent.set(key, v)
 		}
 	}
@@ -203,7 +204,9 @@ func (r Reader) older(k kind, id kv.Key, span realm.Span) iter.Seq2[value, realm
 	return func(yield func(value, realm.Span) bool) {
 		cursor := kv.Open(r.state, r.oldKey(k, id, span.Born+1), r.oldKey(k, id, realm.Forever))
 		defer cursor.Close()
+		r.count(seekWeight)
 		for ok := cursor.SeekGE(r.oldKey(k, id, span.Died)) || cursor.Last(); ok; ok = cursor.Prev() {
+			r.count(wire.AncestorWeight)
 			v := value(cursor.Value())
 			part := span.Within(realm.Span{Born: v.born(), Died: realm.Position(kv.Key(cursor.Key()).LastUint())})
 			if !part.Empty() && !yield(v, part) {

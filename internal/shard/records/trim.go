@@ -10,6 +10,9 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
+// ordinaryTrim is as much work as one record may take before it counts as two.
+const ordinaryTrim = 16 << 10
+
 // CreateSnapshot is all that a new snapshot costs a shard.
 func (w *Writer) CreateSnapshot(snapshot *pb.Snapshot) {
 	w.remember(snapshot)
@@ -33,11 +36,18 @@ func (w *Writer) DeleteSnapshot(sequence realm.Position) {
 	delete(w.named, nameOf(w.snapshots[sequence]))
 	delete(w.snapshots, sequence)
 	kv.Delete(w.batch, w.prefix.Byte(snapshotKeys).Uint(uint64(sequence)))
+	w.found = searches{}
 	if w.filed[sequence] > 0 {
-		i, _ := slices.BinarySearch(w.deleted, sequence)
-		w.deleted = slices.Insert(w.deleted, i, sequence)
-		kv.Set(w.batch, w.prefix.Byte(deletedKeys).Uint(uint64(sequence)), nil)
+		w.awaitTrim(sequence)
 	}
+}
+
+// awaitTrim has Trim go through what is filed under a deleted snapshot, from the start.
+func (w *Writer) awaitTrim(sequence realm.Position) {
+	if i, found := slices.BinarySearch(w.deleted, sequence); !found {
+		w.deleted = slices.Insert(w.deleted, i, sequence)
+	}
+	kv.Set(w.batch, w.prefix.Byte(deletedKeys).Uint(uint64(sequence)), nil)
 }
 
 // NeedsTrim reports whether anything is filed under a deleted snapshot.
@@ -50,6 +60,7 @@ func (r *Records) Kept() int { return r.kept }
 // snapshots: each is filed under another snapshot that holds it, or dropped.
 // Half goes to the newest of those snapshots and half to the oldest, so that one
 // great deletion does not hold back the space that retention frees meanwhile.
+// A record that is large, or takes a long search, counts as several.
 func (w *Writer) Trim(budget int) {
 	w.trimEnd(budget/2, true)
 	w.trimEnd(budget-budget/2, false)
@@ -68,10 +79,11 @@ func (w *Writer) trimEnd(budget int, newest bool) {
 		kv.Read(w.state, progress, func(stored []byte) { last = filed.Bytes(stored) })
 		for key := range kv.Range(w.state, last, filed.End()) {
 			last = bytes.Clone(key)
+			before := w.Work()
 			w.refile(w.prefix.Bytes(last[len(filed):]), sequence)
 			kv.Delete(w.batch, last)
 			w.filed[sequence]--
-			if budget--; budget == 0 {
+			if budget = max(budget-1-(w.Work()-before)/ordinaryTrim, 0); budget == 0 {
 				break
 			}
 		}
@@ -96,6 +108,7 @@ func (w *Writer) refile(oldKey kv.Key, deleted realm.Position) {
 	if !kv.Read(w.state, oldKey, func(stored []byte) { v = bytes.Clone(stored) }) {
 		panic(fmt.Sprintf("record %x, filed under snapshot %d, is missing", oldKey, deleted))
 	}
+	w.count(len(v))
 	k, id, died := w.splitOld(oldKey)
 	if newest := w.holder(k, id, v, realm.Span{Born: v.born(), Died: died}); newest != 0 {
 		holder := newest

@@ -7,6 +7,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -23,12 +24,14 @@ type Writer struct {
 	// Watch, if set, sees each inode before it is stored, with its last state or nil.
 	Watch func(was, now *pb.Inode)
 
-	recounted []realm.Position
+	recounted      []realm.Position
+	found          searches
+	objectSearches int // Their part of the work.
 }
 
 // Write returns a writer to a batch that agrees with r.
 func (r *Records) Write(batch *kv.State, now realm.Position) *Writer {
-	return &Writer{Reader: Reader{Records: r, state: batch, writing: true}, batch: batch, Now: now}
+	return &Writer{Reader: Reader{Records: r, state: batch, work: new(int)}, batch: batch, Now: now}
 }
 
 // Finish writes what the command's changes add up to.
@@ -97,7 +100,8 @@ func (w *Writer) Edit(ino realm.Ino) *pb.Inode {
 	if inode == nil {
 		return nil
 	}
-	if holder := w.inodeHolder(inode, w.until(v)); holder != 0 {
+	w.count(wire.InodeWeight(inode))
+	if holder := w.liveHolder(inode, v); holder != 0 {
 		w.keep(inodeKind, idOf(ino), v, holder)
 		w.noteLinks(inode, holder)
 		inode.Context = w.Context(holder)
@@ -195,19 +199,8 @@ func (w *Writer) Replace(file *pb.Inode, object *pb.Object) (replaced *pb.Object
 	}
 	replaced = decode[pb.Object](v)
 	file.Allocated -= uint64(replaced.Length)
-	life := w.until(v)
-	if cut := cutHiding(file, replaced); cut != nil {
-		life.Died = realm.Position(cut.Position)
-	}
-	// Edit has just found the newest snapshot that has held the file. Only if that
-	// one has been deleted, or came after the cut, is there any searching to do.
-	holder := realm.Position(file.Context.GetSequence())
-	if holder <= v.born() {
-		holder = 0
-	} else if w.snapshots[holder] == nil || holder > life.Died {
-		holder = w.objectHolder(realm.Ino(file.Ino), life)
-	}
-	w.keepUntil(objectKind, id, v, holder, life.Died)
+	holder, died := w.replacedHolder(file, replaced, v)
+	w.keepUntil(objectKind, id, v, holder, died)
 	return replaced, holder != 0 || w.unname(replaced.Version)
 }
 
