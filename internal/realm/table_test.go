@@ -72,3 +72,46 @@ func TestHoldersAreThoseThatHadTheDirectoryBelowThem(t *testing.T) {
 		}
 	}
 }
+
+// broom is a chain of directories, numbered from the top, with all higher numbers at its
+// bottom. Those came there at the given positions, and were in directory 1 before.
+type broom struct {
+	bottom Ino
+	came   map[Ino]Position
+	steps  int
+}
+
+func (b *broom) Parents(dir Ino, span Span) iter.Seq2[Ino, Span] {
+	return func(yield func(Ino, Span) bool) {
+		b.steps++
+		since, before := span.Within(Span{b.came[dir], Forever}), span.Within(Span{0, b.came[dir]})
+		if dir > 1 && (since.Empty() || yield(min(dir-1, b.bottom), since)) && !before.Empty() {
+			yield(1, before)
+		}
+	}
+}
+
+func TestSharedAncestorsAreSearchedOnce(t *testing.T) {
+	const depth, links, elsewhere = 100, 100, Ino(1000)
+	for name, c := range map[string]struct {
+		snapshotOf func(link Ino) Ino
+		came       func(i Position) Position
+		want       Position
+	}{
+		"each link has a newer snapshot": {func(link Ino) Ino { return link }, func(Position) Position { return 0 }, 2 * links},
+		"each link came later":           {func(Ino) Ino { return elsewhere }, func(i Position) Position { return 2*i + 1 }, 0},
+		"each link came earlier":         {func(Ino) Ino { return elsewhere }, func(i Position) Position { return 2*(links-i) - 1 }, 0},
+	} {
+		var table Table
+		var dirs []uint64
+		tree := &broom{bottom: depth, came: map[Ino]Position{}}
+		for i := range Position(links) {
+			link := Ino(depth + 1 + i)
+			dirs, tree.came[link] = append(dirs, uint64(link)), c.came(i)
+			table.Add(2*i+2, c.snapshotOf(link))
+		}
+		if newest := table.NewestOfAny(tree, dirs, Span{Died: Forever}); newest != c.want || tree.steps > depth+2*links {
+			t.Errorf("%s: the search found snapshot %d in %d steps", name, newest, tree.steps)
+		}
+	}
+}

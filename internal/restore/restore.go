@@ -1,6 +1,7 @@
 // Package restore carries out rollbacks and clones (R16), for the timeline's leader.
 //
-//  1. A timeline entry has frozen the target, and a rollback has its undo snapshot.
+//  1. A timeline entry has frozen the target. A rollback has the shards void the leases
+//     there, and then takes its undo snapshot.
 //  2. Building: whatever must come back is made anew, out of sight, as inodes that
 //     name the old data versions. Nothing that exists is ever rewritten in place.
 //  3. Switching: readers and snapshots of the target wait, while directories are
@@ -33,7 +34,11 @@ import (
 // Timeline is what a restore needs of the leader that runs it.
 type Timeline interface {
 	Step(context.Context, *pb.RestoreStep) error
+	// TakeUndo takes a rollback's undo snapshot, unless it has been taken, and returns it.
+	TakeUndo(ctx context.Context, restore uint64) (*pb.Snapshot, error)
 	Position() uint64
+	// Shards returns those that may hold something below a directory.
+	Shards(dir uint64) []uint32
 	HasSnapshots(dir uint64) bool
 	// Depth is how many ancestors a directory has now.
 	Depth(dir uint64) int
@@ -129,7 +134,38 @@ func (p *plan) clone(ctx context.Context) error {
 	return old.Walk(ctx, top, nil, func(e compare.Edge) error { return p.copy(ctx, e) })
 }
 
+// takeUndo has the shards void the target's leases first. From then on no write there is
+// confirmed, so the snapshot lacks none that is.
+func (p *plan) takeUndo(ctx context.Context) (err error) {
+	if p.job.Undo.Sequence != 0 {
+		return nil
+	}
+	calls, voiding := errgroup.WithContext(ctx)
+	for _, shard := range p.out.timeline.Shards(p.job.Target.Dir) {
+		calls.Go(func() error { return p.voidLeases(voiding, realm.Shard(shard)) })
+	}
+	if err := calls.Wait(); err != nil {
+		return err
+	}
+	p.job.Undo, err = p.out.timeline.TakeUndo(ctx, p.job.Number)
+	return err
+}
+
+func (p *plan) voidLeases(ctx context.Context, shard realm.Shard) error {
+	request := &pb.VoidRequest{Header: p.out.header(shard), Restore: p.job.Number}
+	for {
+		reply, err := wire.Void.Ask(ctx, p.out.router, shard, request)
+		if err != nil || reply.Next == 0 {
+			return err
+		}
+		request.From = reply.Next
+	}
+}
+
 func (p *plan) rollBack(ctx context.Context) error {
+	if err := p.takeUndo(ctx); err != nil {
+		return err
+	}
 	difference, err := compare.Open(ctx, p.out.router, p.job.Target, p.job.Snapshot.Sequence, p.job.Undo.Sequence)
 	if err != nil {
 		return err

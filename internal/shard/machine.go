@@ -202,6 +202,8 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 			return err
 		}
 		return u.acquire(realm.Session(what.Acquire.Session), realm.Ino(what.Acquire.Ino), what.Acquire.Claim)
+	case *pb.ShardCommand_Void_:
+		return u.voidLeases(what.Void)
 	case *pb.ShardCommand_Edits:
 		return u.applyEdits(what.Edits)
 	case *pb.ShardCommand_Discard:

@@ -51,7 +51,7 @@ func (m *Machine) checkEra(method uint16, header *pb.Header) error {
 // are its edits, and reads that are made in no session.
 func servedWhileMending(method uint16, header *pb.Header) bool {
 	reads := []uint16{wire.Lookup.ID, wire.Stat.ID, wire.List.ID, wire.Snapshots.ID, wire.ChangedInodes.ID, wire.ChangedEntries.ID}
-	restoring := []uint16{wire.Edits.ID, wire.RecallAhead.ID, wire.Discard.ID}
+	restoring := []uint16{wire.Void.ID, wire.Edits.ID, wire.RecallAhead.ID, wire.Discard.ID}
 	return slices.Contains(restoring, method) || header.Session == 0 && slices.Contains(reads, method)
 }
 

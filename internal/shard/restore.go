@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 	"context"
-	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -59,40 +58,6 @@ func (u *update) restoring(news *pb.Restoring) {
 	job.Applied, job.NextObject = known.GetApplied(), known.GetNextObject()
 	u.restores[job.Number] = job
 	kv.Put(u.state, key, job)
-	if known == nil && job.Undo != nil {
-		u.voidLeases(job)
-	}
-}
-
-// voidLeases stops the handles that have a lease or a mark from writing on. A void lease
-// stays with its holder, whose log may have writes to the file ahead of others. To refuse
-// those would break the log (P2). So they go to this inode, which the rollback replaces.
-func (u *update) voidLeases(job *pb.Restore) {
-	files := slices.Collect(maps.Keys(u.leases))
-	for _, marked := range u.marks {
-		files = slices.AppendSeq(files, maps.Keys(marked))
-	}
-	slices.Sort(files)
-	for _, ino := range slices.Compact(files) {
-		if inode := u.Inode(ino, realm.Live); inode != nil && within(u.Reader, job, ino, inode.Parents) {
-			inode = u.Edit(ino)
-			if inode.Writer != 0 {
-				inode.LeaseVoid, u.totals.Voided = true, uint64(u.Now)
-			}
-			inode.Voided = max(inode.Voided, uint64(u.Now))
-			u.putInode(inode)
-		}
-	}
-}
-
-// overtaken returns the files that a part changes under a void lease.
-func (u *update) overtaken(part *pb.Part) (files []uint64) {
-	for _, file := range part.GetChanges().GetFiles() {
-		if u.leases[realm.Ino(file.Ino)].void {
-			files = append(files, file.Ino)
-		}
-	}
-	return files
 }
 
 // within reports whether an inode is what a restore replaces, or has a name below that,

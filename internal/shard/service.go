@@ -68,6 +68,7 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.Locate, (*leader).locate)
 	handle(d, wire.GiveUp, (*leader).giveUp)
 	handle(d, wire.Found, (*leader).found)
+	handle(d, wire.Void, (*leader).void)
 	handle(d, wire.Edits, (*leader).edits)
 	handle(d, wire.RecallAhead, (*leader).recallAhead)
 	handle(d, wire.Discard, (*leader).discard)

@@ -93,7 +93,7 @@ func (u update) recorded(action pb.Deed_Action, ticket *pb.Ticket, outcome *pb.S
 	return outcome
 }
 
-// recordRestore notes a rollback or a clone as it begins, since it voids leases then.
+// recordRestore notes a rollback or a clone as it begins, since it holds up writers from then on.
 func (u update) recordRestore(job *pb.Restore, from *pb.Snapshot) uint64 {
 	deed := &pb.Deed{Action: pb.Deed_CLONE, Dir: job.Target.Dir, Path: shortPath(u.state, job.Target.Dir, job.Target.Name), Snapshot: from.Name}
 	if job.Undo != nil {

@@ -25,6 +25,9 @@ import (
 // progressEvery is how often a client that waits for a restore hears of it.
 const progressEvery = 500 * time.Millisecond
 
+// retryUndoAfter is how long a rollback waits when another restore delays its undo snapshot.
+const retryUndoAfter = 10 * time.Millisecond
+
 // drivers is the leader's goroutines that see restores through, one for each.
 type drivers struct {
 	mu    sync.Mutex // May be taken inside a View.
@@ -118,6 +121,24 @@ type restorer struct{ *leader }
 func (r restorer) Step(ctx context.Context, step *pb.RestoreStep) error {
 	_, err := propose[pb.Empty](ctx, r.leader, &pb.TimelineCommand{What: &pb.TimelineCommand_RestoreStep{RestoreStep: step}})
 	return err
+}
+
+func (r restorer) TakeUndo(ctx context.Context, restore uint64) (*pb.Snapshot, error) {
+	step := &pb.RestoreStep{Restore: restore, TakeUndo: true}
+	for {
+		undo, err := propose[pb.Snapshot](ctx, r.leader, &pb.TimelineCommand{What: &pb.TimelineCommand_RestoreStep{RestoreStep: step}})
+		if !errors.Is(err, syscall.EAGAIN) {
+			return undo, err
+		}
+		if err := wire.Sleep(ctx, retryUndoAfter); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (r restorer) Shards(dir uint64) (shards []uint32) {
+	r.group.View(func(state pebble.Reader) { shards = readDir(state, dir).GetShards() })
+	return shards
 }
 
 func (r restorer) Position() (position uint64) {

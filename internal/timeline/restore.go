@@ -79,8 +79,7 @@ func storedSnapshot(state pebble.Reader, snapshot *pb.Snapshot) *pb.Snapshot {
 	return nil
 }
 
-// beginRestore freezes the target, and then takes the undo snapshot, which so has
-// all that was ever committed there.
+// beginRestore freezes the target.
 func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 	job := request.Restore
 	from := storedSnapshot(u.state, job.Snapshot)
@@ -89,6 +88,8 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 		return refusal(syscall.EACCES)
 	case from == nil || readDir(u.state, job.Target.Dir) == nil:
 		return refusal(syscall.ENOENT)
+	case job.Occupant != job.Target.Dir && u.under(job.Target.Dir, job.Occupant):
+		return refusal(syscall.ESTALE) // A name cannot lead to a directory above it, and the undo snapshot would wait for ever.
 	case u.totals.Restores >= realm.MaxRestores:
 		return refusal(syscall.ENOSPC)
 	case u.era() != 0 && !kv.Any(u.state, joinKeys):
@@ -106,22 +107,58 @@ func (u update) beginRestore(request *pb.RestoreRequest) *pb.SnapshotOutcome {
 		if u.delaysSnapshotOf(undo.Dir) {
 			return refusal(syscall.EAGAIN)
 		}
-		if kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(undo.Dir).Bytes(undo.Name)) != nil {
+		if kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(undo.Dir).Bytes(undo.Name)) != nil || u.isPlannedUndo(undo) {
 			return refusal(syscall.EEXIST)
 		}
-		undo.Sequence = u.next() + 1
+		undo.Sequence = 0
 	}
 	u.totals.Restores++
 	u.totals.Frozen = u.next()
 	job.Number, job.Stage, job.Ticket, job.Time, job.Applied = u.totals.Restores, pb.Restore_BUILDING, request.Ticket, u.time, 0
 	job.Deed = u.recordRestore(job, from)
 	u.emit(&pb.Event{What: &pb.Event_Restoring{Restoring: &pb.Restoring{Restore: job}}})
-	if job.Undo != nil {
-		u.createSnapshot(job.Undo)
-	}
 	u.restores[job.Number] = job
 	kv.Put(u.state, restoreKeys.Uint(job.Number), job)
 	return &pb.SnapshotOutcome{} // Until answerRestore.
+}
+
+// isPlannedUndo reports whether a rollback that is under way has chosen the same place and name.
+func (u update) isPlannedUndo(undo *pb.Snapshot) bool {
+	for _, job := range u.restores {
+		if job.Undo.GetDir() == undo.Dir && bytes.Equal(job.Undo.GetName(), undo.Name) {
+			return true
+		}
+	}
+	return false
+}
+
+// takeUndo comes once the shards have voided the target's leases, so the snapshot has all
+// that will ever be confirmed there. It answers EAGAIN while another restore is in the way.
+func (u update) takeUndo(job *pb.Restore) any {
+	undo := job.Undo
+	if undo.GetSequence() != 0 {
+		return proto.CloneOf(undo)
+	}
+	if u.recovering() { // Nothing has been built, and the client is fenced.
+		u.abortRestore(job, syscall.ECANCELED)
+		return wire.Refused(syscall.ECANCELED)
+	}
+	if !u.under(job.Target.Dir, undo.Dir) { // The target has been moved meanwhile.
+		undo.Dir = job.Target.Dir
+	}
+	errno := syscall.Errno(u.createSnapshot(undo).Errno)
+	kv.Put(u.state, restoreKeys.Uint(job.Number), job)
+	switch errno {
+	case 0:
+		// An attempt that was prepared earlier may not know that its lease is void.
+		u.totals.Frozen = undo.Sequence
+		return proto.CloneOf(undo)
+	case syscall.EAGAIN:
+		return wire.Refused(errno)
+	default:
+		u.abortRestore(job, errno)
+		return wire.Refused(syscall.ECANCELED)
+	}
 }
 
 // stepRestore skips what an earlier leader has done already. It fails once the restore
@@ -130,6 +167,9 @@ func (u update) stepRestore(step *pb.RestoreStep) any {
 	job := u.restores[step.Restore]
 	if job == nil || job.Aborted {
 		return wire.Refused(syscall.ECANCELED)
+	}
+	if step.TakeUndo {
+		return u.takeUndo(job)
 	}
 	if step.Stage == pb.Restore_SWITCHING && job.Stage == pb.Restore_BUILDING {
 		depth, _ := u.distance(job.Target.Dir, uint64(realm.Root))
@@ -189,7 +229,7 @@ func (u update) answerRestore(job *pb.Restore, errno uint32) {
 		u.recordRefusal(job, errno)
 	}
 	shards := readDir(u.state, job.Target.Dir).GetShards()
-	if undo := job.Undo; undo != nil {
+	if undo := job.Undo; undo.GetSequence() != 0 {
 		if shards = union(shards, readDir(u.state, undo.Dir).GetShards()); errno != 0 {
 			u.deleteSnapshot(&pb.DeleteSnapshotRequest{Dir: undo.Dir, Name: undo.Name})
 		}

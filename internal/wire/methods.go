@@ -128,6 +128,7 @@ var (
 	// The timeline and other shards make these.
 	Prepare = Method[pb.PrepareRequest, pb.PrepareReply]{ID: 70, Who: Servers}
 	Flush   = Method[pb.FlushRequest, pb.Empty]{ID: 71, Who: Servers}
+	Void    = Method[pb.VoidRequest, pb.VoidReply]{ID: 76, Who: Servers}
 	Edits   = Method[pb.EditsRequest, pb.EditsReply]{ID: 75, Who: Servers}
 	Discard = Method[pb.DiscardRequest, pb.DiscardReply]{ID: 121, Who: Servers}
 	// RecallAhead applies nothing. It recalls the read leases that the edits will break.

@@ -1892,12 +1892,13 @@ type ShardCommand struct {
 	//	*ShardCommand_Forced
 	//	*ShardCommand_Diverged
 	//	*ShardCommand_Discard
+	//	*ShardCommand_Void_
 	//	*ShardCommand_GiveUp
 	//	*ShardCommand_Found
 	//	*ShardCommand_SweepFile
 	//	*ShardCommand_SweepSession
 	What          isShardCommand_What `protobuf_oneof:"what"`
-	Finished      []*Mark             `protobuf:"bytes,70,rep,name=finished,proto3" json:"finished,omitempty"`        // These go first.
+	Finished      []*Mark             `protobuf:"bytes,70,rep,name=finished,proto3" json:"finished,omitempty"`        // These go first, as far as the budget allows.
 	Recalled      []uint64            `protobuf:"varint,8,rep,packed,name=recalled,proto3" json:"recalled,omitempty"` // The read leases that the command may break.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2046,6 +2047,15 @@ func (x *ShardCommand) GetDiscard() *DiscardRequest {
 	return nil
 }
 
+func (x *ShardCommand) GetVoid() *ShardCommand_Void {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_Void_); ok {
+			return x.Void
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetGiveUp() *LossRequest {
 	if x != nil {
 		if x, ok := x.What.(*ShardCommand_GiveUp); ok {
@@ -2144,6 +2154,10 @@ type ShardCommand_Discard struct {
 	Discard *DiscardRequest `protobuf:"bytes,120,opt,name=discard,proto3,oneof"`
 }
 
+type ShardCommand_Void_ struct {
+	Void *ShardCommand_Void `protobuf:"bytes,121,opt,name=void,proto3,oneof"`
+}
+
 type ShardCommand_GiveUp struct {
 	GiveUp *LossRequest `protobuf:"bytes,150,opt,name=give_up,json=giveUp,proto3,oneof"`
 }
@@ -2182,6 +2196,8 @@ func (*ShardCommand_Diverged) isShardCommand_What() {}
 
 func (*ShardCommand_Discard) isShardCommand_What() {}
 
+func (*ShardCommand_Void_) isShardCommand_What() {}
+
 func (*ShardCommand_GiveUp) isShardCommand_What() {}
 
 func (*ShardCommand_Found) isShardCommand_What() {}
@@ -2201,7 +2217,7 @@ type ShardTotals struct {
 	NeedlessClones uint64                 `protobuf:"varint,160,opt,name=needless_clones,json=needlessClones,proto3" json:"needless_clones,omitempty"`
 	ExpiredClones  uint64                 `protobuf:"varint,161,opt,name=expired_clones,json=expiredClones,proto3" json:"expired_clones,omitempty"`
 	Index          uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`                                           // In the Raft log, of the last command applied.
-	Voided         uint64                 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`                                        // When a rollback last voided a lease.
+	Voided         uint64                 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`                                        // It rises whenever a rollback voids a lease.
 	Seeded         *Seed_Mark             `protobuf:"bytes,20,opt,name=seeded,proto3" json:"seeded,omitempty"`                                         // While a new shard takes in its starting state.
 	Era            uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`                                             // See Recovery.
 	Forced         uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"`                                       // The crew's Era.number, when a leader last looked.
@@ -4018,6 +4034,58 @@ func (x *ShardCommand_Delivered) GetStretches() []*ShardCommand_Delivered_Stretc
 	return nil
 }
 
+type ShardCommand_Void struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Restore       uint64                 `protobuf:"varint,1,opt,name=restore,proto3" json:"restore,omitempty"`
+	Files         []uint64               `protobuf:"varint,2,rep,packed,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardCommand_Void) Reset() {
+	*x = ShardCommand_Void{}
+	mi := &file_meta_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardCommand_Void) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardCommand_Void) ProtoMessage() {}
+
+func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardCommand_Void.ProtoReflect.Descriptor instead.
+func (*ShardCommand_Void) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{18, 4}
+}
+
+func (x *ShardCommand_Void) GetRestore() uint64 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
+}
+
+func (x *ShardCommand_Void) GetFiles() []uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 type ShardCommand_Delivered_Stretch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -4030,7 +4098,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4042,7 +4110,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4099,7 +4167,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4179,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4327,7 +4395,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
-	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xbe\t\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xa8\n" +
+	"\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
 	"\aadvance\x18\x01 \x01(\v2\x0f.realmfs.EventsH\x00R\aadvance\x120\n" +
@@ -4341,6 +4410,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06forced\x18\x8c\x01 \x01(\x04H\x00R\x06forced\x12\x1d\n" +
 	"\bdiverged\x18\x8d\x01 \x01(\x04H\x00R\bdiverged\x123\n" +
 	"\adiscard\x18x \x01(\v2\x17.realmfs.DiscardRequestH\x00R\adiscard\x120\n" +
+	"\x04void\x18y \x01(\v2\x1a.realmfs.ShardCommand.VoidH\x00R\x04void\x120\n" +
 	"\agive_up\x18\x96\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x06giveUp\x12-\n" +
 	"\x05found\x18\x97\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x05found\x12 \n" +
 	"\n" +
@@ -4364,7 +4434,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x1a\n" +
 	"\breleases\x18\x02 \x01(\bR\breleases\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x04 \x01(\x04R\athroughB\x06\n" +
+	"\athrough\x18\x04 \x01(\x04R\athrough\x1a6\n" +
+	"\x04Void\x12\x18\n" +
+	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x14\n" +
+	"\x05files\x18\x02 \x03(\x04R\x05filesB\x06\n" +
 	"\x04what\"\xda\x04\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
@@ -4487,7 +4560,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -4535,65 +4608,66 @@ var file_meta_proto_goTypes = []any{
 	(*ShardCommand_Orphan)(nil),            // 43: realmfs.ShardCommand.Orphan
 	(*ShardCommand_Reap)(nil),              // 44: realmfs.ShardCommand.Reap
 	(*ShardCommand_Delivered)(nil),         // 45: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Delivered_Stretch)(nil), // 46: realmfs.ShardCommand.Delivered.Stretch
-	(*RecoveryStep_Begin)(nil),             // 47: realmfs.RecoveryStep.Begin
-	(*Snapshot)(nil),                       // 48: realmfs.Snapshot
-	(*Empty)(nil),                          // 49: realmfs.Empty
-	(*MapChange)(nil),                      // 50: realmfs.MapChange
-	(*Quota)(nil),                          // 51: realmfs.Quota
-	(*Restore)(nil),                        // 52: realmfs.Restore
-	(*Inode)(nil),                          // 53: realmfs.Inode
-	(*Changes)(nil),                        // 54: realmfs.Changes
-	(*Header)(nil),                         // 55: realmfs.Header
-	(*Holder)(nil),                         // 56: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 57: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 58: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 59: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 60: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 61: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 62: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 63: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 64: realmfs.KeepRequest
-	(*Chore)(nil),                          // 65: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 66: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 67: realmfs.Cluster
-	(*Recovery)(nil),                       // 68: realmfs.Recovery
-	(*Session)(nil),                        // 69: realmfs.Session
-	(*Schedule)(nil),                       // 70: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 71: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 72: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 73: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 74: realmfs.LossRequest
-	(*Mark)(nil),                           // 75: realmfs.Mark
-	(*Outcome)(nil),                        // 76: realmfs.Outcome
-	(*Claims)(nil),                         // 77: realmfs.Claims
-	(*TreeEdit)(nil),                       // 78: realmfs.TreeEdit
-	(*RestoreTrace)(nil),                   // 79: realmfs.RestoreTrace
-	(*Lock)(nil),                           // 80: realmfs.Lock
-	(*Entry)(nil),                          // 81: realmfs.Entry
+	(*ShardCommand_Void)(nil),              // 46: realmfs.ShardCommand.Void
+	(*ShardCommand_Delivered_Stretch)(nil), // 47: realmfs.ShardCommand.Delivered.Stretch
+	(*RecoveryStep_Begin)(nil),             // 48: realmfs.RecoveryStep.Begin
+	(*Snapshot)(nil),                       // 49: realmfs.Snapshot
+	(*Empty)(nil),                          // 50: realmfs.Empty
+	(*MapChange)(nil),                      // 51: realmfs.MapChange
+	(*Quota)(nil),                          // 52: realmfs.Quota
+	(*Restore)(nil),                        // 53: realmfs.Restore
+	(*Inode)(nil),                          // 54: realmfs.Inode
+	(*Changes)(nil),                        // 55: realmfs.Changes
+	(*Header)(nil),                         // 56: realmfs.Header
+	(*Holder)(nil),                         // 57: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 58: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 59: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 60: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 61: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 62: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 63: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 64: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 65: realmfs.KeepRequest
+	(*Chore)(nil),                          // 66: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 67: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 68: realmfs.Cluster
+	(*Recovery)(nil),                       // 69: realmfs.Recovery
+	(*Session)(nil),                        // 70: realmfs.Session
+	(*Schedule)(nil),                       // 71: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 72: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 73: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 74: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 75: realmfs.LossRequest
+	(*Mark)(nil),                           // 76: realmfs.Mark
+	(*Outcome)(nil),                        // 77: realmfs.Outcome
+	(*Claims)(nil),                         // 78: realmfs.Claims
+	(*TreeEdit)(nil),                       // 79: realmfs.TreeEdit
+	(*RestoreTrace)(nil),                   // 80: realmfs.RestoreTrace
+	(*Lock)(nil),                           // 81: realmfs.Lock
+	(*Entry)(nil),                          // 82: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	48,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	49,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	49,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	50,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
 	4,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	50,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	51,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	2,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	51,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	52,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
 	25,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
-	49,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
-	48,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	52,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	50,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
+	49,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	53,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	34,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
 	3,   // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
 	34,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	53,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
+	54,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
 	35,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
 	36,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
 	37,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	54,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
+	55,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
 	3,   // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	5,   // 19: realmfs.Prepared.part:type_name -> realmfs.Part
-	55,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	56,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	6,   // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
 	38,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
 	1,   // 23: realmfs.Events.events:type_name -> realmfs.Event
@@ -4602,85 +4676,86 @@ var file_meta_proto_depIdxs = []int32{
 	38,  // 26: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
 	38,  // 27: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
 	34,  // 28: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	48,  // 29: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	49,  // 29: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
 	39,  // 30: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	50,  // 31: realmfs.Seed.map:type_name -> realmfs.MapChange
-	51,  // 32: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	55,  // 33: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	56,  // 34: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	57,  // 35: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	58,  // 36: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	59,  // 37: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	60,  // 38: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	51,  // 31: realmfs.Seed.map:type_name -> realmfs.MapChange
+	52,  // 32: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	56,  // 33: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	57,  // 34: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	58,  // 35: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	59,  // 36: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	60,  // 37: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	61,  // 38: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	4,   // 39: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	61,  // 40: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	62,  // 40: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
 	40,  // 41: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	62,  // 42: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	63,  // 43: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	64,  // 44: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	65,  // 45: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	66,  // 46: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	63,  // 42: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	64,  // 43: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	65,  // 44: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	66,  // 45: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	67,  // 46: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
 	22,  // 47: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	67,  // 48: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	68,  // 49: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	69,  // 50: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	68,  // 48: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	69,  // 49: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	70,  // 50: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	3,   // 51: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
 	41,  // 52: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	48,  // 53: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	49,  // 53: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	12,  // 54: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	70,  // 55: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	56,  // 56: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	71,  // 55: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	57,  // 56: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
 	10,  // 57: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	71,  // 58: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	72,  // 58: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	6,   // 59: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
 	42,  // 60: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
 	44,  // 61: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
 	45,  // 62: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	72,  // 63: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	73,  // 64: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	74,  // 65: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	74,  // 66: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	75,  // 67: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	38,  // 68: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	76,  // 69: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	12,  // 70: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	3,   // 71: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	77,  // 72: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	47,  // 73: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	24,  // 74: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	49,  // 75: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	50,  // 76: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	51,  // 77: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	78,  // 78: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	48,  // 79: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	25,  // 80: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	34,  // 81: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	5,   // 82: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	48,  // 83: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	55,  // 84: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	50,  // 85: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	79,  // 86: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	55,  // 87: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 88: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	36,  // 89: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	53,  // 90: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	34,  // 91: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	48,  // 92: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	80,  // 93: realmfs.Locks.locks:type_name -> realmfs.Lock
-	53,  // 94: realmfs.Remains.inode:type_name -> realmfs.Inode
-	56,  // 95: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	81,  // 96: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	3,   // 97: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	50,  // 98: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	43,  // 99: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	46,  // 100: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	50,  // 101: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	79,  // 102: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
-	103, // [103:103] is the sub-list for method output_type
-	103, // [103:103] is the sub-list for method input_type
-	103, // [103:103] is the sub-list for extension type_name
-	103, // [103:103] is the sub-list for extension extendee
-	0,   // [0:103] is the sub-list for field type_name
+	73,  // 63: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	74,  // 64: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	46,  // 65: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	75,  // 66: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	75,  // 67: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	76,  // 68: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	38,  // 69: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	77,  // 70: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	12,  // 71: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	3,   // 72: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	78,  // 73: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	48,  // 74: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	24,  // 75: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	50,  // 76: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	51,  // 77: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	52,  // 78: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	79,  // 79: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	49,  // 80: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	25,  // 81: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	34,  // 82: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	5,   // 83: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	49,  // 84: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	56,  // 85: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	51,  // 86: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	80,  // 87: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	56,  // 88: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 89: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	36,  // 90: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	54,  // 91: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	34,  // 92: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	49,  // 93: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	81,  // 94: realmfs.Locks.locks:type_name -> realmfs.Lock
+	54,  // 95: realmfs.Remains.inode:type_name -> realmfs.Inode
+	57,  // 96: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	82,  // 97: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	3,   // 98: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	51,  // 99: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	43,  // 100: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	47,  // 101: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	51,  // 102: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	80,  // 103: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	104, // [104:104] is the sub-list for method output_type
+	104, // [104:104] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -4739,6 +4814,7 @@ func file_meta_proto_init() {
 		(*ShardCommand_Forced)(nil),
 		(*ShardCommand_Diverged)(nil),
 		(*ShardCommand_Discard)(nil),
+		(*ShardCommand_Void_)(nil),
 		(*ShardCommand_GiveUp)(nil),
 		(*ShardCommand_Found)(nil),
 		(*ShardCommand_SweepFile)(nil),
@@ -4760,7 +4836,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

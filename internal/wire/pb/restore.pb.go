@@ -332,8 +332,10 @@ type Restore struct {
 	Source   *Place                 `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"` // Without a name, the directory itself. The same goes for
 	Target   *Place                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"` // the target, which in a rollback is also the source.
 	// The inode that the target must be, or 0 if its name must be free.
-	Occupant uint64    `protobuf:"varint,4,opt,name=occupant,proto3" json:"occupant,omitempty"`
-	Undo     *Snapshot `protobuf:"bytes,5,opt,name=undo,proto3" json:"undo,omitempty"` // Only in a rollback. The timeline gives it a directory and a sequence.
+	Occupant uint64 `protobuf:"varint,4,opt,name=occupant,proto3" json:"occupant,omitempty"`
+	// Only in a rollback. The timeline gives it a directory at once, and a sequence when
+	// it takes the snapshot, which is after the shards have voided the target's leases.
+	Undo *Snapshot `protobuf:"bytes,5,opt,name=undo,proto3" json:"undo,omitempty"`
 	// The rest is the timeline's.
 	Number uint64        `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	Stage  Restore_Stage `protobuf:"varint,7,opt,name=stage,proto3,enum=realmfs.Restore_Stage" json:"stage,omitempty"`
@@ -876,7 +878,8 @@ type RestoreStep struct {
 	Stage         Restore_Stage          `protobuf:"varint,4,opt,name=stage,proto3,enum=realmfs.Restore_Stage" json:"stage,omitempty"` // Afterwards, unless it is further already.
 	Errno         uint32                 `protobuf:"varint,5,opt,name=errno,proto3" json:"errno,omitempty"`                            // With OVER: it is refused, and nothing has been built.
 	Wide          bool                   `protobuf:"varint,6,opt,name=wide,proto3" json:"wide,omitempty"`
-	Levels        uint32                 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"` // With SWITCHING: see Restore.
+	Levels        uint32                 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"`                   // With SWITCHING: see Restore.
+	TakeUndo      bool                   `protobuf:"varint,7,opt,name=take_undo,json=takeUndo,proto3" json:"take_undo,omitempty"` // The step does nothing but take the undo snapshot.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,6 +963,13 @@ func (x *RestoreStep) GetLevels() uint32 {
 	return 0
 }
 
+func (x *RestoreStep) GetTakeUndo() bool {
+	if x != nil {
+		return x.TakeUndo
+	}
+	return false
+}
+
 type AbortRestoreRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Restore       uint64                 `protobuf:"varint,1,opt,name=restore,proto3" json:"restore,omitempty"`
@@ -1004,6 +1014,111 @@ func (x *AbortRestoreRequest) GetRestore() uint64 {
 	return 0
 }
 
+// Void has a shard void the leases of the files that a rollback has frozen.
+type VoidRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Restore       uint64                 `protobuf:"varint,2,opt,name=restore,proto3" json:"restore,omitempty"`
+	From          uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"` // From the last reply.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoidRequest) Reset() {
+	*x = VoidRequest{}
+	mi := &file_restore_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoidRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoidRequest) ProtoMessage() {}
+
+func (x *VoidRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoidRequest.ProtoReflect.Descriptor instead.
+func (*VoidRequest) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *VoidRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *VoidRequest) GetRestore() uint64 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
+}
+
+func (x *VoidRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+type VoidReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Next          uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"` // The first inode that has yet to be looked at, or 0 at the end.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoidReply) Reset() {
+	*x = VoidReply{}
+	mi := &file_restore_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoidReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoidReply) ProtoMessage() {}
+
+func (x *VoidReply) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoidReply.ProtoReflect.Descriptor instead.
+func (*VoidReply) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *VoidReply) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
 // Discard has a shard remove some of the copies that an aborted restore has made:
 // first the entries of the directories, and then the inodes.
 type DiscardRequest struct {
@@ -1017,7 +1132,7 @@ type DiscardRequest struct {
 
 func (x *DiscardRequest) Reset() {
 	*x = DiscardRequest{}
-	mi := &file_restore_proto_msgTypes[11]
+	mi := &file_restore_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1144,7 @@ func (x *DiscardRequest) String() string {
 func (*DiscardRequest) ProtoMessage() {}
 
 func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[11]
+	mi := &file_restore_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1157,7 @@ func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardRequest.ProtoReflect.Descriptor instead.
 func (*DiscardRequest) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{11}
+	return file_restore_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DiscardRequest) GetHeader() *Header {
@@ -1075,7 +1190,7 @@ type DiscardReply struct {
 
 func (x *DiscardReply) Reset() {
 	*x = DiscardReply{}
-	mi := &file_restore_proto_msgTypes[12]
+	mi := &file_restore_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1202,7 @@ func (x *DiscardReply) String() string {
 func (*DiscardReply) ProtoMessage() {}
 
 func (x *DiscardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[12]
+	mi := &file_restore_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1215,7 @@ func (x *DiscardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardReply.ProtoReflect.Descriptor instead.
 func (*DiscardReply) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{12}
+	return file_restore_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DiscardReply) GetNext() *Bookmark {
@@ -1122,7 +1237,7 @@ type Bookmark struct {
 
 func (x *Bookmark) Reset() {
 	*x = Bookmark{}
-	mi := &file_restore_proto_msgTypes[13]
+	mi := &file_restore_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1249,7 @@ func (x *Bookmark) String() string {
 func (*Bookmark) ProtoMessage() {}
 
 func (x *Bookmark) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[13]
+	mi := &file_restore_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1262,7 @@ func (x *Bookmark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bookmark.ProtoReflect.Descriptor instead.
 func (*Bookmark) Descriptor() ([]byte, []int) {
-	return file_restore_proto_rawDescGZIP(), []int{13}
+	return file_restore_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Bookmark) GetInodes() bool {
@@ -1181,7 +1296,7 @@ type ChangedInodes_Pair struct {
 
 func (x *ChangedInodes_Pair) Reset() {
 	*x = ChangedInodes_Pair{}
-	mi := &file_restore_proto_msgTypes[14]
+	mi := &file_restore_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1308,7 @@ func (x *ChangedInodes_Pair) String() string {
 func (*ChangedInodes_Pair) ProtoMessage() {}
 
 func (x *ChangedInodes_Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[14]
+	mi := &file_restore_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1349,7 @@ type ChangedEntries_Pair struct {
 
 func (x *ChangedEntries_Pair) Reset() {
 	*x = ChangedEntries_Pair{}
-	mi := &file_restore_proto_msgTypes[15]
+	mi := &file_restore_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1361,7 @@ func (x *ChangedEntries_Pair) String() string {
 func (*ChangedEntries_Pair) ProtoMessage() {}
 
 func (x *ChangedEntries_Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[15]
+	mi := &file_restore_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1409,7 @@ type Edit_Copy struct {
 
 func (x *Edit_Copy) Reset() {
 	*x = Edit_Copy{}
-	mi := &file_restore_proto_msgTypes[16]
+	mi := &file_restore_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1421,7 @@ func (x *Edit_Copy) String() string {
 func (*Edit_Copy) ProtoMessage() {}
 
 func (x *Edit_Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[16]
+	mi := &file_restore_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1462,7 @@ type Edit_Name struct {
 
 func (x *Edit_Name) Reset() {
 	*x = Edit_Name{}
-	mi := &file_restore_proto_msgTypes[17]
+	mi := &file_restore_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1474,7 @@ func (x *Edit_Name) String() string {
 func (*Edit_Name) ProtoMessage() {}
 
 func (x *Edit_Name) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[17]
+	mi := &file_restore_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1523,7 @@ type Edit_Link struct {
 
 func (x *Edit_Link) Reset() {
 	*x = Edit_Link{}
-	mi := &file_restore_proto_msgTypes[18]
+	mi := &file_restore_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1535,7 @@ func (x *Edit_Link) String() string {
 func (*Edit_Link) ProtoMessage() {}
 
 func (x *Edit_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[18]
+	mi := &file_restore_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1671,7 @@ const file_restore_proto_rawDesc = "" +
 	"\x04MOVE\x10\x01\x12\n" +
 	"\n" +
 	"\x06REMOVE\x10\x02\x12\t\n" +
-	"\x05REACH\x10\x03\"\xd6\x01\n" +
+	"\x05REACH\x10\x03\"\xf3\x01\n" +
 	"\vRestoreStep\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12'\n" +
@@ -1564,9 +1679,16 @@ const file_restore_proto_rawDesc = "" +
 	"\x05stage\x18\x04 \x01(\x0e2\x16.realmfs.Restore.StageR\x05stage\x12\x14\n" +
 	"\x05errno\x18\x05 \x01(\rR\x05errno\x12\x12\n" +
 	"\x04wide\x18\x06 \x01(\bR\x04wide\x12\x16\n" +
-	"\x06levels\x18x \x01(\rR\x06levels\"/\n" +
+	"\x06levels\x18x \x01(\rR\x06levels\x12\x1b\n" +
+	"\ttake_undo\x18\a \x01(\bR\btakeUndo\"/\n" +
 	"\x13AbortRestoreRequest\x12\x18\n" +
-	"\arestore\x18\x01 \x01(\x04R\arestore\"z\n" +
+	"\arestore\x18\x01 \x01(\x04R\arestore\"d\n" +
+	"\vVoidRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x18\n" +
+	"\arestore\x18\x02 \x01(\x04R\arestore\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\"\x1f\n" +
+	"\tVoidReply\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\x04R\x04next\"z\n" +
 	"\x0eDiscardRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x18\n" +
 	"\arestore\x18\x02 \x01(\x04R\arestore\x12%\n" +
@@ -1591,7 +1713,7 @@ func file_restore_proto_rawDescGZIP() []byte {
 }
 
 var file_restore_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_restore_proto_goTypes = []any{
 	(Restore_Stage)(0),          // 0: realmfs.Restore.Stage
 	(TreeEdit_Kind)(0),          // 1: realmfs.TreeEdit.Kind
@@ -1606,54 +1728,57 @@ var file_restore_proto_goTypes = []any{
 	(*TreeEdit)(nil),            // 10: realmfs.TreeEdit
 	(*RestoreStep)(nil),         // 11: realmfs.RestoreStep
 	(*AbortRestoreRequest)(nil), // 12: realmfs.AbortRestoreRequest
-	(*DiscardRequest)(nil),      // 13: realmfs.DiscardRequest
-	(*DiscardReply)(nil),        // 14: realmfs.DiscardReply
-	(*Bookmark)(nil),            // 15: realmfs.Bookmark
-	(*ChangedInodes_Pair)(nil),  // 16: realmfs.ChangedInodes.Pair
-	(*ChangedEntries_Pair)(nil), // 17: realmfs.ChangedEntries.Pair
-	(*Edit_Copy)(nil),           // 18: realmfs.Edit.Copy
-	(*Edit_Name)(nil),           // 19: realmfs.Edit.Name
-	(*Edit_Link)(nil),           // 20: realmfs.Edit.Link
-	(*Header)(nil),              // 21: realmfs.Header
-	(*Snapshot)(nil),            // 22: realmfs.Snapshot
-	(*Place)(nil),               // 23: realmfs.Place
-	(*Ticket)(nil),              // 24: realmfs.Ticket
-	(*Inode)(nil),               // 25: realmfs.Inode
-	(*Entry)(nil),               // 26: realmfs.Entry
+	(*VoidRequest)(nil),         // 13: realmfs.VoidRequest
+	(*VoidReply)(nil),           // 14: realmfs.VoidReply
+	(*DiscardRequest)(nil),      // 15: realmfs.DiscardRequest
+	(*DiscardReply)(nil),        // 16: realmfs.DiscardReply
+	(*Bookmark)(nil),            // 17: realmfs.Bookmark
+	(*ChangedInodes_Pair)(nil),  // 18: realmfs.ChangedInodes.Pair
+	(*ChangedEntries_Pair)(nil), // 19: realmfs.ChangedEntries.Pair
+	(*Edit_Copy)(nil),           // 20: realmfs.Edit.Copy
+	(*Edit_Name)(nil),           // 21: realmfs.Edit.Name
+	(*Edit_Link)(nil),           // 22: realmfs.Edit.Link
+	(*Header)(nil),              // 23: realmfs.Header
+	(*Snapshot)(nil),            // 24: realmfs.Snapshot
+	(*Place)(nil),               // 25: realmfs.Place
+	(*Ticket)(nil),              // 26: realmfs.Ticket
+	(*Inode)(nil),               // 27: realmfs.Inode
+	(*Entry)(nil),               // 28: realmfs.Entry
 }
 var file_restore_proto_depIdxs = []int32{
-	21, // 0: realmfs.ChangesRequest.header:type_name -> realmfs.Header
-	16, // 1: realmfs.ChangedInodes.pairs:type_name -> realmfs.ChangedInodes.Pair
-	17, // 2: realmfs.ChangedEntries.pairs:type_name -> realmfs.ChangedEntries.Pair
-	22, // 3: realmfs.Restore.snapshot:type_name -> realmfs.Snapshot
-	23, // 4: realmfs.Restore.source:type_name -> realmfs.Place
-	23, // 5: realmfs.Restore.target:type_name -> realmfs.Place
-	22, // 6: realmfs.Restore.undo:type_name -> realmfs.Snapshot
+	23, // 0: realmfs.ChangesRequest.header:type_name -> realmfs.Header
+	18, // 1: realmfs.ChangedInodes.pairs:type_name -> realmfs.ChangedInodes.Pair
+	19, // 2: realmfs.ChangedEntries.pairs:type_name -> realmfs.ChangedEntries.Pair
+	24, // 3: realmfs.Restore.snapshot:type_name -> realmfs.Snapshot
+	25, // 4: realmfs.Restore.source:type_name -> realmfs.Place
+	25, // 5: realmfs.Restore.target:type_name -> realmfs.Place
+	24, // 6: realmfs.Restore.undo:type_name -> realmfs.Snapshot
 	0,  // 7: realmfs.Restore.stage:type_name -> realmfs.Restore.Stage
-	24, // 8: realmfs.Restore.ticket:type_name -> realmfs.Ticket
-	24, // 9: realmfs.RestoreRequest.ticket:type_name -> realmfs.Ticket
+	26, // 8: realmfs.Restore.ticket:type_name -> realmfs.Ticket
+	26, // 9: realmfs.RestoreRequest.ticket:type_name -> realmfs.Ticket
 	5,  // 10: realmfs.RestoreRequest.restore:type_name -> realmfs.Restore
-	18, // 11: realmfs.Edit.copy:type_name -> realmfs.Edit.Copy
-	19, // 12: realmfs.Edit.name:type_name -> realmfs.Edit.Name
-	20, // 13: realmfs.Edit.link:type_name -> realmfs.Edit.Link
-	21, // 14: realmfs.EditsRequest.header:type_name -> realmfs.Header
+	20, // 11: realmfs.Edit.copy:type_name -> realmfs.Edit.Copy
+	21, // 12: realmfs.Edit.name:type_name -> realmfs.Edit.Name
+	22, // 13: realmfs.Edit.link:type_name -> realmfs.Edit.Link
+	23, // 14: realmfs.EditsRequest.header:type_name -> realmfs.Header
 	7,  // 15: realmfs.EditsRequest.edits:type_name -> realmfs.Edit
 	1,  // 16: realmfs.TreeEdit.kind:type_name -> realmfs.TreeEdit.Kind
 	10, // 17: realmfs.RestoreStep.edits:type_name -> realmfs.TreeEdit
 	0,  // 18: realmfs.RestoreStep.stage:type_name -> realmfs.Restore.Stage
-	21, // 19: realmfs.DiscardRequest.header:type_name -> realmfs.Header
-	15, // 20: realmfs.DiscardRequest.from:type_name -> realmfs.Bookmark
-	15, // 21: realmfs.DiscardReply.next:type_name -> realmfs.Bookmark
-	25, // 22: realmfs.ChangedInodes.Pair.was:type_name -> realmfs.Inode
-	25, // 23: realmfs.ChangedInodes.Pair.now:type_name -> realmfs.Inode
-	26, // 24: realmfs.ChangedEntries.Pair.was:type_name -> realmfs.Entry
-	26, // 25: realmfs.ChangedEntries.Pair.now:type_name -> realmfs.Entry
-	26, // 26: realmfs.Edit.Name.entry:type_name -> realmfs.Entry
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	23, // 19: realmfs.VoidRequest.header:type_name -> realmfs.Header
+	23, // 20: realmfs.DiscardRequest.header:type_name -> realmfs.Header
+	17, // 21: realmfs.DiscardRequest.from:type_name -> realmfs.Bookmark
+	17, // 22: realmfs.DiscardReply.next:type_name -> realmfs.Bookmark
+	27, // 23: realmfs.ChangedInodes.Pair.was:type_name -> realmfs.Inode
+	27, // 24: realmfs.ChangedInodes.Pair.now:type_name -> realmfs.Inode
+	28, // 25: realmfs.ChangedEntries.Pair.was:type_name -> realmfs.Entry
+	28, // 26: realmfs.ChangedEntries.Pair.now:type_name -> realmfs.Entry
+	28, // 27: realmfs.Edit.Name.entry:type_name -> realmfs.Entry
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_restore_proto_init() }
@@ -1676,7 +1801,7 @@ func file_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restore_proto_rawDesc), len(file_restore_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

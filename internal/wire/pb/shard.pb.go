@@ -1582,7 +1582,7 @@ type AttendReply struct {
 	Contexts []*AttendReply_NewContext `protobuf:"bytes,3,rep,name=contexts,proto3" json:"contexts,omitempty"`
 	// If not 0: commit the whole log, then at once attend with this as `flushed`.
 	Flush uint64 `protobuf:"varint,4,opt,name=flush,proto3" json:"flush,omitempty"`
-	// When a rollback last voided a lease here. If that is news, the session's leases
+	// This rises whenever a rollback voids a lease here. If it has, the session's leases
 	// that are not void are listed. Giving up the others keeps the client from
 	// accepting writes that the rollback overwrites.
 	Voided        uint64   `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`
