@@ -1,23 +1,21 @@
-# The start of a rollback stops the whole shard for about 20 s if many deep files are open for writing
+# The start of a rollback stopped the whole shard for 20 s if many deep files were open for writing
 
-**State** Open.
+**State** Fixed.
 
-**Kind** Hang, and a broken promise.
+**Seen** With 24,000 files open 2,000 levels below a shot, its rollback held up another mount's small save for 17 to 22 s.
 
-**Promise** security.md gives 0.5 s for the heaviest command, and admits this case without a number. semantics.md: a rollback "harms no writer of a file outside PATH".
+**Cause** One event voided all the leases, since the very next one was the undo snapshot. Besides, the leader climbed from every leased file when it looked for the writers to flush,
+and from each of their directories when it pushed contexts, while commands waited.
 
-**Needs** No fault. Any writers keep 24,000 files open 2,000 levels below a shot, and a supervisor rolls the shot back. The limit is 65,536 files for each session, with any number of sessions.
-Ordinary shallow files cost far less, so this takes intent. Files with 128 KiB of extended attributes would also make the one command hold gigabytes on every replica. That was not run.
+**Fix** The timeline freezes the target, the shards void its leases in commands of 1 MiB (`internal/shard/void.go`), and a further entry takes the undo snapshot. That is from [the refused work](refused-work.md), with
+the budget moved into Apply. A frozen tree grants no lease, so one pass finds them all. A write that is confirmed meanwhile lands before the undo snapshot, and that snapshot
+aborts the attempts across shards that were prepared before it. Voiding after the snapshot would be wrong, since the plan reads from it which leases are void.
+The leader's two searches now climb from each directory once (`Below`, `HoldersSince`).
 
-**Seen** On a real cluster, every time. Another mount's small save in an unrelated directory takes 17 to 22 s, against 0.02 s before.
+**Test** `TestARollbackVoidsLeasesInCommandsOfBoundedWork` in `internal/shard/work_test.go` failed without the budget. `internal/lab/sim/void_test.go` acts between the freeze and the undo snapshot.
+`TestQuestionsThatShareAClimbGetTheirOwnAnswers` checks the leader's searches for their answers, and not for their cost. The original reproducer says "right": the slowest save took 0.11 s.
 
-**Cause** internal/shard/restore.go:70-86. In one event, voidLeases reads every leased or marked inode of the shard and climbs its ancestors. It rewrites each that is within the target, which climbs them again.
-weight.go:124-144 gives that event no weight, and could not split it anyway. (Line numbers are those of 34e1abb.)
+**Cost** Wire 4 and meta disk 7. A rollback takes one more round to its shards and one more entry of the timeline. It fails with EEXIST if somebody takes a snapshot with the
+undo snapshot's name in that moment, and with ECANCELED if a recovery comes then. The tree stays as it was, but its writers have lost their leases.
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Void in paced commands, between the freeze and the undo snapshot: the freeze is one entry, each shard reports when it has voided all, and a second entry takes the undo snapshot.
-A frozen tree grants no new lease, so the set is fixed. A cheaper step is to remember, for each parent directory, whether it is within the target and which snapshot holds it.
-The trap: sweeping after the undo snapshot, as for a truncation, is wrong. The plan reads LeaseVoid from that snapshot, so it would keep a file whose late write then changes the rolled-back tree.
-
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/snap-stall-rollback-start/run`. It is expected to fail.
-
-**Known issue** A rollback stops its shard for many seconds if thousands of very deep files are open for writing. Stop those writers first.
+**Attack**

@@ -1,22 +1,16 @@
-# Deleting a snapshot of a deep tree that has been removed stops the shard for 14 to 18 s
+# Deleting a snapshot of a deep tree that had been removed stopped the shard for 14 to 18 s
 
-**State** Open.
+**State** Fixed.
 
-**Kind** Hang, and a broken promise.
+**Seen** A tree of 2,000 levels was removed, and one of its two snapshots deleted, while another client made old versions. A third one's small save took 14 to 18 s.
 
-**Promise** The brief: "deletion trimming must stay small and cheap". security.md gives 0.5 s for the heaviest command, and admits this case without a number.
+**Cause** Trimming counted records. In a removed tree, each costs up to three searches on disk for every ancestor.
 
-**Needs** No fault. Any writer makes a tree of 2,000 levels with one file of 1,500 objects, and removes it after two snapshots. The newer snapshot is deleted, by a person or by a schedule.
-Somebody else makes old versions meanwhile, which raises trimming to 512 records a command. Such a tree is deliberate, or the work of a script that recurses by mistake.
+**Fix** A record counts once more for each 16 KiB of the work that it took, so a command passes its budget by one record at each end at most. The idea is from [the refused work](refused-work.md).
 
-**Seen** On a real cluster, every time. Another mount's small save in an unrelated directory takes 14 to 18 s, against 0.02 s before.
+**Test** `TestTrimmingCountsADeepRecordAsSeveralWhateverIsCached` in `internal/shard/work_test.go`. It failed without the fix, and also compares a replica that has
+empty caches with one that has not. The original reproducer says "right": the slowest save took 0.06 s.
 
-**Cause** internal/shard/records/trim.go:69-77 counts records and not their cost. For each, refile (lines 100-103) climbs to the top three times: in holder, and twice in dirEldest.
-A removed directory has no live link, so each step opens a cursor on its old links (holders.go:56), and nothing caches those. internal/shard/trim.go:52 sets the size of a command without looking at how long the last took. (Line numbers are those of 34e1abb.)
+**Cost** Such a tree takes more commands to trim. Meta disk format 7.
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Cache old links as live ones are cached, and search once for each inode or directory in a command. Have the leader size the next Trim by the time that the last one took, starting small for each deleted snapshot.
-Better still, count the steps of the climbs in Apply, from the records alone, and end the command at a budget. The trap: that count must not depend on what is cached, or the replicas diverge.
-
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/snap-stall-trim-deep-tree/run`. It is expected to fail.
-
-**Known issue** Deleting a snapshot of a removed tree of thousands of levels stops its shard for many seconds. Keep trees shallow.
+**Attack**

@@ -194,10 +194,11 @@ func TestABatchOfEventsEndsWhenItsSearchesHaveSpentItsBudget(t *testing.T) {
 	}
 	m := b.shard()
 	b.advance()
-	if left := len(m.leases); left == 0 || left == len(sessions) {
-		t.Errorf("one command left %d of %d leases", left, len(sessions))
+	if left := len(m.sessions); left <= 1 || left >= len(sessions) {
+		t.Errorf("one command left %d of %d sessions", left, len(sessions))
 	}
-	for b.advance(); b.sweepOnce(); {
+	for len(m.sessions) > 1 || b.sweepOnce() {
+		b.advance()
 	}
 	if len(m.leases) > 0 {
 		t.Errorf("%d leases are left in the end", len(m.leases))

@@ -127,7 +127,7 @@ func TestARollbackVoidsMoreLeasesThanOneCommandTakes(t *testing.T) {
 func TestARollbackOfANameThatClaimsADirectoryAboveItIsRefused(t *testing.T) {
 	supervise(t, func(s supervised) {
 		s.write("x/shot/f", "old")
-		first := s.snapshot("x/shot", "first")
+		first := s.snapshot("x", "first")
 		file := s.dirty("x/g", []byte("new"))
 		opened, err := wire.OpenSession.Ask(s.ctx, s.Router, realm.Timeline, &pb.OpenSessionRequest{Nonce: 1})
 		s.must(err)

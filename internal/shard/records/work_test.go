@@ -12,16 +12,22 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-func TestTheObjectsOfAFileShareOneSearch(t *testing.T) {
-	const depth, objects = 500, 200
+func newRecords(t *testing.T) (*Records, *kv.State) {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatNewest})
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer db.Close()
 	state := kv.NewState(db)
-	defer state.Close()
-	records := Load(state, kv.Key("r"), 1)
+	t.Cleanup(func() {
+		state.Close()
+		_ = db.Close()
+	})
+	return Load(state, kv.Key("r"), 1), state
+}
+
+func TestTheObjectsOfAFileShareOneSearch(t *testing.T) {
+	const depth, objects = 500, 200
+	records, state := newRecords(t)
 
 	w, bottom := records.Write(state, 1), uint64(realm.Root)
 	for range depth {
