@@ -249,6 +249,24 @@ func TestAFullClusterRefusesWritesBeforeAcceptingThem(t *testing.T) {
 	})
 }
 
+func TestAWriteThatHasBegunIsNotCutShortWhenTheClusterFillsUp(t *testing.T) {
+	run(t, func(w *world) {
+		f := w.open(w.a, "f", create)
+		w.ok(second(f.Write(w.ctx, client.Write{Data: []byte("one "), More: true, Patience: 10 * time.Second})))
+		for _, store := range w.Stores {
+			store.Disk().SetCapacity(1)
+		}
+		time.Sleep(5 * time.Second)
+		w.ok(second(f.Write(w.ctx, client.Write{Data: []byte("write"), Offset: 4})))
+		w.fails(second(f.WriteAt(w.ctx, []byte("next"), 9)), syscall.ENOSPC)
+		for _, store := range w.Stores {
+			store.Disk().SetCapacity(sim.DiskCapacity)
+		}
+		w.ok(f.Close(w.ctx))
+		w.holds(w.b, "f", []byte("one write"))
+	})
+}
+
 func TestWritesThatFindNoRoomWaitAndHoldUpNoOtherClient(t *testing.T) {
 	run(t, func(w *world) {
 		w.save(w.a, "old", noise(1, 100))

@@ -117,7 +117,8 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		err = errFenced // The page may hold stores that were made through a fenced handle's mapping.
 	case offset+uint64(len(w.Data)) > realm.MaxFileSize:
 		err = syscall.EFBIG
-	case c.stores.Full():
+	case c.stores.Full() && !s.log.InSplitWrite(f):
+		// The rest of a write() that has begun goes into the stores' margin, or snapshots would hold half of it.
 		err = syscall.ENOSPC
 	default:
 		was := n.size()
