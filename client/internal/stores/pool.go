@@ -58,7 +58,8 @@ type Pool struct {
 	behind    map[uint32]int       // Bytes of third copies still on their way, by store,
 	behindAll int                  // and in all.
 	turn      int                  // Bytes of new objects so far.
-	writeTime time.Duration        // Moving averages.
+	strain    strain
+	writeTime time.Duration // Moving averages.
 	readTime  time.Duration
 
 	records    map[uint32]record // By store.
@@ -227,7 +228,7 @@ func (p *Pool) choose(v *view, base *pb.Group, needsBase bool, bytes int) *pb.Gr
 		bytes = bytes * turnBytes / v.visit
 	}
 	p.turn += min(max(bytes, minTurnCost), turnBytes)
-	return candidates[p.turn/turnBytes%len(candidates)]
+	return p.restrain(v, candidates[p.turn/turnBytes%len(candidates)], now)
 }
 
 // judge records how a store has just done.

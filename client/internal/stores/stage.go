@@ -172,6 +172,9 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience
 		return nil, errors.New("the cluster has no replica group yet")
 	}
 	if err := p.probe(ctx, v, group.Members, placement.Quorum, patience); err != nil {
+		if ctx.Err() == nil {
+			p.noteStuck(group.Id)
+		}
 		return nil, err
 	}
 	if group.Id != plan.Base.GetGroup() {
@@ -381,6 +384,11 @@ func (s *sending) quorum(ctx context.Context, patience time.Duration) error {
 				failure = a.err
 			}
 		case <-timer.C:
+			s.pool.noteStuck(s.request.Version.Group)
+			if more := s.pool.morePatience(time.Since(s.started)); more > 0 {
+				timer.Reset(more)
+				continue
+			}
 			for _, store := range s.silent {
 				s.pool.judge(store, false)
 			}
