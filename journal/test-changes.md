@@ -238,3 +238,13 @@ is still open. The script runs with its old limit in the ordinary suite.
 
 `p5-snapshot-waits-for-writers` follows the new signature of the timeline's `flush`. It still makes every snapshot wait the
 longest time for its writers, and the independent check caught it. The refresh itself has had no second reader.
+
+## A listing keeps all of a snapshot's sequence
+
+The load [cut sequences to 32 bits](bug-load-cuts-sequences.md), so the judge could take the newest snapshots for the oldest. It now records 64, and the rule is unchanged.
+One story uses 2^32 in place of 1. A second reader of [the refused work](refused-work.md) found the same change as strict.
+
+## The test of rot raced with the first scrub
+
+In `TestFsckFindsRotInASnapshotAndTheStoreRepairsIt`, the store's first scrub, 5 s after its start, could mend the flipped bit before `fsck` looked. Only if the store's log shows that, the test flips a bit once more.
+`fsck` must still report exactly one damaged copy. A second reader of the refused work found the same change as strict.

@@ -61,7 +61,13 @@ func TestFsckFindsRotInASnapshotAndTheStoreRepairsIt(t *testing.T) {
 	}
 
 	rot(t, cluster.DataDir(store0), shot.old[500000:500032])
-	if report := fsck(); report.Clean || report.Damaged != 1 {
+	report := fsck()
+	if report.Clean && strings.Contains(cluster.LogTail(store0, 100), "found damage") {
+		// The store's first scrub has found and mended it. Its next is at least 20 s away.
+		rot(t, cluster.DataDir(store0), shot.old[500000:500032])
+		report = fsck()
+	}
+	if report.Clean || report.Damaged != 1 {
 		t.Fatalf("one copy is damaged, but fsck says %+v", report)
 	}
 	awaitHealth(t, "--dir", cluster.Dir)

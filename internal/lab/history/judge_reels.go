@@ -108,7 +108,7 @@ func (j *judge) judgeSchedule(r *reel) {
 	unwanted := map[string]Time{} // When it had been listed behind those that are kept.
 	var newest string
 	// A name has a time from the leader's clock, which may have been set back.
-	sequences := map[string]uint32{}
+	sequences := map[string]uint64{}
 	byAge := func(a, b string) int { return cmp.Or(cmp.Compare(sequences[a], sequences[b]), cmp.Compare(a, b)) }
 	for _, e := range r.byKind[List] {
 		if !e.succeeded() || !j.before(added, e.Start) || !j.before(e.End, ended) {
@@ -118,7 +118,7 @@ func (j *judge) judgeSchedule(r *reel) {
 			j.violated(Schedules, e.Start, "%v finds no schedule, though it was added by %v", e, added)
 		}
 		for name, entry := range e.Entries {
-			sequences[name] = entry.Stamp
+			sequences[name] = entry.Sequence
 		}
 		names := slices.DeleteFunc(slices.SortedFunc(maps.Keys(e.Entries), byAge), func(name string) bool { return !r.isScheduled(name) })
 		for i, name := range names {

@@ -129,10 +129,10 @@ var reelStories = []struct {
 	}},
 	{Schedules, "retention goes by names after the clock was set back", func(s *story, bad bool) {
 		s.scheduled("s,r-7,r-8,r-9")
-		s.roster("s,r-7,r-8,r-9,r-1").Entries["r-1"] = Entry{Stamp: 1}
+		s.roster("s,r-7,r-8,r-9,r-1").Entries["r-1"] = Entry{Sequence: 1 << 32}
 		if last := s.roster("s,r-7,r-8,r-9"); !bad {
 			delete(last.Entries, "r-7")
-			last.Entries["r-1"] = Entry{Stamp: 1}
+			last.Entries["r-1"] = Entry{Sequence: 1 << 32}
 		}
 	}},
 	{Schedules, "nothing expires", func(s *story, bad bool) {

@@ -140,6 +140,8 @@ type Entry struct {
 	// Stamp is a hash of what cannot be foretold but must not change in a
 	// snapshot, such as times.
 	Stamp uint32 `json:"s,omitempty"`
+	// Sequence is that of a snapshot in a listing. After a forced recovery it needs all 64 bits.
+	Sequence uint64 `json:"q,omitempty"`
 }
 
 func (e *Event) succeeded() bool { return e.Err == "" && e.End < never }

@@ -14,7 +14,7 @@ import (
 //   - A Snapshot of the reel is asked for its Frames, and gets Hold, Release and
 //     Delete, by Name. Nobody holds a snapshot twice, and no name is used again.
 //   - A Schedule, named as the reel is, takes snapshots too. List shows all of them,
-//     with its sequence as the Stamp of each.
+//     with the Sequence of each.
 //   - Rename replaces one name again and again with a file whose contents are Data.
 //     Link gives it another name, and a Peek with the same Path reads that.
 

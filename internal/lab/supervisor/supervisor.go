@@ -39,7 +39,7 @@ func (Requests) Snapshots(dir string) (map[string]history.Entry, error) {
 	all, err := control.Snapshots(dir)
 	own := map[string]history.Entry{}
 	for _, s := range all {
-		entry := history.Entry{Stamp: uint32(s.Sequence)}
+		entry := history.Entry{Sequence: s.Sequence}
 		if s.Held {
 			entry.Data = history.IsHeld
 		}
