@@ -5,8 +5,11 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/realmfs/realmfs/client/internal/writelog"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -90,7 +93,26 @@ func (c *Client) barrierLocked(ctx context.Context) error {
 }
 
 // submit logs an operation and waits for its outcome. It takes Client.mu.
+//
+// If a paused holder of a read lease is in the way, the shard postpones the operation, which then
+// waits outside the log. After two terms it insists, in case new holders keep getting in its way.
 func (c *Client) submit(ctx context.Context, op *operation) error {
+	for began := time.Now(); ; {
+		c.mu.Lock()
+		op.step = proto.CloneOf(op.step) // The last commit may not have let go of it.
+		op.step.MayPostpone = op.step.GetSetLock() == nil && time.Since(began) < 2*wire.LeaseTerm
+		c.mu.Unlock()
+		if err := c.offer(ctx, op); !errors.Is(err, wire.Postponed) {
+			return err
+		}
+		if wire.Sleep(ctx, wire.PostponeTime) != nil {
+			return interrupted(ctx)
+		}
+	}
+}
+
+// offer is one attempt of submit. It takes Client.mu.
+func (c *Client) offer(ctx context.Context, op *operation) error {
 	op.step.Time = time.Now().UnixNano()
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package client_test
 
 import (
@@ -9,7 +7,6 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 )
 
@@ -17,50 +14,48 @@ import (
 // directory, while a second writes a line to its log and takes a snapshot of a different one.
 func TestAnUnreachableReaderDelaysNoSnapshot(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "reads-paused-reader-delays-snapshot", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			ctx, cluster := t.Context(), sim.Start(t, sim.Options{Shards: 1})
-			reader, desk := cluster.Connect("reader"), cluster.Connect("desk")
-			ok := func(err error) {
-				t.Helper()
-				if err != nil {
-					t.Skip("cannot set up: ", err)
-				}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cluster := t.Context(), sim.Start(t, sim.Options{Shards: 1})
+		reader, desk := cluster.Connect("reader"), cluster.Connect("desk")
+		ok := func(err error) {
+			t.Helper()
+			if err != nil {
+				t.Fatal(err)
 			}
-			ok(desk.FS().Mkdir(ctx, "assets", 0o755))
-			ok(desk.FS().Mkdir(ctx, "shot", 0o755))
-			ok(desk.FS().WriteFile(ctx, "assets/tree", []byte("tree")))
-			shot, err := desk.FS().Resolve(ctx, "shot")
-			ok(err)
-			log, err := desk.FS().Open(ctx, "shot/log", os.O_WRONLY|os.O_CREATE, 0o644)
-			ok(err)
+		}
+		ok(desk.FS().Mkdir(ctx, "assets", 0o755))
+		ok(desk.FS().Mkdir(ctx, "shot", 0o755))
+		ok(desk.FS().WriteFile(ctx, "assets/tree", []byte("tree")))
+		shot, err := desk.FS().Resolve(ctx, "shot")
+		ok(err)
+		log, err := desk.FS().Open(ctx, "shot/log", os.O_WRONLY|os.O_CREATE, 0o644)
+		ok(err)
 
-			snapshot := func(name string, pause bool) time.Duration {
-				time.Sleep(3 * time.Second)
-				_, err := reader.FS().ReadFile(ctx, "assets/tree")
-				ok(err)
-				time.Sleep(5 * time.Millisecond)
-				if pause {
-					cluster.Net.Pause("reader")
-					defer cluster.Net.Resume("reader")
-				}
-				saved := make(chan error, 1)
-				go func() { saved <- desk.FS().WriteFile(ctx, "assets/"+name, nil) }()
-				time.Sleep(5 * time.Millisecond)
-				_, err = log.Append(ctx, []byte("taking a snapshot\n"))
-				ok(err)
-				began := time.Now()
-				_, err = desk.CreateSnapshot(ctx, shot, name, client.SnapshotOptions{})
-				took := time.Since(began)
-				ok(err)
-				ok(<-saved)
-				return took
+		snapshot := func(name string, pause bool) time.Duration {
+			time.Sleep(3 * time.Second)
+			_, err := reader.FS().ReadFile(ctx, "assets/tree")
+			ok(err)
+			time.Sleep(5 * time.Millisecond)
+			if pause {
+				cluster.Net.Pause("reader")
+				defer cluster.Net.Resume("reader")
 			}
-			usual, beside := snapshot("control", false), snapshot("paused", true)
-			t.Logf("a snapshot took %v while the reader ran, and %v while it was paused", usual, beside)
-			if beside > usual+100*time.Millisecond {
-				t.Error("the snapshot waited for a client that could not be reached")
-			}
-		})
+			saved := make(chan error, 1)
+			go func() { saved <- desk.FS().WriteFile(ctx, "assets/"+name, nil) }()
+			time.Sleep(5 * time.Millisecond)
+			_, err = log.Append(ctx, []byte("taking a snapshot\n"))
+			ok(err)
+			began := time.Now()
+			_, err = desk.CreateSnapshot(ctx, shot, name, client.SnapshotOptions{})
+			took := time.Since(began)
+			ok(err)
+			ok(<-saved)
+			return took
+		}
+		usual, beside := snapshot("control", false), snapshot("paused", true)
+		t.Logf("a snapshot took %v while the reader ran, and %v while it was paused", usual, beside)
+		if beside > usual+100*time.Millisecond {
+			t.Error("the snapshot waited for a client that could not be reached")
+		}
 	})
 }

@@ -129,6 +129,26 @@ func TestR17NoLeaseCoversAFileThatIsBeingWritten(t *testing.T) {
 	})
 }
 
+// The sweep that follows a large truncation lowers the count of allocated bytes, and recalls nothing.
+func TestR17NoLeaseCoversAFileThatIsBeingSwept(t *testing.T) {
+	run(t, func(w *world) {
+		const objects = 600
+		f := w.open(w.b, "sparse", create)
+		for i := range objects {
+			w.write(f, i<<20, []byte("x"))
+		}
+		time.Sleep(2 * quiet)
+		w.ok(f.Truncate(w.ctx, 1))
+		w.ok(f.Truncate(w.ctx, objects<<20))
+		w.ok(f.Close(w.ctx))
+		if w.stat(w.a, "sparse").Allocated == 1 {
+			t.Fatal("the sweep was over before the first look")
+		}
+		time.Sleep(quiet)
+		w.equal("allocated bytes", w.stat(w.a, "sparse").Allocated, 1)
+	})
+}
+
 // A prepared change is applied at its decision, which recalls nothing.
 func TestR17NothingIsLeasedBetweenAPrepareAndItsDecision(t *testing.T) {
 	run(t, func(w *world) {
@@ -317,6 +337,40 @@ func TestR17ASnapshotWaitsForNoHolder(t *testing.T) {
 				}
 				w.ok(changed())
 				w.Net.Resume("a")
+			})
+		})
+	}
+}
+
+// A snapshot holds all that its own client has written, and those writes share a log with the change.
+func TestR17AChangeThatWaitsForAHolderHoldsUpNeitherItsClientsSnapshotNorItsClose(t *testing.T) {
+	for name, change := range map[string]func(w *world, dir, other string) error{
+		"create": func(w *world, dir, _ string) error { return w.b.FS().WriteFile(w.ctx, dir+"/new", nil) },
+		"mkdir":  func(w *world, dir, _ string) error { return w.b.FS().Mkdir(w.ctx, dir+"/new", 0o755) },
+		"a rename from another shard": func(w *world, dir, other string) error {
+			return w.b.FS().Rename(w.ctx, other+"/source", dir+"/new", 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(w *world) {
+				dir, other := w.twoShards()
+				w.save(w.b, other+"/source", nil)
+				w.save(w.b, dir+"/frame", nil)
+				frame := w.open(w.b, dir+"/frame", os.O_WRONLY)
+				w.write(frame, 0, []byte("draft"))
+				w.assets(dir, 3)()
+				w.Net.Pause("a")
+				changed := background(func() error { return change(w, dir, other) })
+				time.Sleep(50 * time.Millisecond)
+				w.write(frame, 0, []byte("final"))
+				w.within(20*time.Millisecond, func() { w.mkdir(w.b, ".snap/s") })
+				w.write(frame, 0, []byte("later"))
+				w.within(20*time.Millisecond, func() { w.ok(frame.Close(w.ctx)) })
+				w.within(wire.LeaseTerm, func() { w.ok(changed()) })
+				w.Net.Resume("a")
+				w.holds(w.a, ".snap/s/"+dir+"/frame", []byte("final"))
+				w.misses(w.a, ".snap/s/"+dir+"/new")
+				w.stat(w.a, dir+"/new")
 			})
 		})
 	}

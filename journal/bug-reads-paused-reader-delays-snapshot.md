@@ -1,22 +1,17 @@
-# A paused reader delays another mount's snapshot by half a second
+# A paused reader delayed another mount's snapshot by half a second
 
-**State** Open.
+**State** Fixed.
 
-**Kind** Broken promise. The delay is short.
+**Seen** One program changed a directory that a paused mount had just read. Another on the same mount had an unconfirmed write on that shard, and its snapshot took 491 ms in the simulation.
 
-**Promise** If a client cannot be reached, snapshot creation is not delayed (P5). "A snapshot waits for no client" (docs/architecture.md).
+**Cause** The leader held the commit while it waited for the reader's lease. A session has one commit in flight to each shard, so later writes queued behind it, and a snapshot waits for its client's writes.
 
-**Needs** A mount is paused or cut off within 0.5 s of reading a directory. On another mount, one program changes that directory. A second one there has an unconfirmed write
-on the same shard, and asks for a snapshot, of any directory. That can happen on a workstation that both publishes and takes snapshots.
+**Fix** After 25 ms the leader postpones such a step. That is an ordinary refusal, so it goes through the log and a repeated request gets it too. The caller waits outside its log, and offers the step
+again every 20 ms. After two terms it lets the leader hold it. This is from [the refused work](refused-work.md), without that work's short terms for late holders.
 
-**Seen** In the simulation, every time: 491 ms, against 1.4 ms while the reader runs. If the write is on another shard, there is no delay.
+**Test** `TestR17AChangeThatWaitsForAHolderHoldsUpNeitherItsClientsSnapshotNorItsClose` and `TestAnUnreachableReaderDelaysNoSnapshot` in `client`. Both failed without the fix. The original reproducer says "right".
 
-**Cause** The leader holds a commit while it waits for the holder (internal/shard/readleases.go:104). A session has one commit in flight to each shard
-(client/internal/oplog/order.go, `Pick`), so later writes queue behind it, and a snapshot waits for its client's log (client/snapshots.go:152). journal/read-leases.md admits this for a close. (Line numbers are those of 34e1abb.)
+**Cost** Wire 4. A change that meets a paused reader takes up to 25 small entries of the log. The kernel keeps the changed directory locked while its create waits, so on that mount a first lookup of that
+very directory's `.snap` still waits with it, as it would for any other call there.
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Treat a read lease as R13 treats a write lease: wait for the recall *before* the step enters the log. The leader answers "later", or the client asks for the recall in a call of its own.
-With leases off this reproducer passes. The trap: "later" must be an outcome that goes through the shard's log under the commit's number, or a repeat of the commit is applied twice.
-
-**Test** `TestAnUnreachableReaderDelaysNoSnapshot` in `client/paused_reader_test.go`. It is expected to fail.
-
-**Known issue** A paused reader can delay another mount's snapshot by half a second. Mounts without read leases don't cause that.
+**Attack**

@@ -22,7 +22,7 @@ a new leader, or one whose table is full, makes clients fetch their metadata aga
 
 **The leader holds a change; it does not answer "later".** "Later" would let a close overtake a create that waits for a paused reader. But it
 is an outcome that must go through the log, and the client must take the step out of its own log again. Holding costs that close at most
-0.5 s, and only if a reader of that very directory has just stopped. We took the simpler side.
+0.5 s, and only if a reader of that very directory has just stopped. We took the simpler side, and [later had to take the other](bug-reads-paused-reader-delays-snapshot.md).
 
 **The machine checks the recalls.** The leader decides what to recall before it proposes, from a state that may have moved on by the time
 that the command is applied. An unlink, for one, changes an inode that the request does not name. Instead of locking all that a command might

@@ -248,3 +248,8 @@ One story uses 2^32 in place of 1. A second reader of [the refused work](refused
 
 In `TestFsckFindsRotInASnapshotAndTheStoreRepairsIt`, the store's first scrub, 5 s after its start, could mend the flipped bit before `fsck` looked. Only if the store's log shows that, the test flips a bit once more.
 `fsck` must still report exactly one damaged copy. A second reader of the refused work found the same change as strict.
+
+## Planted bugs that follow the voiding of leases and the postponing of changes
+
+`r16-leases-survive` follows the code into `internal/shard/void.go`, and still leaves every writer in the tree its lease. `refused-change-recalls` and `no-margin-for-drift` follow the lines around them.
+`change-does-not-wait` now also removes the postponement, which is the other way in which a change waits. `held-change-is-not-postponed` is new.

@@ -90,6 +90,9 @@ func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error)
 	if wire.Home(step) != u.id {
 		return nil, errAcross
 	}
+	if step.Postponed {
+		return nil, wire.Postponed
+	}
 	if err := u.allow(step); err != nil {
 		return nil, err
 	}

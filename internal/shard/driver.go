@@ -76,12 +76,27 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	return reply, nil
 }
 
-// commitHere proposes the steps that need no other shard.
+// commitHere proposes the steps that need no other shard. A session has one such commit in flight at a
+// shard, so a step that waited for a late holder would hold up the session's closes and snapshots too.
+// It is postponed instead. That outcome goes through the log, so a repeat of the request gets it too.
 func (l *leader) commitHere(ctx context.Context, request *pb.CommitRequest) (*answer, error) {
+	done, err := l.proposeSteps(ctx, request)
+	if !errors.Is(err, wire.Postponed) {
+		return done, err
+	}
+	for _, step := range request.Steps {
+		step.Postponed, step.MayPostpone = step.MayPostpone, false
+	}
+	return l.proposeSteps(ctx, request)
+}
+
+func (l *leader) proposeSteps(ctx context.Context, request *pb.CommitRequest) (*answer, error) {
 	header := request.Header
 	logged := &pb.CommitRequest{Header: &pb.Header{Session: header.Session}, Number: request.Number, Steps: request.Steps, Local: request.Local}
 	command := &pb.ShardCommand{Limits: limitsOf(ctx), What: &pb.ShardCommand_Commit{Commit: logged}}
-	return proposeChange[answer](ctx, l, readlease.ChangerOf(header.Session, header), command, func(r records.Reader) []wire.ReadLease {
+	who := readlease.ChangerOf(header.Session, header)
+	who.MayPostpone = slices.ContainsFunc(request.Steps, (*pb.Step).GetMayPostpone)
+	return proposeChange[answer](ctx, l, who, command, func(r records.Reader) []wire.ReadLease {
 		return l.brokenBySteps(scopeOf(ctx, r), request.Steps)
 	})
 }
@@ -116,7 +131,7 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 		plan, err = namespace.For(request.Steps[0], view)
 	}
 	if err == nil {
-		err = l.prepareAll(attempt, plan, decision, &pb.Header{Position: view.position, Surrendered: request.Header.Surrendered, Leases: request.Header.Leases})
+		err = l.prepareAll(attempt, plan, decision, request, view.position)
 	}
 	if errno, refused := errors.AsType[syscall.Errno](err); refused {
 		decision.Errno = uint32(errno)
@@ -139,14 +154,15 @@ func (l *leader) drive(ctx context.Context, request *pb.CommitRequest) (done *an
 }
 
 // prepareAll has each shard lock its part, and fills in the decision to commit.
-func (l *leader) prepareAll(ctx context.Context, plan *namespace.Plan, decision *pb.Decision, header *pb.Header) error {
-	shards, position := plan.Shards(), header.Position
+func (l *leader) prepareAll(ctx context.Context, plan *namespace.Plan, decision *pb.Decision, commit *pb.CommitRequest, position uint64) error {
+	shards, header := plan.Shards(), commit.Header
 	replies, failures := make([]*pb.PrepareReply, len(shards)), make([]error, len(shards))
 	var calls sync.WaitGroup
 	for i, shard := range shards {
 		request := &pb.PrepareRequest{
-			Header:   &pb.Header{Shard: uint32(shard), Position: position, Surrendered: header.Surrendered, Leases: header.Leases},
-			Prepared: &pb.Prepared{Attempt: decision.Attempt, Part: plan.Parts[shard]},
+			Header:      &pb.Header{Shard: uint32(shard), Position: position, Surrendered: header.Surrendered, Leases: header.Leases},
+			Prepared:    &pb.Prepared{Attempt: decision.Attempt, Part: plan.Parts[shard]},
+			MayPostpone: commit.Steps[0].MayPostpone,
 		}
 		calls.Go(func() { replies[i], failures[i] = wire.Prepare.Ask(ctx, l.router, shard, request) })
 	}
@@ -182,9 +198,14 @@ func (l *leader) prepare(ctx context.Context, request *pb.PrepareRequest) (*pb.P
 	}
 	who := readlease.ChangerOf(request.Prepared.Attempt.Session, request.Header)
 	command := &pb.ShardCommand{What: &pb.ShardCommand_Prepare{Prepare: request.Prepared}}
-	return proposeChange[pb.PrepareReply](ctx, l, who, command, func(r records.Reader) []wire.ReadLease {
+	who.MayPostpone = request.MayPostpone
+	reply, err := proposeChange[pb.PrepareReply](ctx, l, who, command, func(r records.Reader) []wire.ReadLease {
 		return brokenByPart(r, request.Prepared.Part)
 	})
+	if errors.Is(err, wire.Postponed) { // The timeline's decision makes that the outcome.
+		return &pb.PrepareReply{Errno: uint32(wire.Postponed)}, nil
+	}
+	return reply, err
 }
 
 // remoteView is the live tree as the shards tell it.

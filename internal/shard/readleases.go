@@ -74,7 +74,7 @@ func (l *leader) brokenBySteps(s scope, steps []*pb.Step) (broken []wire.ReadLea
 		if ino := wire.InodeOf(step); here(uint64(ino)) {
 			subject = s.Inode(ino, realm.Live)
 		}
-		if step.GetChanges() != nil || s.allow(step, subject) != nil {
+		if step.GetChanges() != nil || step.Postponed || s.allow(step, subject) != nil {
 			continue
 		}
 		broken = append(broken, wire.LeasesOn(subject)...)
@@ -88,7 +88,7 @@ func (l *leader) brokenBySteps(s scope, steps []*pb.Step) (broken []wire.ReadLea
 }
 
 // proposeChange is propose for a command that may break read leases. It waits for one term at most,
-// unless the guess was wrong.
+// unless the guess was wrong. If the changer allows it, it gives wire.Postponed instead of waiting for a late holder.
 func proposeChange[R any](
 	ctx context.Context, l *leader, who readlease.Changer, command *pb.ShardCommand, guess func(records.Reader) []wire.ReadLease,
 ) (*R, error) {
@@ -128,6 +128,9 @@ func proposeChange[R any](
 func (l *leader) recallReadLeases(ctx context.Context, who readlease.Changer, leases []wire.ReadLease, index uint64) (end func(), err error) {
 	change := l.readLeases.Recall(who, leases, index)
 	l.guests.wakeAll(change.Wake)
+	if who.MayPostpone && change.IsHeldUp(ctx) {
+		return change.Postpone, wire.Postponed
+	}
 	if err := errors.Join(change.Wait(ctx), ctx.Err()); err != nil {
 		return change.End, wire.Unavailable("recalling read leases: %v", err)
 	}
@@ -207,7 +210,7 @@ func (g grants) dir(s scope, dir *pb.Inode) bool {
 // child grants the lease for an inode that a name has led to, and reports whether it covers all of it.
 func (g grants) child(s scope, inode *pb.Inode) bool {
 	cover, linked := wire.CoverOf(inode)
-	if !linked || wire.BeingWritten(inode) {
+	if !linked || !wire.Coverable(inode) {
 		return false
 	}
 	if realm.Ino(inode.Ino).IsDir() {

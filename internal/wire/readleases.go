@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/realm"
@@ -15,6 +16,10 @@ const (
 	// ClientTerm is how long the client uses them after it sent that request. The
 	// difference allows for clocks that run at different rates.
 	ClientTerm = LeaseTerm * 9 / 10
+	// Postponed is the outcome of a step that would have had to wait for a late holder. It has had no
+	// effect, and the client offers it again after PostponeTime.
+	Postponed    = syscall.ERESTART
+	PostponeTime = 20 * time.Millisecond
 	// MaxBriefMap is the most objects of a file whose map comes with a lookup or a listing.
 	MaxBriefMap = 16
 )
@@ -42,6 +47,10 @@ func (l ReadLease) Dir() uint64 { return uint64(l >> 1) }
 
 // IsPlace reports whether it is a place lease.
 func (l ReadLease) IsPlace() bool { return l&1 != 0 }
+
+// Coverable reports whether a lease may cover an inode. The sweep of a file with cuts
+// lowers its count of allocated bytes, and recalls nothing.
+func Coverable(inode *pb.Inode) bool { return !BeingWritten(inode) && len(inode.Cuts) == 0 }
 
 // CoverOf returns the contents lease that would cover an inode, which may be nil.
 // An inode that has lost its last link has none.

@@ -107,7 +107,7 @@ func (a Answer) File(file File) {
 	inode := file.Inode
 	cover, linked := wire.CoverOf(inode)
 	live := a.tree.snapshot == 0
-	if !linked || live && wire.BeingWritten(inode) {
+	if !linked || live && !wire.Coverable(inode) {
 		return
 	}
 	if live && realm.Ino(inode.Ino).IsDir() {

@@ -89,6 +89,7 @@ type recall struct {
 	// deadline is the end of the holder's term when the recall was queued. Later terms
 	// begin with an answer that carries the recall.
 	deadline time.Time
+	queued   time.Time
 	heard    chan struct{} // Closed once the holder has stopped using the lease. Nil if the deadline had passed.
 	settled  bool
 	index    uint64 // The Raft index that had been applied.
@@ -102,6 +103,8 @@ type activity struct {
 	// changer only for the change before its own.
 	changer                 realm.Session
 	quietAt, quietToChanger time.Time
+
+	reserved time.Time // A change has been postponed, and is expected back by then.
 
 	burst    int                   // Changes since the last quiet time.
 	refusals map[realm.Session]int // Since the latest change.
@@ -192,6 +195,9 @@ func (a *Answer) add(lease wire.ReadLease) bool {
 		return false
 	}
 	recent := t.changing[lease]
+	if recent.isReserved() {
+		return false
+	}
 	if !recent.isQuietFor(h.session) && !recent.relents(h.session) {
 		return false
 	}
@@ -355,11 +361,13 @@ type Changer struct {
 	// change has been answered. So nobody waits to hear that from it.
 	Surrendered []uint64
 	Tick        uint64
+	// MayPostpone says that the session would rather offer the change again than have it wait for a late holder.
+	MayPostpone bool
 }
 
 // ChangerOf returns the Changer that a request's header describes.
 func ChangerOf(session uint64, header *pb.Header) Changer {
-	return Changer{realm.Session(session), header.Surrendered, header.Leases.GetTick()}
+	return Changer{Session: realm.Session(session), Surrendered: header.Surrendered, Tick: header.Leases.GetTick()}
 }
 
 func (c Changer) surrenders(lease wire.ReadLease) bool {
@@ -402,7 +410,7 @@ func (t *Table) activityLocked(lease wire.ReadLease) *activity {
 func (t *Table) recallLocked(h *holder, lease wire.ReadLease, index uint64, now time.Time) *recall {
 	t.revokeLocked(h, lease)
 	h.latest++
-	r := &recall{holder: h, lease: lease, number: h.latest, deadline: h.termEnd, index: index}
+	r := &recall{holder: h, lease: lease, number: h.latest, deadline: h.termEnd, queued: now, index: index}
 	h.recalls = append(h.recalls, r)
 	if now.Before(r.deadline) {
 		r.heard = make(chan struct{})
@@ -494,7 +502,7 @@ func (t *Table) blame(h *holder, since time.Time) {
 	}
 }
 
-// End must follow Recall, once the command has been applied or can no longer be.
+// End must follow Recall, unless Postpone does, once the command has been applied or can no longer be.
 func (c *Change) End() {
 	c.table.mu.Lock()
 	defer c.table.mu.Unlock()
@@ -508,6 +516,7 @@ func (c *Change) End() {
 		if now.After(a.quietAt) {
 			a.burst = 0
 		}
+		a.reserved = time.Time{}
 		a.quietAt, a.burst, a.refusals = now.Add(quietTime), a.burst+1, nil
 	}
 }
@@ -538,7 +547,7 @@ func (t *Table) Sweep(ended func(realm.Session) bool) {
 	now := time.Now()
 	for lease, a := range t.changing {
 		a.pending = slices.DeleteFunc(a.pending, func(r *recall) bool { return r.isOver(now) })
-		if a.changes == 0 && len(a.pending) == 0 && now.After(a.quietAt) {
+		if a.changes == 0 && len(a.pending) == 0 && now.After(a.quietAt) && !a.isReserved() {
 			delete(t.changing, lease)
 		}
 	}

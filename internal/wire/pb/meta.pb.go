@@ -708,6 +708,7 @@ type PrepareRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Prepared      *Prepared              `protobuf:"bytes,2,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	MayPostpone   bool                   `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"` // As in Step.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +755,13 @@ func (x *PrepareRequest) GetPrepared() *Prepared {
 		return x.Prepared
 	}
 	return nil
+}
+
+func (x *PrepareRequest) GetMayPostpone() bool {
+	if x != nil {
+		return x.MayPostpone
+	}
+	return false
 }
 
 type PrepareReply struct {
@@ -4295,10 +4303,11 @@ const file_meta_proto_rawDesc = "" +
 	"\bPrepared\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.realmfs.AttemptR\aattempt\x12!\n" +
 	"\x04part\x18\x02 \x01(\v2\r.realmfs.PartR\x04part\x12\x1a\n" +
-	"\brecalled\x18\x03 \x03(\x04R\brecalled\"h\n" +
+	"\brecalled\x18\x03 \x03(\x04R\brecalled\"\x8c\x01\n" +
 	"\x0ePrepareRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12-\n" +
-	"\bprepared\x18\x02 \x01(\v2\x11.realmfs.PreparedR\bprepared\"t\n" +
+	"\bprepared\x18\x02 \x01(\v2\x11.realmfs.PreparedR\bprepared\x12\"\n" +
+	"\fmay_postpone\x18\xc3\x01 \x01(\bR\vmayPostpone\"t\n" +
 	"\fPrepareReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05retry\x18\x02 \x01(\bR\x05retry\x12\x14\n" +

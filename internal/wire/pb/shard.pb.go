@@ -1830,7 +1830,9 @@ type Step struct {
 	//	*Step_SetXattr
 	//	*Step_SetLock
 	Op            isStep_Op `protobuf_oneof:"op"`
-	OverQuota     bool      `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"` // Set by the shard's leader: refuse it, if nothing else does.
+	OverQuota     bool      `protobuf:"varint,80,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`        // Set by the shard's leader: refuse it, if nothing else does.
+	MayPostpone   bool      `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"` // Its caller waits, and offers it again after the outcome wire.Postponed.
+	Postponed     bool      `protobuf:"varint,196,opt,name=postponed,proto3" json:"postponed,omitempty"`                        // Set by the shard's leader: give it that outcome.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1954,6 +1956,20 @@ func (x *Step) GetSetLock() *SetLock {
 func (x *Step) GetOverQuota() bool {
 	if x != nil {
 		return x.OverQuota
+	}
+	return false
+}
+
+func (x *Step) GetMayPostpone() bool {
+	if x != nil {
+		return x.MayPostpone
+	}
+	return false
+}
+
+func (x *Step) GetPostponed() bool {
+	if x != nil {
+		return x.Postponed
 	}
 	return false
 }
@@ -4303,7 +4319,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06limits\x18Q \x03(\v2\x1b.realmfs.CommitReply.LimitsR\x06limits\x1aB\n" +
 	"\x06Limits\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12&\n" +
-	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\x9d\x03\n" +
+	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\"\xe0\x03\n" +
 	"\x04Step\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12,\n" +
 	"\achanges\x18\x02 \x01(\v2\x10.realmfs.ChangesH\x00R\achanges\x12#\n" +
@@ -4315,7 +4331,9 @@ const file_shard_proto_rawDesc = "" +
 	"\tset_xattr\x18\b \x01(\v2\x11.realmfs.SetXattrH\x00R\bsetXattr\x12-\n" +
 	"\bset_lock\x18\t \x01(\v2\x10.realmfs.SetLockH\x00R\asetLock\x12\x1d\n" +
 	"\n" +
-	"over_quota\x18P \x01(\bR\toverQuotaB\x04\n" +
+	"over_quota\x18P \x01(\bR\toverQuota\x12\"\n" +
+	"\fmay_postpone\x18\xc3\x01 \x01(\bR\vmayPostpone\x12\x1d\n" +
+	"\tpostponed\x18\xc4\x01 \x01(\bR\tpostponedB\x04\n" +
 	"\x02op\"\x96\x01\n" +
 	"\aOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12&\n" +
