@@ -64,14 +64,19 @@ func (s *store) noteRestores(dir *directory, restores uint64) {
 
 // readNumber returns 0 if the file is missing or damaged.
 func (d *directory) readNumber(name string) uint64 {
+	number, _ := strconv.ParseUint(d.readLine(name), 10, 64)
+	return number
+}
+
+// readLine returns what can be read of a short file.
+func (d *directory) readLine(name string) string {
 	file, err := d.fs.Open(d.fs.PathJoin(d.path, name))
 	if err != nil {
-		return 0
+		return ""
 	}
 	defer file.Close()
-	text, _ := io.ReadAll(io.LimitReader(file, 32))
-	number, _ := strconv.ParseUint(string(text), 10, 64)
-	return number
+	text, _ := io.ReadAll(io.LimitReader(file, 256))
+	return string(text)
 }
 
 func (d *directory) writeNumber(name string, number uint64) error {

@@ -15,31 +15,51 @@ const (
 	scrubIdle = 32 << 20
 	scrubBusy = 4 << 20
 	scrubSeek = 16 << 10
+
+	firstScrubAfter = 5 * time.Second
+	// The rest between passes grows faster than the pass, so that a small store is read
+	// every minute, and a full disk about once a week.
+	minPassRest, maxPassRest = 20 * time.Second, 6 * 24 * time.Hour
 )
 
-// scrubLoop reads everything again and again, to find rot while other copies are
-// sound. The rest between passes grows faster than the pass, so that a small
-// store is read every minute, and a full disk about once a week.
-func (s *store) scrubLoop(ctx context.Context) {
-	for rest := 5 * time.Second; wire.Sleep(ctx, rest) == nil; {
-		start := time.Now()
-		if err := s.scrub(ctx); err != nil && ctx.Err() == nil {
-			s.log.Warn("could not scrub", "error", err)
+// scrubLoop reads everything again and again, to find rot while other copies are sound.
+// A pass over a large disk takes days, so it goes on after a restart from where it was.
+func (s *store) scrubLoop(ctx context.Context, dir *directory) {
+	place := dir.scrubPlace()
+	for wire.Sleep(ctx, max(time.Until(place.resumes), firstScrubAfter)) == nil {
+		saved := place.spent > 0
+		if err := s.scrub(ctx, dir, &place); err != nil {
+			if ctx.Err() == nil {
+				s.log.Warn("could not scrub", "error", err)
+			}
+			place.resumes = time.Now().Add(minPassRest)
+			continue
 		}
-		minutes := time.Since(start).Minutes()
-		rest = 20*time.Second + time.Duration(min(minutes*minutes, 6*24*60)*float64(time.Minute))
+		saved = saved || place.spent >= saveScrubEvery
+		minutes := place.spent.Minutes()
+		rest := minPassRest + time.Duration(min(minutes*minutes, maxPassRest.Minutes())*float64(time.Minute))
+		if place = (scrubPlace{resumes: time.Now().Add(rest)}); saved {
+			s.saveScrubPlace(dir, place)
+		}
 	}
 }
 
-func (s *store) scrub(ctx context.Context) error {
+// scrub finishes a pass.
+func (s *store) scrub(ctx context.Context, dir *directory, place *scrubPlace) error {
 	var owed time.Duration
 	var pass engine.Pass
-	for after := (engine.ID{}); ; {
-		page, err := s.engine.List(after, engine.LastOf(math.MaxUint32), 256)
+	began, saved := time.Now().Add(-place.spent), time.Now()
+	for {
+		page, err := s.engine.List(place.after, engine.LastOf(math.MaxUint32), 256)
 		if err != nil || len(page) == 0 {
 			return err
 		}
 		for _, held := range page {
+			if place.spent = time.Since(began); time.Since(saved) >= saveScrubEvery {
+				s.saveScrubPlace(dir, *place)
+				saved = time.Now()
+			}
+			place.after = held.ID
 			if held.Damaged {
 				continue
 			}
@@ -58,6 +78,5 @@ func (s *store) scrub(ctx context.Context) error {
 				owed = 0
 			}
 		}
-		after = page[len(page)-1].ID
 	}
 }

@@ -162,7 +162,8 @@ func runIncarnation(ctx context.Context, config Config, dir *directory) (err err
 		if err := s.join(ctx, config, dir); err != nil {
 			return err
 		}
-		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.scrubLoop, s.watchLoop, s.proxyLoop} {
+		loops.Go(func() error { s.scrubLoop(ctx, dir); return nil })
+		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.watchLoop, s.proxyLoop} {
 			loops.Go(func() error { loop(ctx); return nil })
 		}
 		for in := range lanes {
