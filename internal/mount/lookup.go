@@ -52,7 +52,7 @@ func (p place) byID() client.Place { return client.Place{Dir: p.dir.id, Name: p.
 // found gives the kernel a node for what a lookup has found.
 func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	if attr.IsDir() || attr.Node.ReadOnly() {
-		r.refreshAttr(r.table.enter(at, attr, linkState{}, out), attr)
+		r.enterFresh(at, attr, linkState{}, out)
 		return nil
 	}
 	// The kernel keeps a node locked while a write to it waits. Whoever removes or renames
@@ -70,11 +70,11 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	case moved && r.table.mayBeMapped(known):
 		r.table.enterStandIn(at, attr, &standIn{known, others}, out)
 		return nil
-	case moved:
+	case moved, r.table.isIdleWithOtherOwner(known, attr):
 		r.table.retire(known)
 		checked = linkState{}
 	}
-	r.refreshAttr(r.table.enter(at, attr, checked, out), attr)
+	r.enterFresh(at, attr, checked, out)
 	return nil
 }
 

@@ -132,11 +132,7 @@ func (t *table) retireLocked(n *node) {
 func (t *table) enter(at place, attr client.Attr, checked linkState, out *fuse.EntryOut) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	n := t.files[attr.Node]
-	known := at.dir.children[at.name]
-	if attr.IsDir() && known != nil && known.child.id == attr.Node {
-		n = known.child
-	}
+	n := t.knownLocked(at, attr)
 	if n == nil {
 		n = t.newNodeLocked(attr)
 	}
@@ -145,6 +141,15 @@ func (t *table) enter(at place, attr client.Attr, checked linkState, out *fuse.E
 	}
 	t.enterLocked(at, n, attr, out).checked = checked
 	return n
+}
+
+// knownLocked returns the node that enter would give, or nil if it would make one.
+func (t *table) knownLocked(at place, attr client.Attr) *node {
+	known := at.dir.children[at.name]
+	if attr.IsDir() && known != nil && known.child.id == attr.Node {
+		return known.child
+	}
+	return t.files[attr.Node]
 }
 
 // enterStandIn is enter with a node that no other lookup will give.

@@ -1,4 +1,4 @@
-# Needs: root setpriv setfattr getfattr
+# Needs: root setpriv setfattr getfattr perl
 denied='Permission denied' refused='Operation not permitted'
 mkdir -m 1777 "$A/tmp"
 install -d -m 2770 -g 500 "$A/team"
@@ -52,3 +52,15 @@ fails 'permission denied' as 1001 realmfs snapshot delete "$B" s --yes
 fails 'permission denied' as 1001 realmfs snapshot list "$B/team"
 fails "$denied" as 1002 cat "$B/.snap/s/tmp/mine"
 is secret as 1001 cat "$B/.snap/s/tmp/mine"
+
+# A new owner's rights begin at once, and the old owner's end, in calls that read no attribute first.
+install -o 1001 /dev/null "$A/tmp/given"
+install -d -o 1001 "$A/tmp/given.d"
+for path in tmp/given tmp/given.d; do
+  chmod=(perl -e 'chmod 0700, $ARGV[0] or die "$!\n"' "$B/$path")
+  as 1001 "${chmod[@]}"
+  chown 1002 "$A/$path"
+  fails "$refused" as 1001 "${chmod[@]}"
+  chown 1003 "$A/$path"
+  as 1003 "${chmod[@]}"
+done
