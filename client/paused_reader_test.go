@@ -12,7 +12,7 @@ import (
 
 // A reader of one directory is paused. On another mount, one program then saves into that
 // directory, while a second writes a line to its log and takes a snapshot of a different one.
-func TestAnUnreachableReaderDelaysNoSnapshot(t *testing.T) {
+func TestAPausedReaderOfAnotherDirectoryDelaysNoSnapshot(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cluster := t.Context(), sim.Start(t, sim.Options{Shards: 1})

@@ -1,15 +1,15 @@
-# The fault test blamed a schedule for letting one of its newest snapshots go
+# The judge said that a schedule had let go one of its newest snapshots
 
-**State** Fixed. The bug was in the test.
+**State** Fixed.
 
-**Seen** In two runs of `torture` with forced recoveries, during [the refused work](refused-work.md). The listings in their records showed that the snapshots were there.
+**Seen** In two runs of [the refused work](refused-work.md), after forced recoveries.
 
-**Cause** The load recorded only the low 32 bits of each snapshot's sequence. A recovery makes sequences jump, and after a multiple of 2^32 the newest counted as the oldest.
+**Cause** The load recorded only the low 32 bits of a snapshot's sequence. A forced recovery makes sequences jump, so the newest snapshots could count as the oldest.
 
-**Fix** A listing records all 64 bits, in a field of its own.
+**Fix** The record keeps all 64 bits, as in that work.
 
-**Test** The story "retention goes by names after the clock was set back" in `internal/lab/history/judge_reels_test.go` now uses a sequence that the old field could not hold. The two runs were not repeated.
+**Test** The story "retention goes by names after the clock was set back" in `internal/lab/history/judge_reels_test.go` now has the sequence 2^32, which the old record could not hold. Those runs were not repeated.
 
-**Cost** The listings of an older record lack the new field, so its schedules cannot be judged again.
+**Cost** Records of the load from before this change lack the sequences, so their snapshots are ordered by name.
 
 **Attack**

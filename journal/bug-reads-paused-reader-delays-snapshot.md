@@ -9,7 +9,7 @@
 **Fix** After 25 ms the leader postpones such a step. That is an ordinary refusal, so it goes through the log and a repeated request gets it too. The caller waits outside its log, and offers the step
 again every 20 ms. After two terms it lets the leader hold it. This is from [the refused work](refused-work.md), without that work's short terms for late holders.
 
-**Test** `TestR17AChangeThatWaitsForAHolderHoldsUpNeitherItsClientsSnapshotNorItsClose` and `TestAnUnreachableReaderDelaysNoSnapshot` in `client`. Both failed without the fix. The original reproducer says "right".
+**Test** `TestR17AChangeThatWaitsForAHolderHoldsUpNeitherItsClientsSnapshotNorItsClose` and `TestAPausedReaderOfAnotherDirectoryDelaysNoSnapshot` in `client`. Both failed without the fix. The original reproducer says "right".
 
 **Cost** Wire 4. A change that meets a paused reader takes up to 25 small entries of the log. The kernel keeps the changed directory locked while its create waits, so on that mount a first lookup of that
 very directory's `.snap` still waits with it, as it would for any other call there.
