@@ -20,7 +20,7 @@ of its 256 objects. The leader weighs commands by today's tree, and saw neither 
 
 **Test** `TestSharedAncestorsAreSearchedOnce` in `internal/realm`, `TestTheObjectsOfAFileShareOneSearch` in `internal/shard/records`, and in `internal/shard/work_test.go`
 `TestACommitEndsWhenItsSearchesHaveSpentItsBudget`, `TestAStepOfManyCostlyFilesIsSettledInSeveralCommands`, `TestASaveLeavesSearchesBeyondItsBudgetToTrimming` and
-`TestABatchOfEventsEndsWhenItsSearchesHaveSpentItsBudget`. Each failed with its part of the fix taken out. The budgets of edits and discards, and the keeping of a hidden object, have no test.
+`TestABatchOfEventsEndsWhenItsSearchesHaveSpentItsBudget`. Each failed with its part of the fix taken out. `TestASaveBeyondItsBudgetKeepsHiddenObjectsForTheSnapshotsThatNeedThem` checks the objects that are kept. The budgets of edits and discards have no test.
 The original reproducer says "right": the save and the snapshot took under a second.
 
 **Cost** Meta disk format 7, since an older node would end a logged command elsewhere. Beyond the budget, objects that a truncation has hidden can take space until a later snapshot is deleted.

@@ -1,3 +1,5 @@
+//go:build heavy
+
 package shard
 
 import (
@@ -9,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/shard/records"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -55,6 +58,12 @@ func (b *buried) allHeldBy(snapshot *pb.Snapshot) {
 	b.Helper()
 	for i, version := range b.versions {
 		b.holds(snapshot, fmt.Sprint(b.was, "/", i), version)
+	}
+}
+
+func (b *buried) trimAll() {
+	for m := b.shard(); m.records.NeedsTrim(); {
+		b.apply(m, &pb.ShardCommand{What: &pb.ShardCommand_Trim{Trim: maxTrim}})
 	}
 }
 
@@ -112,7 +121,8 @@ func TestAStepOfManyCostlyFilesIsSettledInSeveralCommands(t *testing.T) {
 func TestASaveLeavesSearchesBeyondItsBudgetToTrimming(t *testing.T) {
 	b := bury(t, 150, nil)
 	step := b.overwriteAll() // Taking the leases has made the newer snapshot the files' context.
-	b.drop(b.newer)
+	b.delete(b.newer)
+	b.trimAll()
 	b.do(step)
 	if _, untrimmed := b.shard().records.Old(); untrimmed == 0 {
 		t.Error("one command searched for the holder of every file's object")
@@ -120,14 +130,54 @@ func TestASaveLeavesSearchesBeyondItsBudgetToTrimming(t *testing.T) {
 	b.audit()
 	b.allHeldBy(b.older)
 	b.restart()
-	for b.shard().records.NeedsTrim() {
-		b.apply(b.shard(), &pb.ShardCommand{What: &pb.ShardCommand_Trim{Trim: maxTrim}})
-	}
+	b.trimAll()
 	b.allHeldBy(b.older)
-	b.drop(b.older)
+	b.delete(b.older)
+	b.trimAll()
 	for _, version := range b.versions {
 		b.judges(version, pb.JudgeReply_RELEASED)
 	}
+}
+
+func TestASaveBeyondItsBudgetKeepsHiddenObjectsForTheSnapshotsThatNeedThem(t *testing.T) {
+	const size = 3 * realm.ObjectSize
+	var last []*pb.Version
+	b := bury(t, 150, func(w *world, path string) {
+		step := w.changing(path, 1, size, 1, 2)
+		last = append(last, step.GetChanges().Files[0].Objects[1].Object.Version)
+		w.do(step)
+	})
+	b.shard().dropsPerCommand = 1
+	for _, path := range b.paths {
+		b.do(b.changing(path, 0, 0))
+	}
+	afterCut, all := b.snapshot("/top"), &pb.Changes{}
+	for _, path := range b.paths {
+		all.Files = append(all.Files, b.changing(path, 0, size, 2).GetChanges().Files...)
+	}
+	b.do(&pb.Step{Op: &pb.Step_Changes{Changes: all}})
+	b.audit()
+	for i, path := range b.paths {
+		ino := b.ino(path)
+		r := b.read(ino)
+		held := slices.Collect(r.Objects(ino, 2, 3, realm.Position(b.older.Sequence)))
+		if len(held) != 1 || held[0].Version.Number != last[i].Number {
+			t.Fatalf("the snapshot from before the cut has %v of %s", held, path)
+		}
+		for object := range r.Objects(ino, 0, 3, realm.Position(afterCut.Sequence)) {
+			if !records.Hidden(r.Inode(ino, realm.Position(afterCut.Sequence)), object) {
+				t.Fatalf("the snapshot from after the cut shows %v of %s", object, path)
+			}
+		}
+	}
+	b.delete(b.older)
+	b.delete(b.newer)
+	b.trimAll()
+	b.judges(last[0], pb.JudgeReply_RELEASED)
+	b.judges(last[len(last)-1], pb.JudgeReply_NAMED) // Nobody searched for its holder.
+	b.delete(afterCut)
+	b.trimAll()
+	b.judges(last[len(last)-1], pb.JudgeReply_RELEASED)
 }
 
 // A restart empties the caches, so the two runs stand for two replicas.
