@@ -27,6 +27,15 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [Draining all three metas of a crew stopped the cluster for good](bug-raft-draining-a-crew-hangs.md) | Fixed |
 | [After a forced recovery, one meta that returned with its old disk destroyed all that was saved since](bug-raft-lost-disk-returns-after-recovery.md) | Fixed |
 | [Metas that all started on empty directories founded a new cluster, and told mounts that confirmed files did not exist](bug-raft-empty-metas-serve-an-empty-tree.md) | Partly fixed |
+| [After one machine was added to a full cluster, new files had all three copies on it, under "Healthy"](bug-store-three-copies-on-one-machine.md) | Fixed |
+| [Two machines that had been off deleted their sound copies on return, and left all three on the third](bug-store-returning-machines-delete-their-copies.md) | Fixed |
+| [A copy that the disk could not read was never repaired, and `status` said Healthy](bug-store-unreadable-copy-counts-as-sound.md) | Fixed |
+| [A store that returned with an intact copy of a given-up file deleted it, because it once had a read error](bug-store-false-damage-drops-the-last-copy.md) | Fixed |
+| [A store whose two stamp files were damaged deleted all its data as it started](bug-store-lost-stamp-wipes-the-disk.md) | Fixed |
+| [Rebuilding a store's index deleted intact files that had been appended to or patched](bug-store-index-rebuild-discards-sound-bytes.md) | Fixed |
+| [A running store had the last copy, but reads hung, fsck called the copy needless, and `stores remove` let it go](bug-store-last-copy-on-a-replaced-store.md) | Fixed |
+| [After one replica was lost, a confirmed file was unreadable for good if its other holder was slow](bug-store-slow-last-copy-is-never-read.md) | Fixed |
+| [A frame was declared lost although each of its blocks was sound on two disks](bug-leads-copies-damaged-in-different-blocks.md) | Fixed |
 
 | Wrong answers | State |
 |---|---|
@@ -63,6 +72,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [fsck says "No problems" while two of the three copies of the metadata have rotted](bug-leads-fsck-skips-the-followers.md) | Open |
 | [fsck says "No problems" with two disks, because it counts one of them twice](bug-store-fsck-counts-one-disk-twice.md) | Open |
 | [The console goes on showing "Healthy" when its server and the whole cluster have fallen silent](bug-tools-console-stays-healthy.md) | Fixed |
+| [A diff called a file changed, where one was removed and another added](bug-diff-lacks-a-removal.md) | Fixed |
 
 | Hangs and crashes | State |
 |---|---|
@@ -88,6 +98,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [During an outage, `realmfs quota` ignores SIGTERM and the first Ctrl-C, and waits without a word](bug-tools-quota-ignores-sigterm.md) | Fixed |
 | [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | Open |
 | [After `stores remove`, `realmfs up` fails and no longer restarts dead mounts](bug-leads-up-fails-after-stores-remove.md) | Open |
+| [Removing a small tree from a busy mount can take more than 5 s](bug-slow-removal-of-a-tree.md) | Open |
 
 | Security | State |
 |---|---|
@@ -111,4 +122,13 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A limited credential learns names from outside its subtrees](bug-security-names-leak-from-outside-a-subtree.md) | Open |
 | [Whoever deletes a snapshot can make `realmfs audit` show another name in place of their credential](bug-tools-audit-hides-who-deleted.md) | Fixed |
 | [`realmfs up` takes a directory that another user may write to through an ACL](bug-security-up-trusts-a-directory-with-an-acl.md) | Open |
-| [Any local user can make everybody's first `realmfs up` hang](bug-leads-any-user-stalls-up.md) | Open |
+| [Any local user could make everybody's first `realmfs up` hang](bug-leads-any-user-stalls-up.md) | Fixed |
+
+| Others | State |
+|---|---|
+| [`FuzzConnection` hung about once in 300 runs](bug-fuzz-connection-hangs.md) | Fixed |
+| [The simulation expected another link count after a file's second rollback](bug-link-count-after-a-second-rollback.md) | No bug |
+| [The judge said that a schedule had let go one of its newest snapshots](bug-load-cuts-sequences.md) | Fixed |
+| [A test script sometimes exited with 141](bug-scripts-die-of-sigpipe.md) | Fixed |
+| [The fault test's final reading ran out of its two minutes](bug-slow-final-reading.md) | No bug |
+| [CI refused a sound tree, because the fault test saw fewer than three rollbacks](bug-too-few-rollbacks.md) | Fixed |

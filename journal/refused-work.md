@@ -42,7 +42,7 @@ Each bug was first shown in the code of 34e1abb, except the last two, which are 
 | [The load cut sequences to 32 bits](bug-load-cuts-sequences.md) | The fix. |
 | The test of rot raced with the first scrub | [The change](test-changes.md#the-test-of-rot-raced-with-the-first-scrub). |
 
-Four more are dealt with apart from that work: the rebuilt index that lacked patched versions, the final reading of `torture`, its removal of a tree, and the failure in CI.
+Four more have files of their own: the rebuilt index that lacked patched versions, [the final reading](bug-slow-final-reading.md) of `torture`, [its removal of a tree](bug-slow-removal-of-a-tree.md), and [the failure in CI](bug-too-few-rollbacks.md).
 
 ## What was left
 
