@@ -336,6 +336,7 @@ type Restore struct {
 	// Only in a rollback. The timeline gives it a directory at once, and a sequence when
 	// it takes the snapshot, which is after the shards have voided the target's leases.
 	Undo *Snapshot `protobuf:"bytes,5,opt,name=undo,proto3" json:"undo,omitempty"`
+	User *User     `protobuf:"bytes,270,opt,name=user,proto3" json:"user,omitempty"` // Whose rights limit a rollback. Unset if nobody's do.
 	// The rest is the timeline's.
 	Number uint64        `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	Stage  Restore_Stage `protobuf:"varint,7,opt,name=stage,proto3,enum=realmfs.Restore_Stage" json:"stage,omitempty"`
@@ -424,6 +425,13 @@ func (x *Restore) GetUndo() *Snapshot {
 	return nil
 }
 
+func (x *Restore) GetUser() *User {
+	if x != nil {
+		return x.User
+	}
+	return nil
+}
+
 func (x *Restore) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
@@ -508,6 +516,7 @@ type RestoreRequest struct {
 	Ticket           *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Restore          *Restore               `protobuf:"bytes,2,opt,name=restore,proto3" json:"restore,omitempty"`
 	FlushNanoseconds int64                  `protobuf:"varint,100,opt,name=flush_nanoseconds,json=flushNanoseconds,proto3" json:"flush_nanoseconds,omitempty"` // Of a rollback, as in CreateSnapshotRequest.
+	Refusal          uint32                 `protobuf:"varint,270,opt,name=refusal,proto3" json:"refusal,omitempty"`                                           // Set by the leader: an errno that becomes the ticket's answer.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -559,6 +568,13 @@ func (x *RestoreRequest) GetRestore() *Restore {
 func (x *RestoreRequest) GetFlushNanoseconds() int64 {
 	if x != nil {
 		return x.FlushNanoseconds
+	}
+	return 0
+}
+
+func (x *RestoreRequest) GetRefusal() uint32 {
+	if x != nil {
+		return x.Refusal
 	}
 	return 0
 }
@@ -876,7 +892,7 @@ type RestoreStep struct {
 	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	Edits         []*TreeEdit            `protobuf:"bytes,3,rep,name=edits,proto3" json:"edits,omitempty"`
 	Stage         Restore_Stage          `protobuf:"varint,4,opt,name=stage,proto3,enum=realmfs.Restore_Stage" json:"stage,omitempty"` // Afterwards, unless it is further already.
-	Errno         uint32                 `protobuf:"varint,5,opt,name=errno,proto3" json:"errno,omitempty"`                            // With OVER: it is refused, and nothing has been built.
+	Errno         uint32                 `protobuf:"varint,5,opt,name=errno,proto3" json:"errno,omitempty"`                            // It is refused, which it can be only while it is building.
 	Wide          bool                   `protobuf:"varint,6,opt,name=wide,proto3" json:"wide,omitempty"`
 	Levels        uint32                 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"`                   // With SWITCHING: see Restore.
 	TakeUndo      bool                   `protobuf:"varint,7,opt,name=take_undo,json=takeUndo,proto3" json:"take_undo,omitempty"` // The step does nothing but take the undo snapshot.
@@ -1286,6 +1302,157 @@ func (x *Bookmark) GetName() []byte {
 	return nil
 }
 
+// User is somebody other than root, on a mount's word.
+type User struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Uid           uint32                 `protobuf:"varint,1,opt,name=uid,proto3" json:"uid,omitempty"`
+	Groups        []uint32               `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"` // She may belong to others too.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *User) Reset() {
+	*x = User{}
+	mi := &file_restore_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *User) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*User) ProtoMessage() {}
+
+func (x *User) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use User.ProtoReflect.Descriptor instead.
+func (*User) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *User) GetUid() uint32 {
+	if x != nil {
+		return x.Uid
+	}
+	return 0
+}
+
+func (x *User) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type ArrivalRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dir           uint64                 `protobuf:"varint,1,opt,name=dir,proto3" json:"dir,omitempty"`
+	Top           uint64                 `protobuf:"varint,2,opt,name=top,proto3" json:"top,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArrivalRequest) Reset() {
+	*x = ArrivalRequest{}
+	mi := &file_restore_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArrivalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArrivalRequest) ProtoMessage() {}
+
+func (x *ArrivalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArrivalRequest.ProtoReflect.Descriptor instead.
+func (*ArrivalRequest) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ArrivalRequest) GetDir() uint64 {
+	if x != nil {
+		return x.Dir
+	}
+	return 0
+}
+
+func (x *ArrivalRequest) GetTop() uint64 {
+	if x != nil {
+		return x.Top
+	}
+	return 0
+}
+
+type ArrivalReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The directory has been below the top since this position, or since it was made if that is
+	// later. After several moves the position may be too high, but it is never too low.
+	Position      uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArrivalReply) Reset() {
+	*x = ArrivalReply{}
+	mi := &file_restore_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArrivalReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArrivalReply) ProtoMessage() {}
+
+func (x *ArrivalReply) ProtoReflect() protoreflect.Message {
+	mi := &file_restore_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArrivalReply.ProtoReflect.Descriptor instead.
+func (*ArrivalReply) Descriptor() ([]byte, []int) {
+	return file_restore_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ArrivalReply) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type ChangedInodes_Pair struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Was           *Inode                 `protobuf:"bytes,1,opt,name=was,proto3" json:"was,omitempty"`
@@ -1296,7 +1463,7 @@ type ChangedInodes_Pair struct {
 
 func (x *ChangedInodes_Pair) Reset() {
 	*x = ChangedInodes_Pair{}
-	mi := &file_restore_proto_msgTypes[16]
+	mi := &file_restore_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1475,7 @@ func (x *ChangedInodes_Pair) String() string {
 func (*ChangedInodes_Pair) ProtoMessage() {}
 
 func (x *ChangedInodes_Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[16]
+	mi := &file_restore_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1516,7 @@ type ChangedEntries_Pair struct {
 
 func (x *ChangedEntries_Pair) Reset() {
 	*x = ChangedEntries_Pair{}
-	mi := &file_restore_proto_msgTypes[17]
+	mi := &file_restore_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1528,7 @@ func (x *ChangedEntries_Pair) String() string {
 func (*ChangedEntries_Pair) ProtoMessage() {}
 
 func (x *ChangedEntries_Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[17]
+	mi := &file_restore_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1576,7 @@ type Edit_Copy struct {
 
 func (x *Edit_Copy) Reset() {
 	*x = Edit_Copy{}
-	mi := &file_restore_proto_msgTypes[18]
+	mi := &file_restore_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1588,7 @@ func (x *Edit_Copy) String() string {
 func (*Edit_Copy) ProtoMessage() {}
 
 func (x *Edit_Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[18]
+	mi := &file_restore_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1629,7 @@ type Edit_Name struct {
 
 func (x *Edit_Name) Reset() {
 	*x = Edit_Name{}
-	mi := &file_restore_proto_msgTypes[19]
+	mi := &file_restore_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1641,7 @@ func (x *Edit_Name) String() string {
 func (*Edit_Name) ProtoMessage() {}
 
 func (x *Edit_Name) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[19]
+	mi := &file_restore_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1690,7 @@ type Edit_Link struct {
 
 func (x *Edit_Link) Reset() {
 	*x = Edit_Link{}
-	mi := &file_restore_proto_msgTypes[20]
+	mi := &file_restore_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1702,7 @@ func (x *Edit_Link) String() string {
 func (*Edit_Link) ProtoMessage() {}
 
 func (x *Edit_Link) ProtoReflect() protoreflect.Message {
-	mi := &file_restore_proto_msgTypes[20]
+	mi := &file_restore_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,13 +1771,14 @@ const file_restore_proto_rawDesc = "" +
 	"\x04Pair\x12 \n" +
 	"\x03was\x18\x01 \x01(\v2\x0e.realmfs.EntryR\x03was\x12 \n" +
 	"\x03now\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x03now\x12\x14\n" +
-	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xb1\x04\n" +
+	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xd5\x04\n" +
 	"\aRestore\x12-\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12&\n" +
 	"\x06source\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x06source\x12&\n" +
 	"\x06target\x18\x03 \x01(\v2\x0e.realmfs.PlaceR\x06target\x12\x1a\n" +
 	"\boccupant\x18\x04 \x01(\x04R\boccupant\x12%\n" +
-	"\x04undo\x18\x05 \x01(\v2\x11.realmfs.SnapshotR\x04undo\x12\x16\n" +
+	"\x04undo\x18\x05 \x01(\v2\x11.realmfs.SnapshotR\x04undo\x12\"\n" +
+	"\x04user\x18\x8e\x02 \x01(\v2\r.realmfs.UserR\x04user\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x04R\x06number\x12,\n" +
 	"\x05stage\x18\a \x01(\x0e2\x16.realmfs.Restore.StageR\x05stage\x12'\n" +
 	"\x06ticket\x18\b \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12\x12\n" +
@@ -1627,11 +1795,12 @@ const file_restore_proto_rawDesc = "" +
 	"\x05Stage\x12\f\n" +
 	"\bBUILDING\x10\x00\x12\r\n" +
 	"\tSWITCHING\x10\x01\x12\b\n" +
-	"\x04OVER\x10\x02\"\x92\x01\n" +
+	"\x04OVER\x10\x02\"\xad\x01\n" +
 	"\x0eRestoreRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12*\n" +
 	"\arestore\x18\x02 \x01(\v2\x10.realmfs.RestoreR\arestore\x12+\n" +
-	"\x11flush_nanoseconds\x18d \x01(\x03R\x10flushNanoseconds\"\x82\x03\n" +
+	"\x11flush_nanoseconds\x18d \x01(\x03R\x10flushNanoseconds\x12\x19\n" +
+	"\arefusal\x18\x8e\x02 \x01(\rR\arefusal\"\x82\x03\n" +
 	"\x04Edit\x12(\n" +
 	"\x04copy\x18\x01 \x01(\v2\x12.realmfs.Edit.CopyH\x00R\x04copy\x12(\n" +
 	"\x04name\x18\x02 \x01(\v2\x12.realmfs.Edit.NameH\x00R\x04name\x12(\n" +
@@ -1698,7 +1867,15 @@ const file_restore_proto_rawDesc = "" +
 	"\bBookmark\x12\x16\n" +
 	"\x06inodes\x18\x01 \x01(\bR\x06inodes\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\fR\x04nameB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x04name\x18\x03 \x01(\fR\x04name\"0\n" +
+	"\x04User\x12\x10\n" +
+	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\rR\x06groups\"4\n" +
+	"\x0eArrivalRequest\x12\x10\n" +
+	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x10\n" +
+	"\x03top\x18\x02 \x01(\x04R\x03top\"*\n" +
+	"\fArrivalReply\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bpositionB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_restore_proto_rawDescOnce sync.Once
@@ -1713,7 +1890,7 @@ func file_restore_proto_rawDescGZIP() []byte {
 }
 
 var file_restore_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_restore_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_restore_proto_goTypes = []any{
 	(Restore_Stage)(0),          // 0: realmfs.Restore.Stage
 	(TreeEdit_Kind)(0),          // 1: realmfs.TreeEdit.Kind
@@ -1733,52 +1910,56 @@ var file_restore_proto_goTypes = []any{
 	(*DiscardRequest)(nil),      // 15: realmfs.DiscardRequest
 	(*DiscardReply)(nil),        // 16: realmfs.DiscardReply
 	(*Bookmark)(nil),            // 17: realmfs.Bookmark
-	(*ChangedInodes_Pair)(nil),  // 18: realmfs.ChangedInodes.Pair
-	(*ChangedEntries_Pair)(nil), // 19: realmfs.ChangedEntries.Pair
-	(*Edit_Copy)(nil),           // 20: realmfs.Edit.Copy
-	(*Edit_Name)(nil),           // 21: realmfs.Edit.Name
-	(*Edit_Link)(nil),           // 22: realmfs.Edit.Link
-	(*Header)(nil),              // 23: realmfs.Header
-	(*Snapshot)(nil),            // 24: realmfs.Snapshot
-	(*Place)(nil),               // 25: realmfs.Place
-	(*Ticket)(nil),              // 26: realmfs.Ticket
-	(*Inode)(nil),               // 27: realmfs.Inode
-	(*Entry)(nil),               // 28: realmfs.Entry
+	(*User)(nil),                // 18: realmfs.User
+	(*ArrivalRequest)(nil),      // 19: realmfs.ArrivalRequest
+	(*ArrivalReply)(nil),        // 20: realmfs.ArrivalReply
+	(*ChangedInodes_Pair)(nil),  // 21: realmfs.ChangedInodes.Pair
+	(*ChangedEntries_Pair)(nil), // 22: realmfs.ChangedEntries.Pair
+	(*Edit_Copy)(nil),           // 23: realmfs.Edit.Copy
+	(*Edit_Name)(nil),           // 24: realmfs.Edit.Name
+	(*Edit_Link)(nil),           // 25: realmfs.Edit.Link
+	(*Header)(nil),              // 26: realmfs.Header
+	(*Snapshot)(nil),            // 27: realmfs.Snapshot
+	(*Place)(nil),               // 28: realmfs.Place
+	(*Ticket)(nil),              // 29: realmfs.Ticket
+	(*Inode)(nil),               // 30: realmfs.Inode
+	(*Entry)(nil),               // 31: realmfs.Entry
 }
 var file_restore_proto_depIdxs = []int32{
-	23, // 0: realmfs.ChangesRequest.header:type_name -> realmfs.Header
-	18, // 1: realmfs.ChangedInodes.pairs:type_name -> realmfs.ChangedInodes.Pair
-	19, // 2: realmfs.ChangedEntries.pairs:type_name -> realmfs.ChangedEntries.Pair
-	24, // 3: realmfs.Restore.snapshot:type_name -> realmfs.Snapshot
-	25, // 4: realmfs.Restore.source:type_name -> realmfs.Place
-	25, // 5: realmfs.Restore.target:type_name -> realmfs.Place
-	24, // 6: realmfs.Restore.undo:type_name -> realmfs.Snapshot
-	0,  // 7: realmfs.Restore.stage:type_name -> realmfs.Restore.Stage
-	26, // 8: realmfs.Restore.ticket:type_name -> realmfs.Ticket
-	26, // 9: realmfs.RestoreRequest.ticket:type_name -> realmfs.Ticket
-	5,  // 10: realmfs.RestoreRequest.restore:type_name -> realmfs.Restore
-	20, // 11: realmfs.Edit.copy:type_name -> realmfs.Edit.Copy
-	21, // 12: realmfs.Edit.name:type_name -> realmfs.Edit.Name
-	22, // 13: realmfs.Edit.link:type_name -> realmfs.Edit.Link
-	23, // 14: realmfs.EditsRequest.header:type_name -> realmfs.Header
-	7,  // 15: realmfs.EditsRequest.edits:type_name -> realmfs.Edit
-	1,  // 16: realmfs.TreeEdit.kind:type_name -> realmfs.TreeEdit.Kind
-	10, // 17: realmfs.RestoreStep.edits:type_name -> realmfs.TreeEdit
-	0,  // 18: realmfs.RestoreStep.stage:type_name -> realmfs.Restore.Stage
-	23, // 19: realmfs.VoidRequest.header:type_name -> realmfs.Header
-	23, // 20: realmfs.DiscardRequest.header:type_name -> realmfs.Header
-	17, // 21: realmfs.DiscardRequest.from:type_name -> realmfs.Bookmark
-	17, // 22: realmfs.DiscardReply.next:type_name -> realmfs.Bookmark
-	27, // 23: realmfs.ChangedInodes.Pair.was:type_name -> realmfs.Inode
-	27, // 24: realmfs.ChangedInodes.Pair.now:type_name -> realmfs.Inode
-	28, // 25: realmfs.ChangedEntries.Pair.was:type_name -> realmfs.Entry
-	28, // 26: realmfs.ChangedEntries.Pair.now:type_name -> realmfs.Entry
-	28, // 27: realmfs.Edit.Name.entry:type_name -> realmfs.Entry
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	26, // 0: realmfs.ChangesRequest.header:type_name -> realmfs.Header
+	21, // 1: realmfs.ChangedInodes.pairs:type_name -> realmfs.ChangedInodes.Pair
+	22, // 2: realmfs.ChangedEntries.pairs:type_name -> realmfs.ChangedEntries.Pair
+	27, // 3: realmfs.Restore.snapshot:type_name -> realmfs.Snapshot
+	28, // 4: realmfs.Restore.source:type_name -> realmfs.Place
+	28, // 5: realmfs.Restore.target:type_name -> realmfs.Place
+	27, // 6: realmfs.Restore.undo:type_name -> realmfs.Snapshot
+	18, // 7: realmfs.Restore.user:type_name -> realmfs.User
+	0,  // 8: realmfs.Restore.stage:type_name -> realmfs.Restore.Stage
+	29, // 9: realmfs.Restore.ticket:type_name -> realmfs.Ticket
+	29, // 10: realmfs.RestoreRequest.ticket:type_name -> realmfs.Ticket
+	5,  // 11: realmfs.RestoreRequest.restore:type_name -> realmfs.Restore
+	23, // 12: realmfs.Edit.copy:type_name -> realmfs.Edit.Copy
+	24, // 13: realmfs.Edit.name:type_name -> realmfs.Edit.Name
+	25, // 14: realmfs.Edit.link:type_name -> realmfs.Edit.Link
+	26, // 15: realmfs.EditsRequest.header:type_name -> realmfs.Header
+	7,  // 16: realmfs.EditsRequest.edits:type_name -> realmfs.Edit
+	1,  // 17: realmfs.TreeEdit.kind:type_name -> realmfs.TreeEdit.Kind
+	10, // 18: realmfs.RestoreStep.edits:type_name -> realmfs.TreeEdit
+	0,  // 19: realmfs.RestoreStep.stage:type_name -> realmfs.Restore.Stage
+	26, // 20: realmfs.VoidRequest.header:type_name -> realmfs.Header
+	26, // 21: realmfs.DiscardRequest.header:type_name -> realmfs.Header
+	17, // 22: realmfs.DiscardRequest.from:type_name -> realmfs.Bookmark
+	17, // 23: realmfs.DiscardReply.next:type_name -> realmfs.Bookmark
+	30, // 24: realmfs.ChangedInodes.Pair.was:type_name -> realmfs.Inode
+	30, // 25: realmfs.ChangedInodes.Pair.now:type_name -> realmfs.Inode
+	31, // 26: realmfs.ChangedEntries.Pair.was:type_name -> realmfs.Entry
+	31, // 27: realmfs.ChangedEntries.Pair.now:type_name -> realmfs.Entry
+	31, // 28: realmfs.Edit.Name.entry:type_name -> realmfs.Entry
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_restore_proto_init() }
@@ -1801,7 +1982,7 @@ func file_restore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_restore_proto_rawDesc), len(file_restore_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
