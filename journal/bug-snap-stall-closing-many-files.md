@@ -13,6 +13,6 @@ latest mark back. Draining all marks first would make every snapshot on the shar
 The original reproducer says "right": the snapshot took 0.23 s, and the slowest save 0.46 s.
 
 **Cost** If more than about 15,000 ordinary files of a shard, or 330 at depth 2,000, have been closed and not yet noted, a snapshot shows the others as still being written. It never errs the other way.
-We chose that over a snapshot that waits (P5).
+We chose that over a snapshot that waits (P5). If their session ends in that same moment, those files stay unfinished until they are written again.
 
 **Attack**

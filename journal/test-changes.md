@@ -253,6 +253,36 @@ In `TestFsckFindsRotInASnapshotAndTheStoreRepairsIt`, the store's first scrub, 5
 
 `r16-leases-survive` follows the code into `internal/shard/void.go`, and still leaves every writer in the tree its lease. `refused-change-recalls` and `no-margin-for-drift` follow the lines around them.
 `change-does-not-wait` now also removes the postponement, which is the other way in which a change waits. `held-change-is-not-postponed` is new.
+## Changes that came with the stricter rule for reports
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| The simulation's renderer judges "a flush counted as the report of a loss" for each handle, and no longer by whether the client is still stuck. | [Another renderer on the same mount](bug-sim-flush-counted-as-report.md) may report the loss at that moment. | A handle that held the client up before its flush must do so afterwards, and the client must be stuck. The old rule missed a flush that freed one handle of two. |
+| `TestAFenceThatLosesOnlyLocksFailsOnlyTheirHandles` is now `TestAFenceThatLosesALockStopsAllChangesUntilItsOwnerLetsGo`. | It demanded [a bug](bug-mount-fenced-lock-holder-writes-on.md): a save under a lost lock. | That save must fail. Every other check is kept, and comes after the owner has let go. |
+| `TestFencedWriters`: "a writer that exits frees the mount" is now "a writer that has had an error may exit". | It demanded [a bug](bug-mount-done-marker-without-frame.md). | The old case must now need a reset, in `TestAnErrorThatNoProgramReceivesReportsNoLoss`. |
+| `TestP5AFencedMappingIsNotWrittenBackThroughANewHandle` expects EIO from a write and an fsync before its write succeeds. | The refused write-back is a loss that no program has heard of. | Two checks were added, and none removed. |
+| `TestAFileIsUnfinishedUntilEachWriterHasClosedOrEnded` lost its last two words, and expects a fenced writer's file to stay unfinished. | It demanded [a bug](bug-tools-fenced-half-frame-counts-as-finished.md). | It checks the same moment, for the opposite answer. |
+| `TestOrphansStayUntilTheHolderHasReported` expects orphans to stay until the session ends, and no longer to go after a time. | It demanded [a bug](bug-leads-open-removed-file-lost-without-a-fence.md). | `TestASessionThatNeverSaysWhatItHasOpenIsFenced` checks that they still go. |
+| `realmfs torture` resets its contained mount when that is stuck on files which are all closed (`resetContainedMount`). | That mount cannot tell the load's `close` from an exit. To carry on by itself it would need [the bug](bug-mount-done-marker-without-frame.md). | The reset comes no earlier than the release that used to free the mount. The judge, its limits and the load are unchanged, and the other mounts must still carry on by themselves. |
+| `TestAReaderCannotKeepOthersRemovedFiles` lets its attacker be fenced, and is no longer expected to fail. | A fence is [the fix](bug-security-reader-stops-all-reaping.md). | It demands the same: after ten minutes the file is gone. |
+| The planted bug `p1-loss-is-silent` was refreshed. | Two lines that it removes have changed. | It plants the same mistake. |
+## What a recovery finds lies one level deeper
+
+`TestShardThatIsForcedBackPastForgottenEventsServesAgain` looked for the found directory in the top one. It now looks in `/lost+found.ERA`, makes
+the same checks there, and also requires that only root may enter. `TestWhatBecomesOfNamesThatDisagree` expects the same edits as before, with that
+directory in place of the top one, after one that names it.
+
+## The planted bug in which a schedule waits for readers
+
+A schedule now takes a snapshot before it expires the old one, in a command of its own. So with the same patch the new snapshot no longer waits, and
+`TestR17AScheduleWaitsForNoReaderOfWhatExpires`, which is unchanged, passes. What the patch still holds up is the rest of the round. It now names a new
+test, `TestR17AnExpiryWaitsForNoReaderInAnotherDirectory`, which fails with it.
+
+## Half of a rollback
+
+`TestNoRecoveryLeavesHalfOfARollback` was expected to fail, and allowed a refusal or any two frames that agree. Its successor,
+`TestARecoveryRepeatsAHalfDoneRollback`, requires the snapshot's contents in both,
+also for a rollback by name, and that the later work is in the undo snapshot which `status` names, or among what the recovery has found.
 ## Changes that came with the fixes to rollbacks
 
 | Change | Why | Why it is as strict |

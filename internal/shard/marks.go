@@ -16,11 +16,12 @@ import (
 
 // A file is unfinished while it has a lease or a mark. The step that ends a lease sets
 // the mark, so no snapshot falls between the two. Marks hold up no other writer.
+// If the session ends first, the file is abandoned, and stays unfinished until it is written again.
 //
 // Taking a mark away has no caller who waits, and costs a save no commit: the leader
 // only notes that the file was closed. It writes that down at its next tick, or with
-// the next snapshot if that comes first. A snapshot waits for only so many. If more
-// than that have just been closed, it shows the others as still being written.
+// the next snapshot or end of a session if that comes first. Those wait for only so many.
+// If more than that have just been closed, the others count as still being written.
 
 const (
 	// marksPerCommand is larger than trimBudget, since it must keep up with the saves.
@@ -76,8 +77,38 @@ func (u *update) dropMark(session realm.Session, ino realm.Ino, file *pb.Inode) 
 	}
 	kv.Delete(u.state, u.markKey(session, ino))
 	if file != nil {
-		file.OpenIn = slices.DeleteFunc(file.OpenIn, func(other uint64) bool { return other == uint64(session) })
+		file.OpenIn, file.Superseded = without(file.OpenIn, uint64(session)), without(file.Superseded, uint64(session))
 	}
+}
+
+func without(sessions []uint64, session uint64) []uint64 {
+	return slices.DeleteFunc(sessions, func(other uint64) bool { return other == session })
+}
+
+// takeOver notes that the holder of the lease changes a file. Its own lease or mark stands
+// for the file from now on. If it starts afresh, it no longer matters how earlier writers end.
+func takeOver(file *pb.Inode, change *pb.FileChange) {
+	if keptBy(change) == 0 {
+		file.Superseded = slices.Clone(file.OpenIn)
+	}
+	file.Abandoned, file.Superseded = false, without(file.Superseded, file.Writer)
+}
+
+// abandon ends the lease and the mark of a session that has ended.
+func (u *update) abandon(session realm.Session, ino realm.Ino) {
+	file := u.Edit(ino)
+	if file == nil {
+		u.dropMark(session, ino, nil)
+		return
+	}
+	if u.leases[ino].session == session {
+		file.Abandoned = true
+		u.endLease(file, nil)
+	} else {
+		file.Abandoned = file.Abandoned || !slices.Contains(file.Superseded, uint64(session))
+		u.dropMark(session, ino, file)
+	}
+	u.putInode(file)
 }
 
 // unmark spares a later mark, which the file has got by being opened again.
@@ -109,6 +140,9 @@ func (m *Machine) stands(mark *pb.Mark) bool {
 	number, marked := m.marks[realm.Session(mark.Session)][realm.Ino(mark.Ino)]
 	return marked && number <= mark.Number
 }
+
+// makesMarksLast reports whether a mark that an event finds would never go away.
+func makesMarksLast(event *pb.Event) bool { return event.GetCreated() != nil || event.GetEnded() != 0 }
 
 type markID struct{ session, ino uint64 }
 
