@@ -104,6 +104,9 @@ func (u update) repeat(recovery *pb.Recovery, job *pb.Restore) {
 	job.Undo, job.Wide, job.Levels = &pb.Snapshot{Name: name, Created: u.time, Uid: job.Undo.Uid}, false, 0
 	recovery.Stopped[i].Tried = true
 	if u.beginRestore(&pb.RestoreRequest{Ticket: &pb.Ticket{}, Restore: job}).Errno == 0 {
+		// The era has ended every session, so there is no writer whose lease must be void first.
+		u.createSnapshot(job.Undo)
+		kv.Put(u.state, restoreKeys.Uint(job.Number), job)
 		recovery.Stopped[i].Undo = job.Undo
 	}
 }
