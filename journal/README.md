@@ -57,6 +57,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [`snapshot delete` asked about one snapshot and deleted another of the same name](bug-tools-delete-destroys-a-newer-snapshot.md) | Fixed |
 | [`rollback` and `frames` silently used the newest ancestor's snapshot of a name, which anybody could plant](bug-tools-name-picks-another-snapshot.md) | Fixed |
 | [After a directory was swapped in by renaming, `rollback`, `diff` and `frames` answered for the wrong directory](bug-tools-swapped-directory-wrong-source.md) | Fixed |
+| [One truncation by a render node stopped a shard on all its replicas, and a restart did not help](bug-security-one-truncation-stops-a-shard.md) | Fixed |
 
 | Wrong answers | State |
 |---|---|
@@ -89,7 +90,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A schedule's pattern is accepted without a warning, and then snapshots other directories than the shell would](bug-tools-schedule-pattern-skips-shots.md) | Fixed |
 | [An ordinary user makes a quota's usage wrap round, so that it shows 0 B and never fills](bug-leads-quota-usage-wraps.md) | Fixed |
 | [A store whose disk gives EIO for everything stays Healthy for as long as nobody uses it](bug-leads-idle-store-with-dead-disk-is-healthy.md) | Open |
-| [A store that is restarted more often than its scrub takes never checks its last groups](bug-leads-scrub-starts-over-at-each-restart.md) | Open |
+| [A store that was restarted more often than its scrub takes never checked its last groups](bug-leads-scrub-starts-over-at-each-restart.md) | Fixed |
 | [fsck says "No problems" while two of the three copies of the metadata have rotted](bug-leads-fsck-skips-the-followers.md) | Open |
 | [fsck says "No problems" with two disks, because it counts one of them twice](bug-store-fsck-counts-one-disk-twice.md) | Open |
 | [The console goes on showing "Healthy" when its server and the whole cluster have fallen silent](bug-tools-console-stays-healthy.md) | Fixed |
@@ -110,16 +111,17 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A store that has repaired a missing segment exits soon afterwards, if clients are writing](bug-store-crash-after-a-missing-segment.md) | Open |
 | [While one crew of metas is away, a new disk gets no copies of the files on the other crews' shards](bug-store-one-shard-away-stops-repair.md) | Open |
 | [A read of a given-up file waits for ever while a dead store is still in its group](bug-store-given-up-read-hangs.md) | Open |
-| [One truncate of a file with 60 links stops its shard for 19 s, and with 200 links for 85 s](bug-snap-stall-many-links.md) | Open |
-| [Deleting a snapshot of a deep tree that has been removed stops the shard for 14 to 18 s](bug-snap-stall-trim-deep-tree.md) | Open |
-| [The start of a rollback stops the whole shard for about 20 s if many deep files are open for writing](bug-snap-stall-rollback-start.md) | Open |
-| [Closing many files at once stops the shard for 10 to 15 s, and a snapshot of any other directory takes 14 s](bug-snap-stall-closing-many-files.md) | Open |
+| [One truncation of a file with 60 links stopped its shard for 19 s](bug-snap-stall-many-links.md) | Fixed |
+| [Deleting a snapshot of a deep tree that had been removed stopped the shard for 14 to 18 s](bug-snap-stall-trim-deep-tree.md) | Fixed |
+| [The start of a rollback stopped the whole shard for 20 s if many deep files were open for writing](bug-snap-stall-rollback-start.md) | Fixed |
+| [Closing many files at once stopped the shard for 10 to 15 s, and held up snapshots of other directories](bug-snap-stall-closing-many-files.md) | Fixed |
 | [One rollback with hard links holds up every snapshot in the cluster, for 19 s with 10,000 links and about two minutes with 32,000](bug-snap-rollback-holds-up-all-snapshots.md) | Open |
 | [A rollback waits for slow readers one after another, and holds up snapshots for as long](bug-reads-rollback-waits-for-each-reader-in-turn.md) | Open |
-| [A paused reader delays another mount's snapshot by half a second](bug-reads-paused-reader-delays-snapshot.md) | Open |
+| [A paused reader delayed another mount's snapshot by half a second](bug-reads-paused-reader-delays-snapshot.md) | Fixed |
 | [During an outage, `realmfs quota` ignores SIGTERM and the first Ctrl-C, and waits without a word](bug-tools-quota-ignores-sigterm.md) | Fixed |
 | [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | Open |
 | [After `stores remove`, `realmfs up` fails and no longer restarts dead mounts](bug-leads-up-fails-after-stores-remove.md) | Open |
+| [A file with links below very many directories holds up its shard at each change](bug-one-search-is-never-split.md) | Open |
 | [Removing a small tree from a busy mount can take more than 5 s](bug-slow-removal-of-a-tree.md) | Open |
 
 | Security | State |
@@ -145,14 +147,19 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [Whoever deletes a snapshot can make `realmfs audit` show another name in place of their credential](bug-tools-audit-hides-who-deleted.md) | Fixed |
 | [`realmfs up` takes a directory that another user may write to through an ACL](bug-security-up-trusts-a-directory-with-an-acl.md) | Open |
 | [Any local user could make everybody's first `realmfs up` hang](bug-leads-any-user-stalls-up.md) | Fixed |
+| [After a `chown` on one mount, another let the former owner change the mode, and refused the new one](bug-former-owner-can-chmod.md) | Partly fixed |
 
 | Others | State |
 |---|---|
+| [A truncated file's count of blocks stayed too high on another mount](bug-blocks-stay-high-under-a-lease.md) | Fixed |
 | [`go test ./client` hung once](bug-client-tests-hung-once.md) | Not found |
+| [A cluster that filled up cut a `write` in two, and snapshots held its first part](bug-full-cluster-cuts-a-write.md) | Fixed |
 | [`FuzzConnection` hung about once in 300 runs](bug-fuzz-connection-hangs.md) | Fixed |
 | [The simulation expected another link count after a file's second rollback](bug-link-count-after-a-second-rollback.md) | No bug |
 | [The judge said that a schedule had let go one of its newest snapshots](bug-load-cuts-sequences.md) | Fixed |
+| [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md) | Fixed |
 | [On a busy mount, a command's proof failed now and then with EIO](bug-proof-fails-on-a-busy-mount.md) | Fixed |
+| [A rollback of one name could freeze a whole tree above it, and void its writers' leases](bug-rollback-of-a-name-freezes-a-tree.md) | Fixed |
 | [A test script sometimes exited with 141](bug-scripts-die-of-sigpipe.md) | Fixed |
 | [Ten seeds of the simulation failed with "a flush counted as the report of a loss"](bug-sim-flush-counted-as-report.md) | No bug |
 | [The fault test's final reading ran out of its two minutes](bug-slow-final-reading.md) | No bug |
