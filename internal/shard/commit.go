@@ -76,7 +76,7 @@ func (u *update) commit(request *pb.CommitRequest) any {
 			return err
 		}
 		outcomes, size = append(outcomes, outcome), size+proto.Size(outcome)
-		if outcome.Errno != 0 && step.GetChanges() != nil {
+		if outcome.Errno != 0 && step.GetChanges() != nil || u.spent() {
 			break
 		}
 	}
@@ -89,6 +89,9 @@ func (u *update) commit(request *pb.CommitRequest) any {
 func (u *update) step(session realm.Session, step *pb.Step) (*pb.Outcome, error) {
 	if wire.Home(step) != u.id {
 		return nil, errAcross
+	}
+	if step.Postponed {
+		return nil, wire.Postponed
 	}
 	if err := u.allow(step); err != nil {
 		return nil, err
