@@ -94,7 +94,10 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [fsck says "No problems" while two of the three copies of the metadata have rotted](bug-leads-fsck-skips-the-followers.md) | Open |
 | [fsck says "No problems" with two disks, because it counts one of them twice](bug-store-fsck-counts-one-disk-twice.md) | Open |
 | [The console goes on showing "Healthy" when its server and the whole cluster have fallen silent](bug-tools-console-stays-healthy.md) | Fixed |
+| [A truncated file's count of blocks stayed too high on another mount](bug-blocks-stay-high-under-a-lease.md) | Fixed |
 | [A diff called a file changed, where one was removed and another added](bug-diff-lacks-a-removal.md) | Fixed |
+| [A cluster that filled up cut a `write` in two, and snapshots held its first part](bug-full-cluster-cuts-a-write.md) | Fixed |
+| [On a busy mount, a command's proof failed now and then with EIO](bug-proof-fails-on-a-busy-mount.md) | Fixed |
 | [A rollback that had succeeded was repeated, and gave EEXIST or the wrong undo snapshot](bug-rollback-repeated-after-success.md) | Fixed |
 
 | Hangs and crashes | State |
@@ -122,6 +125,8 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | Open |
 | [After `stores remove`, `realmfs up` fails and no longer restarts dead mounts](bug-leads-up-fails-after-stores-remove.md) | Open |
 | [A file with links below very many directories holds up its shard at each change](bug-one-search-is-never-split.md) | Open |
+| [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md) | Fixed |
+| [A rollback of one name could freeze a whole tree above it, and void its writers' leases](bug-rollback-of-a-name-freezes-a-tree.md) | Fixed |
 | [Removing a small tree from a busy mount can take more than 5 s](bug-slow-removal-of-a-tree.md) | Open |
 
 | Security | State |
@@ -151,15 +156,10 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 
 | Others | State |
 |---|---|
-| [A truncated file's count of blocks stayed too high on another mount](bug-blocks-stay-high-under-a-lease.md) | Fixed |
 | [`go test ./client` hung once](bug-client-tests-hung-once.md) | Not found |
-| [A cluster that filled up cut a `write` in two, and snapshots held its first part](bug-full-cluster-cuts-a-write.md) | Fixed |
 | [`FuzzConnection` hung about once in 300 runs](bug-fuzz-connection-hangs.md) | Fixed |
 | [The simulation expected another link count after a file's second rollback](bug-link-count-after-a-second-rollback.md) | No bug |
 | [The judge said that a schedule had let go one of its newest snapshots](bug-load-cuts-sequences.md) | Fixed |
-| [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md) | Fixed |
-| [On a busy mount, a command's proof failed now and then with EIO](bug-proof-fails-on-a-busy-mount.md) | Fixed |
-| [A rollback of one name could freeze a whole tree above it, and void its writers' leases](bug-rollback-of-a-name-freezes-a-tree.md) | Fixed |
 | [A test script sometimes exited with 141](bug-scripts-die-of-sigpipe.md) | Fixed |
 | [Ten seeds of the simulation failed with "a flush counted as the report of a loss"](bug-sim-flush-counted-as-report.md) | No bug |
 | [The fault test's final reading ran out of its two minutes](bug-slow-final-reading.md) | No bug |

@@ -24,6 +24,8 @@ const (
 	minPause = 100 * time.Millisecond
 	// remindEvery is how often a waiting command may say what it waits for.
 	remindEvery = 10 * time.Second
+	// temporaryFor is how long a closed file of an unknown format may pass for a temporary one.
+	temporaryFor = 5 * time.Second
 )
 
 // creation is one run of snapshot create.
@@ -34,6 +36,25 @@ type creation struct {
 	whenComplete bool
 	timeout      time.Duration
 	wanted       rangeFlag
+	unchecked    uncheckedFiles
+}
+
+// uncheckedFiles is all that kept the latest looks at a tree from calling it safe.
+type uncheckedFiles struct {
+	lines []string
+	since time.Time
+}
+
+// lasts takes the next look, and reports whether the same files have been in the way for too long.
+func (u *uncheckedFiles) lasts(report *frames.Report, now time.Time) bool {
+	if report.Verdict != frames.Unchecked {
+		*u = uncheckedFiles{}
+		return false
+	}
+	if !slices.Equal(u.lines, report.Unchecked) {
+		*u = uncheckedFiles{report.Unchecked, now}
+	}
+	return now.Sub(u.since) >= temporaryFor
 }
 
 func newSnapshotCreate(asJSON *bool) *cobra.Command {
@@ -190,7 +211,7 @@ func (c *creation) look() (*frames.Report, error) {
 		return nil, err
 	case report.LacksRange(), report.Verdict == frames.NoFrames && declared == "" && c.wanted.given == nil:
 		return nil, errUnknownRange
-	case report.Obstacle() != "":
+	case report.Obstacle() != "", c.unchecked.lasts(report, time.Now()):
 		return nil, cannotCheck(report)
 	}
 	return report, nil

@@ -27,7 +27,8 @@ const (
 var errUnknownRange = errors.New("the frame range is unknown: give it with --range, or declare it with 'realmfs snapshot range' before taking a snapshot")
 
 func cannotCheck(report *frames.Report) error {
-	return fmt.Errorf("not all of it can be checked (%s); 'realmfs snapshot range DIR ignore' leaves a directory out", printable(report.Obstacle()))
+	return fmt.Errorf("not all of it can be checked (%s); 'realmfs snapshot range DIR ignore' leaves a directory out",
+		printable(cmp.Or(report.Obstacle(), report.Unchecked[0])))
 }
 
 // rangeFlag is --range. Its range is nil unless the flag is given.

@@ -84,12 +84,7 @@ func (r *Report) noteUnchecked(path, why string, lasting bool) {
 }
 
 // Obstacle returns a line of Unchecked that will still be there when the render has ended, or "".
-func (r *Report) Obstacle() string {
-	if r.Verdict == Unchecked {
-		return cmp.Or(r.lasting, r.Unchecked[0])
-	}
-	return r.lasting
-}
+func (r *Report) Obstacle() string { return r.lasting }
 
 // LacksRange reports whether any sequence has no known range.
 func (r *Report) LacksRange() bool {

@@ -135,7 +135,7 @@ func TestARenderersTemporaryFileIsWorthWaitingFor(t *testing.T) {
 		"a.1.png a.2.png.tmp+":            false,
 		"a.1.png a.2.png.tmp":             false,
 		"a.1.png b.1.tga":                 true,
-		"a.1.png a.2.png b.1.vdb b.2.vdb": true,
+		"a.1.png a.2.png b.1.vdb b.2.vdb": false,
 	} {
 		report, err := Survey(fakeTree{".": "=1-2 " + files}, Options{NamesOnly: true})
 		if err != nil || report.Ready || (report.Obstacle() != "") != hopeless {
