@@ -1,6 +1,7 @@
 package frames
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -71,7 +72,19 @@ type Report struct {
 	Unchecked []string `json:"unchecked"`
 	// OtherOpen lists what was being written and is no frame, such as a log.
 	OtherOpen []string `json:"other_open"`
+
+	lasting string // The first line of Unchecked that is about no temporary file.
 }
+
+func (r *Report) noteUnchecked(path, why string, lasting bool) {
+	line := path + ": " + why
+	if r.Unchecked = append(r.Unchecked, line); lasting {
+		r.lasting = cmp.Or(r.lasting, line)
+	}
+}
+
+// Obstacle returns a line of Unchecked that will still be there when the render has ended, or "".
+func (r *Report) Obstacle() string { return r.lasting }
 
 // LacksRange reports whether any sequence has no known range.
 func (r *Report) LacksRange() bool {
