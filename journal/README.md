@@ -36,9 +36,9 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [After a forced recovery, one meta that returned with its old disk destroyed all that was saved since](bug-raft-lost-disk-returns-after-recovery.md) | Fixed |
 | [Metas that all started on empty directories founded a new cluster, and told mounts that confirmed files did not exist](bug-raft-empty-metas-serve-an-empty-tree.md) | Partly fixed |
 | [A forced recovery that lost nothing left a shot without any of its scheduled snapshots](bug-raft-recovery-deletes-all-scheduled-snapshots.md) | Fixed |
-| [Metas that started on old disks made the stores delete confirmed data within seconds](bug-raft-old-disks-make-stores-delete.md) | Fixed |
+| [Metas that started on old disks made the stores delete confirmed data within seconds](bug-raft-old-disks-make-stores-delete.md) | Partly fixed |
 | [The timeline had a store's proof that events were lost, forgot it, and went on as healthy](bug-leads-proof-of-old-disks-is-forgotten.md) | Fixed |
-| [After a crew started on old disks under running mounts, a write landed in another client's file, and a snapshot changed](bug-raft-old-disks-write-lands-in-other-file.md) | Fixed |
+| [After a crew started on old disks under running mounts, a write landed in another client's file, and a snapshot changed](bug-raft-old-disks-write-lands-in-other-file.md) | Partly fixed |
 | [On a shard with many hard links, a forced recovery never ended](bug-leads-hard-links-hang-a-recovery.md) | Fixed |
 | [After one machine was added to a full cluster, new files had all three copies on it, under "Healthy"](bug-store-three-copies-on-one-machine.md) | Fixed |
 | [Two machines that had been off deleted their sound copies on return, and left all three on the third](bug-store-returning-machines-delete-their-copies.md) | Fixed |

@@ -12,4 +12,4 @@
 
 **Cost** None known.
 
-**Attack** Not yet.
+**Attack** A second reader read the change, and found nothing: a page has at least one record, and one record is bounded by the limit on links. The reproducer passed again.

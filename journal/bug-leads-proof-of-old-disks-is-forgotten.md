@@ -14,4 +14,5 @@ command, so 600 stores cause one recovery. The lost position is in the replicate
 
 **Cost** None beyond that of the points.
 
-**Attack** Not yet.
+**Attack** A second reader followed each way in which a store's point can reach a deposed, a new or a recovering leader, and found none on which the proof is
+dropped, unless the leader was [put back with its memory](bug-raft-old-disks-write-lands-in-other-file.md). The reproducer passed again.

@@ -20,4 +20,16 @@ joined by then, so only the era's own gap keeps the numbers of its copies apart 
 **Known issue** A forced recovery can still leave half of a rollback if the snapshot that it went back to is lost too, or if the repeat is refused, and half of a clone. `status` names each.
 `TestNoRecoveryLeavesHalfOfARollbackToALostSnapshot` shows it.
 
-**Attack** Not yet.
+**Attack** A second reader broke it in four ways. All are fixed, and each has a test in `internal/lab/sim/repeat_test.go` that failed first.
+
+- **The repeat could lose confirmed saves.** It moves later saves into its snapshot. If the old disks were a mistake, the right ones know nothing of that snapshot, so the
+  next recovery deleted it. Such a snapshot is now marked, and no recovery deletes one that any shard still has. If a part is lost it is renamed
+  `before-recovery-ERA-remains-N`, since it no longer shows the same. It may have names without files, and one that was deleted on purpose returns if a shard goes back to before that.
+  (`TestOldDisksByMistakeCostNoSaveThatFollowedARollback`)
+- If the timeline's crew started on old disks unforced, its own shards did not know that they had gone back. The rollback counted as whole, and
+  `status` did not name it. The timeline's own position now counts too. (`TestARollbackIsRepeatedThoughNobodyForcedTheCrew`)
+- The end of a recovery deleted all traces, so a second one knew of no earlier rollback. Those that have ended now stay, the last 1,024. (`TestARollbackIsRepeatedByEachRecoveryThatTearsIt`)
+- A repeat that another loss cut short was not made again. Each era now tries once. (`TestARepeatThatAnotherLossCutsShortIsMadeAgain`)
+
+Three torn rollbacks at once under dying leaders (`TestSeveralRepeatsOutlastTheTimelinesLeaders`), a rollback with limited rights, and disks swapped again at 31 moments of a
+recovery left nothing half done. The repeat stays where the lost shard had nothing to change: that held when the rollback ran, and need not hold for its older disks.

@@ -15,4 +15,5 @@ without the fix. The reproducer passes.
 
 **Cost** Owners need root to get their found files back.
 
-**Attack** Not yet.
+**Attack** A second reader read how the directory is made on a second try, and when a user has taken its name, and found nothing. A repeated rollback of the top
+directory would move it into that rollback's snapshot, with its mode. The reproducer passed again.

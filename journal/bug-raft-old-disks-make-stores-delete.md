@@ -1,6 +1,6 @@
 # Metas that started on old disks made the stores delete confirmed data within seconds
 
-**State** Fixed.
+**State** Partly fixed.
 
 **Seen** On real processes. After a restart of everything with old disks in all metas, the cluster was healthy and the stores dropped 60 MiB.
 With the current disks back, 20 of a snapshot's 20 frames were unreadable.
@@ -20,8 +20,16 @@ stores. The reproducer passes.
 **Cost** Wire version 4. One more command when a leader takes over, and a record of about 20 bytes that is never removed. A busy store syncs a small file
 once a second. After a shard changes its leader, its notices wait until the timeline answers too.
 
-A store that crashes can forget its last second, and it hears of a commit a few seconds late. So disks that are only seconds old can pass, if every
-mount is gone too. Nor is a crew told apart whose *memory* is put back with its disks, if it keeps its leader and passes the lost index before any
-witness speaks.
+**Known issue** If all metas of a crew start on disks that are only a few seconds old, and the stores and mounts crashed at that moment too, nobody notices. The
+stores then delete what was saved in those seconds. To avoid it, start only a majority of the crew on old disks, and force the recovery.
 
-**Attack** Not yet.
+`TestStoresDeleteNothingForDisksThatAreAMomentOld` in `internal/lab/sim/unwitnessed_test.go` shows that, and is expected to fail. No rule for metas or stores that
+start can fix it. A save is confirmed once its crew has the commit. If the crew then goes back, every disk is as it would be had the client died just before it committed,
+and then the stores must delete. Only a write outside the crew *before each confirmation* tells the two apart. That is one more replica, which can be put back
+as well, and every change would need it to be up. It was not built. Syncing `STORE.seen` more often would only narrow the gap.
+
+**Attack** A second reader looked for recoveries that begin without a loss. One was found, and is fixed: a store that had lost its stamps kept `STORE.seen`,
+`STORE.era` and `STORE.restores`, and would have halted any other cluster that it joined. It now removes them as it sets its data aside
+(`TestAStoreWithoutAnyStampIsNoWitness` in `internal/store/lastcopy_test.go`, which failed first). None began when metas were paused in turn under restarting stores
+(`TestChangesOfLeaderBeginNoRecovery`), nor in seeds of `TestGrowth`, which add shards and remove metas. Stores whose disks were too full to
+save `STORE.seen` still had the older points, which were enough.

@@ -1,6 +1,6 @@
 # After a crew started on old disks under running mounts, a write landed in another client's file, and a snapshot changed
 
-**State** Fixed.
+**State** Partly fixed.
 
 **Seen** In the simulation. A new file got a lost file's inode number, and a write through an old descriptor succeeded in it. When only a shard's crew
 went back, it applied a snapshot again, which had held 4 frames and now held none.
@@ -21,4 +21,16 @@ point before a snapshot counts as applied, and otherwise once a second, so a cha
 **Cost** About 40 bytes in each request to a shard and in most replies, and at most one HMAC for each command. A snapshot waits for one more commit of the timeline,
 which gets one such command from each shard. A shard's new leader needs one more round trip before its first event. None of this has been timed.
 
-**Attack** Not yet.
+**Known issue** If the virtual machines of a whole crew are put back with their *memory*, the loss can go unnoticed, and numbers of lost files are then used again.
+That needs the crew to redo as many commands as it lost before any witness reaches it. Boot such machines afresh.
+
+`TestAShardVouchesForNoPointOfAnotherHistory` in `internal/shard/witness_test.go` shows that, and is expected to fail.
+
+**Attack** A second reader tried to close that case. Such a leader keeps its reign, so its log seems to have the lost point once it has passed that index. The timeline's leader now
+remembers the last index that it has told each store, and halts if a store knows a later one, however far the log has got. Only a reign's own leader tells of it, so
+no other can make that proof false. `TestAPointThatTheTimelineNeverToldBeginsARecovery` in `internal/lab/sim/witness_test.go` fails without that. It plays such a store, since the
+simulation cannot put memory back. It costs a number in each of the timeline's points, and one in memory for each store.
+
+The attempt does not close the case. It is no help if the leader changes before any store has spoken, nor to a crew without the timeline, whose shards tell points to callers
+that they do not know. A digest of the log in each point would cover those only if the group kept a digest for every command, for good, since a witness may have been
+silent for any time. No point from a client could halt a shard without its seal.

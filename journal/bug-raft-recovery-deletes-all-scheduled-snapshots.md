@@ -16,4 +16,5 @@ every directory its turn, and only then waits for shards, until the next slot at
 **Cost** Two commands of the timeline for each scheduled snapshot, where there was one. A directory has one snapshot more than it keeps until the
 round ends. The periods of an outage get one snapshot between them.
 
-**Attack** Not yet.
+**Attack** A second reader read how a round meets a change of leader, a deleted successor and a shard that is down, and found nothing. The planted bug was
+caught by its new test, and the reproducer passed again.

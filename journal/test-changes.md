@@ -270,19 +270,22 @@ In `TestFsckFindsRotInASnapshotAndTheStoreRepairsIt`, the store's first scrub, 5
 
 `TestShardThatIsForcedBackPastForgottenEventsServesAgain` looked for the found directory in the top one. It now looks in `/lost+found.ERA`, makes
 the same checks there, and also requires that only root may enter. `TestWhatBecomesOfNamesThatDisagree` expects the same edits as before, with that
-directory in place of the top one, after one that names it.
+directory in place of the top one, after one that names it. A second reader found both as strict.
 
 ## The planted bug in which a schedule waits for readers
 
 A schedule now takes a snapshot before it expires the old one, in a command of its own. So with the same patch the new snapshot no longer waits, and
 `TestR17AScheduleWaitsForNoReaderOfWhatExpires`, which is unchanged, passes. What the patch still holds up is the rest of the round. It now names a new
-test, `TestR17AnExpiryWaitsForNoReaderInAnotherDirectory`, which fails with it.
+test, `TestR17AnExpiryWaitsForNoReaderInAnotherDirectory`, which fails with it. A second reader saw it fail so, and found this as strict: the patch
+is the same, and the old test still runs.
 
 ## Half of a rollback
 
 `TestNoRecoveryLeavesHalfOfARollback` was expected to fail, and allowed a refusal or any two frames that agree. Its successor,
 `TestARecoveryRepeatsAHalfDoneRollback`, requires the snapshot's contents in both,
 also for a rollback by name, and that the later work is in the undo snapshot which `status` names, or among what the recovery has found.
+A second reader found it stricter. It takes its snapshot of the top directory, so the old form's snapshot of the shot itself is now in `repeat_test.go`.
+
 ## Changes that came with the fixes to rollbacks
 
 | Change | Why | Why it is as strict |

@@ -139,17 +139,14 @@ func TestSeveralRepeatsOutlastTheTimelinesLeaders(t *testing.T) {
 			must(shot.rollBack(ctx, client.RestoreOptions{}))
 		}
 
-		// The second edit of every three is lost, and its sender dies.
-		senders := make(chan string, 1)
+		// The second call with edits is lost, and the fifth. Their senders die.
+		senders := make(chan string, 2)
 		var edits atomic.Int32
 		c.Net.SetHook(func(call simnet.Call) simnet.Fate {
-			if call.Request.Method != wire.Edits.ID || edits.Add(1)%3 != 2 || edits.Load() > 9 {
+			if call.Request.Method != wire.Edits.ID || !slices.Contains([]int32{2, 5}, edits.Add(1)) {
 				return simnet.Fate{}
 			}
-			select {
-			case senders <- call.From:
-			default:
-			}
+			senders <- call.From
 			return simnet.Fate{DropRequest: true}
 		})
 		must(old.restore(ctx))
