@@ -188,3 +188,22 @@ func TestCopiesThatCannotBeMendedAreLeftInPeaceOnceGivenUp(t *testing.T) {
 		}
 	})
 }
+
+func TestARebuiltStoreFreesSpaceOnlyOnceItMissesNothing(t *testing.T) {
+	inRig(t, func(r *rig) {
+		versions := r.commit(1, 1)
+		r.stop(1)
+		r.rot(1, "segments", 6, every) // The record's header.
+		r.must(r.disks[1].RemoveAll("/data/store/index"))
+		r.start(1)
+		wantKept := func(kept bool) {
+			time.Sleep(time.Minute)
+			if _, err := r.disks[1].Stat("/data/store/segments/00000001.seg"); (err == nil) != kept {
+				r.t.Fatalf("the segment should be kept: %v, and gives %v", kept, err)
+			}
+		}
+		wantKept(true)
+		r.release(versions, 1, 2, 3)
+		wantKept(false)
+	})
+}

@@ -24,6 +24,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -244,6 +245,9 @@ func (s *store) reportLoop(ctx context.Context, dir *directory) error {
 		attempt, cancel := context.WithTimeout(ctx, wire.LongPoll)
 		status := s.status()
 		s.ledger.reporting(status)
+		if othersHaveTheRest(status) {
+			s.engine.Reassure()
+		}
 		s.toldFull.Store(status.Full)
 		reply, err := wire.Report.Ask(attempt, s.router, realm.Timeline,
 			&pb.ReportRequest{
@@ -276,6 +280,13 @@ func (s *store) reportLoop(ctx context.Context, dir *directory) error {
 			await(ctx, s.ledger.report, wire.HeartbeatEvery-minReportGap)
 		}
 	}
+}
+
+// othersHaveTheRest reports whether a store lacks nothing, or only what it has no room to fetch.
+// In that case it must be free to make room, or it would never catch up.
+func othersHaveTheRest(status *pb.StoreStatus) bool {
+	sourceless := func(group *pb.GroupStatus) bool { return group.Sourceless > 0 }
+	return status.CaughtUp != 0 || status.OutOfRoom && !slices.ContainsFunc(status.Groups, sourceless)
 }
 
 // fullLingers is how long clients may take to learn that a store has room again.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"sync"
 	"time"
@@ -178,7 +179,7 @@ func (e *Engine) survey(full bool) chores {
 		live := float64(s.footprint()) / float64(max(size, 1))
 		ripe := size-s.footprint() >= minGarbage && (s.settled(now) || s.sealed && live < 0.1) || full && s.reclaimable() > 0
 		switch {
-		case s.unread:
+		case s.unread || s.inherited && e.wary.Load():
 		case !s.sealed:
 			plan.seal = ripe && live < worth || s.footprint() == 0 && now.Sub(s.changed) >= settleFor
 		case s.footprint() == 0:
@@ -256,7 +257,7 @@ func (e *Engine) sparesWanted() int {
 }
 
 // compact copies a segment's live blocks to the end of the log, or aside, which leaves
-// it dead. Their checksums are copied too, so damage is not made to look sound.
+// it dead. It stops at a block that is not sound: the read may be at fault, and not the disk.
 func (e *Engine) compact(ctx context.Context, victim segmentID, hurry bool) error {
 	ids, err := e.blobsOf(victim)
 	from, put := &source{Engine: e, id: victim}, e.append
@@ -360,6 +361,9 @@ func (e *Engine) planMove(id blobID, from *source) (*appending, error) {
 				data = append(data, run[b.position(i):][:b.blockLength(i)]...)
 			}
 		}
+	}
+	if !r.check(data, r.present) {
+		return nil, fmt.Errorf("reading %s at %d: %w", e.segmentPath(from.id), b.at.offset(), errChecksum)
 	}
 	// The version travels with its bytes, so that the index can still be rebuilt.
 	if r.layout, err = get(e, e.db, versionKey(b.origin), decodeLayout); err != nil {

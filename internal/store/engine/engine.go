@@ -9,6 +9,7 @@
 // Invariants:
 //   - A record enters the index only once it is durable, and a write in the order of the log.
 //   - A segment is removed only once an index that does not need it is durable.
+//   - After a start that may have missed records, no segment that it found is removed until Reassure.
 //   - The segments alone describe every version that has any bytes.
 //   - No byte is returned unless its checksum held.
 //   - After a failed sync nothing is written again.
@@ -51,6 +52,8 @@ const (
 	slackFile   = "slack"
 	// rebuildingFile is there for as long as the index is not to be trusted.
 	rebuildingFile = "rebuilding"
+	// waryFile is there for as long as Engine.wary is set.
+	waryFile = "wary"
 	// unreadSuffix makes the name of a file which says that a segment is unread.
 	unreadSuffix = ".unread"
 )
@@ -59,7 +62,7 @@ const (
 const IndexDir = indexDir
 
 // Files lists what an engine keeps in its directory.
-func Files() []string { return append(DataFiles(), ballastFile, slackFile, rebuildingFile) }
+func Files() []string { return append(DataFiles(), ballastFile, slackFile, rebuildingFile, waryFile) }
 
 // DataFiles lists those of the Files that hold anything.
 func DataFiles() []string { return []string{indexDir, segmentsDir} }
@@ -86,6 +89,7 @@ type Engine struct {
 	fail    context.CancelCauseFunc
 
 	indexDamaged atomic.Bool
+	wary         atomic.Bool   // See Reassure.
 	newest       atomic.Uint32 // The highest segment number so far.
 	written      atomic.Int64
 	appends      atomic.Uint64
@@ -104,12 +108,13 @@ type Engine struct {
 // segment is one file of the log.
 type segment struct {
 	usage
-	size    int64 // Taken on the disk.
-	end     int64 // Of the last record, or of the file if that is not known.
-	sealed  bool  // All its records are in the index, and it gets no more.
-	unread  bool  // The disk failed to give a part of it, which may hold records that the index lacks.
-	changed time.Time
-	readers atomic.Int32 // Rises only under Engine.mu, by way of a live blob.
+	size      int64 // Taken on the disk.
+	end       int64 // Of the last record, or of the file if that is not known.
+	sealed    bool  // All its records are in the index, and it gets no more.
+	unread    bool  // The disk failed to give a part of it, which may hold records that the index lacks.
+	inherited bool  // It was there at Open.
+	changed   time.Time
+	readers   atomic.Int32 // Rises only under Engine.mu, by way of a live blob.
 
 	// When the footprint last moved by a sixteenth of the size, and to what.
 	shifted   time.Time

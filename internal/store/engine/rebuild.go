@@ -71,6 +71,9 @@ func (e *Engine) mark(dir, name string) error {
 
 // rebuild fills an empty index from the segments.
 func (e *Engine) rebuild() error {
+	if err := e.beWary(); err != nil {
+		return err
+	}
 	ids := slices.Sorted(maps.Keys(e.segments))
 	unsound := map[blobID]bool{}
 	for _, id := range ids {

@@ -28,10 +28,16 @@ func (r *rig) churn() {
 	r.idle(10 * time.Second)
 }
 
-func (r *rig) loseIndex() {
+func (r *rig) rebuildIndex() {
 	r.close()
 	must(r.t, r.config.FS.RemoveAll(indexDir))
 	r.open()
+}
+
+// loseIndex also lets the upkeep go on, as a store would that has caught up.
+func (r *rig) loseIndex() {
+	r.rebuildIndex()
+	r.Reassure()
 }
 
 // checkWhole also makes sure that the engine's upkeep deletes nothing that is needed.
@@ -39,6 +45,7 @@ func (r *rig) checkWhole() {
 	r.t.Helper()
 	r.check()
 	r.dropStrays()
+	r.Reassure()
 	r.idle(10 * time.Second)
 	r.check()
 }

@@ -37,6 +37,9 @@ func (e *Engine) recover(rebuild bool) (err error) {
 		e.space.took(segment.size)
 		cut = cut || segment.needed > segment.end
 	}
+	if err := e.resumeWariness(); err != nil {
+		return err
+	}
 	if rebuild {
 		err = e.rebuild()
 	} else {
@@ -76,7 +79,7 @@ func (e *Engine) findSegments() error {
 		}
 		end := min(info.Size(), math.MaxInt32)
 		_, unread := slices.BinarySearch(names, name+unreadSuffix)
-		e.segments[id] = &segment{size: max(end, allocated(info)), end: end, sealed: true, unread: unread, changed: time.Now()}
+		e.segments[id] = &segment{size: max(end, allocated(info)), end: end, sealed: true, unread: unread, inherited: true, changed: time.Now()}
 	}
 	return e.scan([]byte{'s'}, []byte{'s' + 1}, func(key, value []byte) (bool, error) {
 		d := decoder{rest: key[1:]}
@@ -186,6 +189,9 @@ func (e *Engine) markUnread(id segmentID) error {
 		return nil
 	}
 	e.segments[id].unread = true
+	if err := e.beWary(); err != nil {
+		return err
+	}
 	return e.mark(e.path(segmentsDir), e.config.FS.PathBase(e.segmentPath(id))+unreadSuffix)
 }
 
