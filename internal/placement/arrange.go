@@ -37,6 +37,18 @@ func dutiesAfterRecall(m *Map, health map[uint32]Health) map[uint32]int {
 	return planned.Duties()
 }
 
+// wantingGroup returns a group with data that no store which is up can give, or nil. The map does
+// not say where a replaced store has been, so any that is down may have that data.
+func wantingGroup(m *Map, health map[uint32]Health) *pb.Group {
+	for _, group := range m.Groups {
+		stalled := func(id uint32) bool { return !m.Store(id).Down && health[id].with(group.Id).GetStalled() }
+		if m.Up(group) == 0 || slices.ContainsFunc(group.Members, stalled) {
+			return group
+		}
+	}
+	return nil
+}
+
 // Arranged reports whether a store is as an operator has asked.
 func Arranged(store *pb.Store, what pb.ArrangeStoresRequest_What) bool {
 	switch what {
@@ -51,7 +63,7 @@ func Arranged(store *pb.Store, what pb.ArrangeStoresRequest_What) bool {
 // Arrange returns the change that an operator asks for, nil if there is nothing to
 // do, or why it must not be made.
 func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest) (*pb.MapChange, error) {
-	change, duties := &pb.MapChange{}, dutiesAfterRecall(m, health)
+	change, duties, wanting := &pb.MapChange{}, dutiesAfterRecall(m, health), wantingGroup(m, health)
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.Stores))) {
 		store := proto.CloneOf(m.Store(id))
 		switch {
@@ -73,6 +85,10 @@ func Arrange(m *Map, health map[uint32]Health, request *pb.ArrangeStoresRequest)
 			return nil, fmt.Errorf("store %d has not been drained", id)
 		case duties[id] > 0:
 			return nil, fmt.Errorf("store %d has not been drained: %d replica groups may need its copies", id, duties[id])
+		case store.Down && wanting != nil:
+			return nil, fmt.Errorf("store %d is down, and may have the last copy of data that replica group %d lacks, if it once was in that group: "+
+				"start it, or else first deal with that group's stores %v: bring one back, or run 'realmfs fsck --give-up' and remove them too",
+				id, wanting.Id, wanting.Members)
 		default:
 			store.Removed, store.Down, store.Out, store.Full, store.Incarnation = true, true, true, false, 0
 		}

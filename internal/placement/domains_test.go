@@ -105,3 +105,44 @@ func TestAStoreThatMayHaveTheLastCopyIsListedAgainAndCannotBeRemoved(t *testing.
 		t.Errorf("the plan is %v", change)
 	}
 }
+
+func TestAStoreThatIsDownIsNotRemovedWhileAGroupLacksItsData(t *testing.T) {
+	f := newRacks(t, 8, 1)
+	replaced := f.Groups[0].Members[0]
+	f.silent[replaced] = true
+	f.settle()
+	f.arrange("", drain, replaced)
+
+	health := f.health()
+	lacking := health[f.Groups[0].Members[0]].with(1)
+	lacking.Behind, lacking.Stalled, lacking.Missing, lacking.Sourceless = true, true, 1, 1
+	if _, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: remove, Stores: []uint32{replaced}, MapPosition: uint64(f.Position)}); err == nil {
+		t.Error("the store can be removed while a version has no source")
+	}
+
+	members := f.Groups[0].Members
+	for _, id := range members {
+		f.silent[id] = true
+	}
+	f.settle()
+	f.arrange("may have the last copy", remove, replaced)
+	f.rejoin(members[0])
+	f.settle()
+	f.arrange("", remove, replaced)
+}
+
+func TestANewcomerThatIsCutOffIsNotReplacedAtThePriceOfADomain(t *testing.T) {
+	for disks, replaced := range map[int]bool{2: false, 3: true} {
+		f := newRacks(t, 3, disks)
+		f.silent[1] = true
+		f.apply(Plan(f.Map, f.health()))
+		f.apply(Plan(f.Map, f.health()))
+		group := f.Groups[slices.IndexFunc(f.Groups, func(g *pb.Group) bool { return len(g.Former) > 0 })]
+		newcomer, health := group.Members[Replicas-1], f.health()
+		health[newcomer].with(group.Id).Behind, health[newcomer].with(group.Id).CutOff = true, true
+		f.apply(Plan(f.Map, health))
+		if f.wantThreeRacks((*pb.Group).GetMembers, f.Groups); slices.Contains(f.Group(group.Id).Members, newcomer) == replaced {
+			t.Errorf("with %d disks in a rack, group %v became %v", disks, group, f.Group(group.Id))
+		}
+	}
+}

@@ -83,7 +83,7 @@ func (b *backlog) noteAnswer(err error, now time.Time) {
 }
 
 func (b *backlog) laneOf(w want) lane {
-	if w.tries > 0 || b.failures >= doubtAfter {
+	if w.tries > 0 || w.slow > 0 || b.failures >= doubtAfter {
 		return doubtful
 	}
 	return promising

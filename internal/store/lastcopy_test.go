@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -205,5 +207,25 @@ func TestARebuiltStoreFreesSpaceOnlyOnceItMissesNothing(t *testing.T) {
 		wantKept(true)
 		r.release(versions, 1, 2, 3)
 		wantKept(false)
+	})
+}
+
+func TestAPeerThatLosesReadsHoldsUpNoOtherRepair(t *testing.T) {
+	inRig(t, func(r *rig) {
+		unreachable := r.commit(1, 1)
+		r.net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+			fate.DropRequest = call.To == address(1) && call.Request.Method == wire.Read.ID
+			return fate
+		})
+		r.notify(&pb.Notices{Keep: unreachable}, 2)
+		for range 40 {
+			time.Sleep(10 * time.Second)
+			r.changeStore(3, func(store *pb.Store) { store.Capacity++ }) // Any news of a peer starts the tries afresh.
+			time.Sleep(2 * time.Second)
+			fresh := r.commit(1, 1, 3)
+			r.notify(&pb.Notices{Keep: fresh}, 2)
+			time.Sleep(5 * time.Second)
+			r.wantHeld(2, true, fresh...)
+		}
 	})
 }

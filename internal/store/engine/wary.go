@@ -1,6 +1,10 @@
 package engine
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/realmfs/realmfs/internal/durable"
+)
 
 // A rebuild, or a replay that met an error, may have missed records: a failing disk can give wrong
 // bytes without a word. What those records hold or share then looks like garbage, in any segment.
@@ -23,6 +27,8 @@ func (e *Engine) resumeWariness() error {
 // Reassure tells the engine that no version is missing which only its segments might have.
 func (e *Engine) Reassure() {
 	if e.wary.Swap(false) {
-		_ = e.config.FS.Remove(e.path(waryFile)) // If it stays, the next start is wary for a while.
+		// If the file stays, the next start is only wary for a while.
+		_ = e.config.FS.Remove(e.path(waryFile))
+		_ = durable.SyncDir(e.config.FS, e.config.Dir)
 	}
 }
