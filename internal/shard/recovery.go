@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/placement/saved"
@@ -19,15 +20,19 @@ import (
 // A shard's share of a recovery from a loss of metadata. The timeline leads it: see
 // timeline/recovery.go.
 //
-// A shard is lost once its crew has been forced to recover, or once the timeline has no
-// event that follows the shard's last. From then, or from when it enters a new era, until
-// the event that ends the recovery, it answers only the timeline.
+// A shard is lost once its crew has been forced to recover, once somebody shows it a command
+// that it lacks (see witness.go), or once the timeline has no event that follows the shard's
+// last. From then, or from when it enters a new era, until the event that ends the recovery,
+// it answers only the timeline.
 
 // surveyStride is how many records one page of a survey looks at.
 const surveyStride = 4096
 
 // maxTraces is how many of the latest rollbacks and clones a shard remembers.
 const maxTraces = 1024
+
+// maxTracedRollback keeps that many traces within one reply.
+const maxTracedRollback = 4 << 10
 
 func (m *Machine) publishEra() {
 	m.era.Store(m.totals.Era)
@@ -80,6 +85,9 @@ func (l *leader) noteDiverged(request *pb.FollowRequest) {
 // ends before it has switched any name has changed nothing, and is forgotten.
 func (u *update) trace(job *pb.Restore) {
 	key, trace := u.keys.traces.Uint(job.Number), wire.TraceOf(job)
+	if job.Undo != nil && job.Stage != pb.Restore_BUILDING && proto.Size(job) <= maxTracedRollback {
+		trace.Rollback = kv.Encode(nil, job)
+	}
 	switch over := job.Stage == pb.Restore_OVER; {
 	case job.Aborted, over && u.restores[job.Number].GetStage() != pb.Restore_SWITCHING:
 		kv.Delete(u.state, key)
@@ -158,6 +166,11 @@ func (u *update) mend(mend *pb.ShardMend, time int64) {
 	}
 	for _, move := range mend.Moves {
 		u.moveDir(move, true)
+	}
+	if dir := mend.Made; dir != nil && u.Inode(realm.Ino(dir.Ino), realm.Live) == nil {
+		dir.Atime, dir.Mtime, dir.Ctime = time, time, time
+		u.putInode(dir)
+		u.totals.Inodes++
 	}
 	for _, part := range mend.Parts {
 		if part.Time = time; u.hasInodesOf(part) {
