@@ -16,4 +16,5 @@ Each was seen to fail without the fix, and the original reproducer now passes.
 
 **Cost** Each try at a version without a source asks every peer once more, for no bytes. The mended copy needs room on one store.
 
-**Attack**
+**Attack** A second reader reran the reproducer and read `salvage.go`. Each range is checked against its checksums, the halving ends at the first byte that no copy has, and a peer that is
+silent keeps the version from counting as sourceless. Nothing was found.

@@ -14,4 +14,5 @@ Each was seen to fail without the fix, and the original reproducer now passes.
 
 **Cost** A damaged copy takes its space until its files are deleted, and compaction cannot free a segment that it cannot read.
 
-**Attack**
+**Attack** A second reader reran the reproducer, and read every caller of `drop`: none drops a version for its mark. But the same bad cable could still destroy the copy
+[through compaction](bug-store-compaction-copies-a-wrong-read.md), which is now fixed.

@@ -19,4 +19,6 @@ Each was seen to fail without the fix, and the original reproducer now passes.
 **Cost** A rebuild reads the records' headers a second time. A write without bytes reads one block of its base. The format is unchanged.
 A version without bytes of its own that an earlier release wrote may still be missing after a rebuild, as may one of length zero. Repair fetches those.
 
-**Attack**
+**Attack** A second reader reran the reproducer, and ran 100 random histories that mix writes, compactions, power cuts right after a copy, and rebuilds, which leaves duplicate and partial
+copies of blobs. Nothing was lost or left behind, and no power cut caused a rebuild. A shard refuses an object of length zero, so no file needs such a version. A rebuild on a full disk was only read.
+The fix did not hold on a disk that [gives wrong bytes](bug-store-rebuild-deletes-what-it-misread.md), nor for [patches of a segment that could not be read](bug-store-unreadable-segment-is-deleted.md). Both are mended.

@@ -14,6 +14,8 @@ Listing it whenever a group is not whole would recall each store that has just b
 `TestAReplacedStoreGivesTheLastCopyWhenNoMemberIsUp` in `internal/lab/sim`.
 Each was seen to fail without the fix, and the original reproducer now passes.
 
-**Cost** None known. A replaced store that is still down can be removed as before: the cluster cannot know what it holds.
+**Cost** None known.
 
-**Attack**
+**Attack** A second reader reran the reproducer. A removal cannot slip in before the store's first report, since the timeline then puts it off. A store that was still down
+[could be removed](bug-store-replaced-store-removed-while-down.md), which is now refused. By the code, a version that has no source for a moment can list a store again that has just been drained.
+`stores remove` is then refused with a reason, and can be repeated.

@@ -16,4 +16,5 @@ Each was seen to fail without the fix, and the original reproducer now passes.
 
 **Cost** Data that was set aside takes its space until an operator deletes it, and no command reads it without a stamp. An older directory gets its third stamp when the store next joins.
 
-**Attack**
+**Attack** A second reader reran the reproducer, and read the start for a crash between its steps, for stamps that give errors, and for a rebuild that removes the third stamp.
+None of those deletes data or adopts another cluster's.

@@ -15,4 +15,5 @@ Each was seen to fail without the fix, and the original reproducer now passes.
 
 **Cost** A narrow group has up to five copies. What is written while only one domain is up is in that domain alone until the others are back, and `status` says so.
 
-**Attack**
+**Attack** A second reader reran the reproducer, and ran [random histories](bug-store-three-copies-on-one-machine.md) against the planner. Once all stores were back and had room,
+no former member and no narrow group was left. By the code, machines that come back full stay listed and keep their copies, but are not members again until they have room.

@@ -14,4 +14,5 @@ Each was seen to fail without the fix, and the original reproducer now passes.
 
 **Cost** A peer that answers pings but loses reads holds up the repair of other doubtful versions, for about as long again as it has done so.
 
-**Attack**
+**Attack** A second reader reran the reproducer, and tried a peer that answers pings and drops reads. The long waits then [held up all other repair](bug-store-slow-peer-holds-up-repair.md),
+and not only that of doubtful versions. That is mended.

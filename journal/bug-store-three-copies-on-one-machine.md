@@ -12,9 +12,11 @@ Narrow groups are widened before anything is evened out. `status` and `fsck` nam
 
 **Test** `TestOneMachineAddedToAFullClusterGetsNoGroupToItself` and `TestRepairUsesTheMarginRatherThanGiveUpADomain` in `internal/placement`,
 and the cases "narrow group" in `internal/admin`.
-Each was seen to fail without the fix, and the original reproducer now passes. The rule for a newcomer that is cut off has no test of its own.
+Each was seen to fail without the fix, and the original reproducer now passes.
 
 **Cost** Availability: a full cluster that gets one machine gives ENOSPC until enough groups have moved. With exactly three domains, no group is added while one is away,
 and a newcomer that is cut off stays unless its domain has another store. A cluster with a narrow group is not healthy.
 
-**Attack**
+**Attack** A second reader reran the reproducer, and gave the planner 400 random histories of drains, removals, full stores, outages and new disks, on two to five domains.
+Every plan came to an end, none formed a narrow group, and no group's listed stores lost a domain. The rule for a newcomer that is cut off now has a test,
+`TestANewcomerThatIsCutOffIsNotReplacedAtThePriceOfADomain`, which fails without it. `realmfs up` makes each store a domain, so it never has a narrow group.

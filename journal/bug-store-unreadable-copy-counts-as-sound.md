@@ -14,4 +14,5 @@ Each was seen to fail without the fix, and the original reproducer now passes.
 
 **Cost** A passing error that is not on the list costs a needless repair.
 
-**Attack**
+**Attack** A second reader reran the reproducer and read the other readers of segments. Two of them trusted a read that gave wrong bytes and no error:
+[compaction](bug-store-compaction-copies-a-wrong-read.md) and [a rebuild](bug-store-rebuild-deletes-what-it-misread.md).

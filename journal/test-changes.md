@@ -283,6 +283,12 @@ These have had no second reader yet.
 In `TestDamagedFilesDoNotKeepAStoreDown`, the case "both stamps" wanted the store to be refilled with three copies, and now wants none: the store
 finds its third stamp, and keeps its data. That is stricter. What the case used to check is now `TestAStoreWithoutAnyStampIsRefilled`,
 with the same demands and the same wait.
+
+A second reader compared both with 34e1abb, and agrees: the new test has the old case's three versions, 5 s and three checks, and the old case now also forbids any refill.
+
+In the engine's tests of rebuilds, `loseIndex` and `checkWhole` now call `Reassure`, as a store does that has caught up. Without that the engine would delete nothing after
+a rebuild, and those tests could no longer see it delete too much. Their demands are unchanged. This has had no second reader.
+
 ## The load rehearses rollbacks
 
 The 40 s test demands three rollbacks, and [the load left their number to the machine's speed](bug-too-few-rollbacks.md). Each mount now has one more director, with a small stage.

@@ -1,0 +1,15 @@
+# A disk that gave wrong bytes for a moment spoilt a sound copy for good
+
+**State** Fixed.
+
+**Seen** In a test of the engine, reads gave zeros and no error while a segment was compacted. Afterwards the version failed its checksums, and its sound bytes had been deleted.
+
+**Cause** Compaction copied blocks and their checksums without comparing them.
+
+**Fix** It checks each block, and leaves the segment where it is if one fails. It tries again later.
+
+**Test** `TestCompactionDoesNotMakeAWrongReadPermanent` in `internal/store/engine/wrongread_test.go`, which was seen to fail without the fix.
+
+**Cost** One CRC for each block that is moved. A segment with real rot is not freed until the scrub has had that copy replaced, and compaction warns of it meanwhile.
+
+**Attack** None yet. A second reader made this fix.
