@@ -18,4 +18,4 @@ Each was seen to fail without the fix, and the original reproducer now passes.
 
 **Attack** A second reader reran the reproducer. A removal cannot slip in before the store's first report, since the timeline then puts it off. A store that was still down
 [could be removed](bug-store-replaced-store-removed-while-down.md), which is now refused. By the code, a version that has no source for a moment can list a store again that has just been drained.
-`stores remove` is then refused with a reason, and can be repeated.
+That was not seen, but `stores remove` now tries for 5 s before it takes a refusal.

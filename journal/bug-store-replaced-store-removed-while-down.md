@@ -12,5 +12,6 @@ turned away when it starts, and told to empty its directory.
 **Test** `TestAStoreThatIsDownIsNotRemovedWhileAGroupLacksItsData` in `internal/placement/domains_test.go`, which was seen to fail without the fix.
 
 **Cost** While data is missing, even a dead store that never had a part in it can only be drained. After `fsck --give-up`, remove the dead stores in one command.
+A refusal takes 5 s, since the command waits out reports of versions that had no source for a moment.
 
 **Attack** None yet. A second reader made this fix.

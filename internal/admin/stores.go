@@ -96,9 +96,16 @@ func (s *Stores) Undrain(ctx context.Context) error {
 	return s.arrange(ctx, pb.ArrangeStoresRequest_UNDRAIN)
 }
 
-// Remove takes drained stores out of the cluster for good.
+// Remove takes drained stores out of the cluster for good. A refusal counts only if it lasts:
+// a store that was fetching a version as it was deleted reports for a moment that it has no source.
 func (s *Stores) Remove(ctx context.Context) error {
-	return s.arrange(ctx, pb.ArrangeStoresRequest_REMOVE)
+	const lasting = 5 * time.Second
+	for start := time.Now(); ; {
+		err := s.arrange(ctx, pb.ArrangeStoresRequest_REMOVE)
+		if !wire.Is(err, pb.Failure_REFUSED) || time.Since(start) >= lasting || wire.Sleep(ctx, drainPollEvery) != nil {
+			return err
+		}
+	}
 }
 
 // arrange asks for a change until the map shows it.
