@@ -41,6 +41,7 @@ type inode struct {
 	asOf    time.Time
 	// inherited and edited are the parts of its version that belong to the inode.
 	inherited, edited uint64
+	inheritances      uint64 // How often inherited has been set. See Basis.
 	// doubted is a tick. An answer to an earlier request may lack something that
 	// this client has done or learnt, so it is not cached.
 	doubted uint64
@@ -130,6 +131,7 @@ func (c *Client) absorb(n *inode, record *pb.Inode, sent stamp) bool {
 		}
 		n.record, n.objects, n.era = record, objectmap.Map{Size: record.Size}, sent.era
 		n.inherited, n.edited = record.Generation, 0
+		n.inheritances++
 	case record.Generation == known.Generation && record.Revision >= known.Revision:
 		n.record = record
 	}

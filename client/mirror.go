@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"sync"
 )
 
@@ -18,6 +19,41 @@ func (c *Client) versionOf(n *inode) version {
 	return version{c.counters.SessionsLost, n.era, n.inherited, n.edited}
 }
 
+func (v version) compare(other version) int {
+	return cmp.Or(
+		cmp.Compare(v.losses, other.losses), cmp.Compare(v.era, other.era),
+		cmp.Compare(v.generation, other.generation), cmp.Compare(v.edit, other.edit),
+	)
+}
+
+// Precedes reports whether a describes older contents of a file than b does.
+func (a Attr) Precedes(b Attr) bool { return a.version.compare(b.version) < 0 }
+
+// Basis stands for all that has happened to an open file other than this client's own
+// changes. It is never 0.
+type Basis uint64
+
+// ErrOtherBasis refuses a write that was meant for a Basis that the file no longer has.
+var ErrOtherBasis = errors.New("another client has changed the file")
+
+// Basis returns one that is no newer than what a later read gives.
+func (f *File) Basis() Basis {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	return f.basisLocked()
+}
+
+func (f *File) basisLocked() Basis {
+	return Basis(1 + f.client.counters.SessionsLost + f.inode.inheritances)
+}
+
+// RefuseWriteBack passes on an error for which the caller drops a write-back, as Write would have.
+func (f *File) RefuseWriteBack(err error) error {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	return f.refuseWriteBackLocked(err)
+}
+
 // Mirror tells whether a caller's copy of a file, such as the kernel's page cache, is
 // still good. The caller applies to its copy every change that it makes through the
 // handles given to Follow. Any other change outdates the copy, whatever the file's
@@ -32,11 +68,7 @@ type Mirror struct {
 func (m *Mirror) Holds(attr Attr) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	have, want := m.version, attr.version
-	return m.known && cmp.Or(
-		cmp.Compare(have.losses, want.losses), cmp.Compare(have.era, want.era),
-		cmp.Compare(have.generation, want.generation), cmp.Compare(have.edit, want.edit),
-	) >= 0
+	return m.known && m.version.compare(attr.version) >= 0
 }
 
 // Renew notes that the caller discards its copy, having seen attr.

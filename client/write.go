@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"syscall"
 	"time"
@@ -36,9 +37,17 @@ type Write struct {
 	// WriteBack says that the kernel is writing out a mapping. No program waits
 	// for the answer, so an error does not count as the report of a loss.
 	WriteBack bool
+	// Within drops whatever lies beyond the file's true end.
+	Within bool
+	// Basis, unless it is 0, must be the file's. If not, nothing is written or lost, and
+	// the error is ErrOtherBasis.
+	Basis Basis
 }
 
 func (w *Write) sizeAfter(size uint64) uint64 {
+	if w.Within {
+		return size
+	}
 	if w.Append || len(w.Data) == 0 {
 		return size + uint64(len(w.Data))
 	}
@@ -103,13 +112,20 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		c.session.log.PieceArrived(piece)
 		defer func() { c.session.log.PieceAnswered(piece, err != nil) }()
 	}
-	defer func() { err = tell(err) }()
+	defer func() {
+		if !errors.Is(err, ErrOtherBasis) {
+			err = tell(err)
+		}
+	}()
 	if err := f.yieldLocked(ctx, len(w.Data)); err != nil {
 		return 0, err
 	}
 	s, err := f.prepareToGrowLocked(ctx, w.More, w.sizeAfter)
 	if offset = uint64(w.Offset); w.Append {
 		offset = n.size()
+	}
+	if err == nil && w.Within && offset+uint64(len(w.Data)) > n.size() {
+		w.Data, copies = w.Data[:max(offset, n.size())-offset], nil
 	}
 	switch {
 	case err != nil || len(w.Data) == 0:
@@ -119,6 +135,8 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		err = syscall.EFBIG
 	case c.stores.Full():
 		err = syscall.ENOSPC
+	case w.Basis != 0 && w.Basis != f.basisLocked():
+		err = ErrOtherBasis
 	default:
 		was := n.size()
 		ch := s.log.Write(n, f, offset, w.Data, copies)

@@ -71,14 +71,17 @@ func (t *table) tellLocked(n *node, attr client.Attr, out *fuse.Attr) time.Durat
 	*out = kernelAttr(attr)
 	n.attr = *out
 	switch {
-	case !n.pages.vet(attr, out):
-		return 0
 	case n.id.Snapshot != 0:
 		return forever
-	case !n.id.IsDir() && t.hasTwinLocked(n):
-		return 0 // The kernel does not know that a write to the twin changes this node too.
+	case n.id.IsDir():
+		return max(tickSlack, time.Until(attr.Expires)) - tickSlack
 	}
-	return max(tickSlack, time.Until(attr.Expires)) - tickSlack
+	n.length.tell(attr)
+	n.pages.steadyMtime(out)
+	if t.mayHaveStoresLocked(n.id) {
+		out.Blocks = (out.Size + 511) / 512 // With fewer, tools would skip what they take for holes.
+	}
+	return 0
 }
 
 func (t *table) answer(n *node, attr client.Attr, out *fuse.AttrOut) {
@@ -92,11 +95,21 @@ func (t *table) answer(n *node, attr client.Attr, out *fuse.AttrOut) {
 func (f *fileSystem) refreshAttr(n *node, attr client.Attr) {
 	f.acquire(&n.floorMu)
 	defer n.floorMu.Unlock()
-	latest := kernelAttr(attr)
+	latest := lastingAttr(attr)
 	if n.floor != latest {
 		f.forgetAttr(n)
 		n.floor = latest
 	}
+}
+
+// lastingAttr is what the kernel may use without asking. Of a live file, that is only what it
+// checks permissions by. Its size has rules of its own (length.go).
+func lastingAttr(attr client.Attr) fuse.Attr {
+	all := kernelAttr(attr)
+	if attr.IsDir() || attr.Node.ReadOnly() {
+		return all
+	}
+	return fuse.Attr{Mode: all.Mode, Owner: all.Owner}
 }
 
 func (t *table) lastAttr(n *node) fuse.Attr {
@@ -118,13 +131,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	if err != nil {
 		return r.status(err)
 	}
-	// The kernel names a handle when it asks before a read. Dropping pages also makes it
-	// discard this answer, so that must not happen before an open, or if the size is news.
-	// A new size makes the kernel drop the pages by itself.
+	// The kernel names a handle when it asks before a cached read, or a seek to the end.
 	beforeRead := in.Flags()&fuse.FUSE_GETATTR_FH != 0
-	if beforeRead && !attr.IsDir() && attr.Size == f.table.lastAttr(r.node).Size {
-		f.refreshPages(r.node, attr)
-	}
+	r.prepareAnswer(r.node, attr, beforeRead)
 	f.table.answer(r.node, attr, out)
 	if !beforeRead {
 		r.revealMtime(attr, out)
@@ -132,14 +141,23 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	return fuse.OK
 }
 
+// SetAttr must wait for no page of its node: during a truncation the kernel holds back the
+// write-backs that would free it.
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	_, resizes := in.GetSize()
+	defer r.node.length.stir()()
 	attr, err := r.setAttr(in)
-	if err == nil {
-		f.table.answer(r.node, attr, out)
+	if err != nil {
+		return r.status(err)
 	}
-	return r.status(err)
+	if resizes {
+		r.refreshTwins(attr)
+	}
+	f.table.answer(r.node, attr, out)
+	r.node.length.impose(attr.Size)
+	return fuse.OK
 }
 
 func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {

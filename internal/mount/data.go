@@ -22,14 +22,30 @@ const (
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	if in.ReadFlags&fuse.READ_LOCKOWNER == 0 { // Only a direct read is made for an owner.
-		r.node.pages.fill(span{in.Offset, in.Offset + uint64(in.Size)})
+	file, buffer := f.files.get(in.Fh), buffer[:in.Size]
+	var n int
+	var err error
+	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 || r.node.id.ReadOnly() { // Only a direct read is made for an owner.
+		n, err = file.ReadAt(r.ctx, buffer, int64(in.Offset))
+	} else {
+		n, err = r.readPages(file, buffer, in.Offset)
 	}
-	n, err := f.files.get(in.Fh).ReadAt(r.ctx, buffer[:in.Size], int64(in.Offset))
 	if err != nil {
 		return nil, r.status(err)
 	}
 	return fuse.ReadResultData(buffer[:n]), fuse.OK
+}
+
+// readPages fills pages of a live file.
+func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (int, error) {
+	p, basis := r.node.pages, file.Basis()
+	p.fill(span{offset, offset + uint64(len(buffer))})
+	n, err := r.readWithoutFalseZeros(file, buffer, offset)
+	if err == nil {
+		clear(buffer[n:]) // As the kernel will.
+		p.remember(extent{offset, buffer}, basis)
+	}
+	return n, err
 }
 
 func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
@@ -39,20 +55,13 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		r.dropPrivileges()
 	}
 	var err error
-	switch {
-	case in.WriteFlags&fuse.WRITE_CACHE != 0:
-		err = r.writeBack(in, data)
-	case in.WriteFlags&fuse.WRITE_LOCKOWNER != 0: // Only a direct write is made for an owner.
-		err = r.writeDirect(in, data)
-	default:
-		err = r.writeCached(in, data)
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		err = r.writeBack(f.files.get(in.Fh), extent{in.Offset, data})
+	} else {
+		err = r.write(in, data)
 	}
 	if err != nil {
 		return 0, r.status(err)
-	}
-	f.table.grew(r.node, in.Offset+uint64(len(data)))
-	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
-		r.doubtPrivileges()
 	}
 	return uint32(len(data)), fuse.OK
 }
@@ -79,55 +88,56 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 	return piece
 }
 
-// writeCached takes bytes that the kernel has put into its pages already.
-func (r *request) writeCached(in *fuse.WriteIn, data []byte) error {
-	r.node.pages.fill(span{in.Offset, in.Offset + uint64(len(data))})
-	_, err := r.files.get(in.Fh).Write(r.ctx, r.pieceOf(in, data))
-	return err
-}
-
-// writeDirect takes bytes that have gone past the kernel's pages, and drops those pages
-// before the write() returns. That makes the kernel write back the stores in them. If the
-// file is open as several nodes, each has pages of its own.
-func (r *request) writeDirect(in *fuse.WriteIn, data []byte) error {
-	file, nodes := r.files.get(in.Fh), r.table.openNodes(r.node.id)
-	for _, n := range nodes {
-		if !n.pages.order.TryLock() {
-			r.kernel.Relieve()
-			n.pages.order.Lock()
-		}
-	}
-	offset, err := file.Write(r.ctx, r.pieceOf(in, data))
+// write takes a piece of a write(), and drops the pages that it outdates before it returns.
+// If the file is open as several nodes, each has pages of its own.
+func (r *request) write(in *fuse.WriteIn, data []byte) error {
+	file, nodes := r.files.get(in.Fh), r.holdWriteBacks()
+	basis := file.Basis()
+	at, err := file.Write(r.ctx, r.pieceOf(in, data))
+	written := span{uint64(at), uint64(at) + uint64(len(data))}
 	var outdated []*node
 	for _, n := range nodes {
-		if err == nil && n.pages.overwrite(span{uint64(offset), uint64(offset) + uint64(len(data))}) {
+		switch {
+		case n == r.node && in.WriteFlags&fuse.WRITE_LOCKOWNER == 0: // Only a direct write is made for an owner.
+			r.noteCachedWrite(in, data, basis, written, err)
+		case err == nil && n.pages.overwrite(written):
 			outdated = append(outdated, n)
 		}
 		n.pages.order.Unlock()
 	}
+	if err != nil {
+		return err
+	}
+	r.node.length.grew(in.Offset + uint64(len(data)))
 	for _, n := range outdated {
-		r.kernel.ForgetPages(n.number, offset, int64(len(data)))
+		r.forgetPages(n, written)
 	}
-	if err == nil && in.Flags&syscall.O_DSYNC != 0 && r.node.pages.isDirect(in.Fh) { // This is pwritev2's RWF_DSYNC.
-		err = file.Sync(r.ctx)
-	}
-	return err
-}
-
-// writeBack takes pages that have been stored to through a mapping.
-func (r *request) writeBack(in *fuse.WriteIn, data []byte) error {
-	r.kernel.Relieve() // The kernel finishes its writeback inside our answer.
-	p, file := r.node.pages, r.files.get(in.Fh)
-	p.order.RLock()
-	defer p.order.RUnlock()
-	for _, part := range p.current(span{in.Offset, in.Offset + uint64(len(data))}) {
-		_, err := file.Write(r.ctx, client.Write{
-			Data: data[part.start-in.Offset : part.end-in.Offset], Offset: int64(part.start), WriteBack: true,
-		})
-		if err != nil {
-			p.mirror.Outdate() // The kernel keeps the pages, and takes them to be clean.
-			return err
-		}
+	if in.Flags&syscall.O_DSYNC != 0 && r.node.pages.isDirect(in.Fh) { // This is pwritev2's RWF_DSYNC.
+		return file.Sync(r.ctx)
 	}
 	return nil
+}
+
+// noteCachedWrite follows a write whose bytes the kernel has put into its pages already. It
+// may keep one of them locked until it has the answer, so they cannot be dropped now.
+func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Basis, written span, err error) {
+	p, copied := r.node.pages, span{in.Offset, in.Offset + uint64(len(data))}
+	p.patch(extent{in.Offset, data}, basis)
+	switch {
+	case err != nil:
+		r.disown(copied)
+	case written != copied: // An append has found another end than the kernel did.
+		r.disown(copied)
+		r.disown(written)
+	case in.Flags&syscall.O_DSYNC != 0:
+		// The kernel may have dropped a page since it copied the bytes, and read the old ones again.
+		p.dropAtFsync(copied)
+	}
+}
+
+// finishCachedWrites is for the fsync with which the kernel ends a write() under O_SYNC.
+func (r *request) finishCachedWrites() {
+	for _, s := range r.node.pages.takeDue() {
+		r.forgetPages(r.node, s)
+	}
 }

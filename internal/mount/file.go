@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -20,11 +21,12 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 		_ = file.Close(r.fileSystem.ctx) // The first error is the one to tell.
 		return err
 	}
-	for _, twin := range r.table.countOpens(r.node, 1) {
-		r.forgetAttr(twin)
+	handle := r.files.add(file)
+	if out.OpenFlags, err = r.admit(handle, flags, attr); err != nil {
+		r.kernel.Relieve()
+		return cmp.Or(r.files.take(handle).Close(r.fileSystem.ctx), err)
 	}
-	out.Fh = r.files.add(file)
-	out.OpenFlags = r.admit(r.node, out.Fh, flags, attr)
+	out.Fh = handle
 	if r.node.id.ReadOnly() {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
@@ -53,6 +55,7 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	file := f.files.get(in.Fh)
+	r.finishCachedWrites()
 	return r.status(f.noteInterrupt(file, file.Sync(r.ctx)))
 }
 
@@ -82,7 +85,7 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 	}
 	err := f.files.get(in.Fh).Extend(r.ctx, in.Offset+in.Length)
 	if err == nil {
-		f.table.grew(r.node, in.Offset+in.Length)
+		r.node.length.grew(in.Offset + in.Length)
 	}
 	return r.status(err)
 }
@@ -91,7 +94,19 @@ func (f *fileSystem) Fallocate(interrupt <-chan struct{}, in *fuse.FallocateIn) 
 func (f *fileSystem) Lseek(interrupt <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
-	var err error
-	out.Offset, err = f.files.get(in.Fh).Find(r.ctx, in.Offset, in.Whence == unix.SEEK_HOLE)
+	file, hole := f.files.get(in.Fh), in.Whence == unix.SEEK_HOLE
+	if !f.table.mayHaveStores(r.node.id) {
+		var err error
+		out.Offset, err = file.Find(r.ctx, in.Offset, hole)
+		return r.status(err)
+	}
+	// Only the kernel knows where a mapping has stored, so all of the file counts as data.
+	attr, err := file.Stat(r.ctx, client.Recent)
+	if err == nil && in.Offset >= attr.Size {
+		err = syscall.ENXIO
+	}
+	if out.Offset = in.Offset; hole {
+		out.Offset = attr.Size
+	}
 	return r.status(err)
 }

@@ -55,6 +55,10 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 		r.refreshAttr(r.table.enter(at, attr, linkState{}, out), attr)
 		return nil
 	}
+	if r.table.wasSentBack(r.caller.Pid) { // This walk is for an open, which has no try left.
+		r.enterFile(at, attr, linkState{}, out)
+		return nil
+	}
 	// The kernel keeps a node locked while a write to it waits. Whoever removes or renames
 	// that node then waits too, with the directory locked, and so holds up every snapshot
 	// and every save there (P5). A node of its own keeps this caller out of that queue.
@@ -67,20 +71,27 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	switch {
 	case err != nil:
 		return err
-	case moved && r.table.mayBeMapped(known):
+	case moved && !r.table.retireUnlessOpen(known):
 		r.table.enterStandIn(at, attr, &standIn{known, others}, out)
 		return nil
 	case moved:
-		r.table.retire(known)
 		checked = linkState{}
 	}
-	r.refreshAttr(r.table.enter(at, attr, checked, out), attr)
+	r.enterFile(at, attr, checked, out)
 	return nil
+}
+
+// enterFile gives the kernel a live file's usual node.
+func (r *request) enterFile(at place, attr client.Attr, checked linkState, out *fuse.EntryOut) {
+	if n := r.table.usualNode(attr.Node); n != nil {
+		r.prepareAnswer(n, attr, false)
+	}
+	r.refreshAttr(r.table.enter(at, attr, checked, out), attr)
 }
 
 // standIn marks a node that only one lookup gives. It has pages of its own, and two mappings with
 // different pages would lose each other's stores. So an open that could lead to that is sent
-// back to look the name up again, once the reason for the stand-in has passed.
+// back to look the name up again, and that lookup gives the usual node.
 type standIn struct {
 	// If the file has moved, these are its usual node and that node's former names. Otherwise
 	// a write to the file is waiting for another client.
@@ -102,10 +113,10 @@ func (t *table) forgetFormerNames(s *standIn) {
 	})
 }
 
-func (t *table) mayBeMapped(n *node) bool {
+func (t *table) usualNode(id client.Node) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return n.pages.mayBeMapped()
+	return t.files[id]
 }
 
 // linkState changes whenever a file's names may have changed, in the cluster or in the table.

@@ -4,8 +4,8 @@
 // here survives a crash, and the kernel checks the permissions.
 //
 // The kernel keeps no name of the live tree, so every call by path sees the latest state
-// (lookup.go). It may keep attributes for under a second, counted from when the shard gave
-// them. What lies in a snapshot never changes, and the kernel may keep all of that.
+// (lookup.go). It may keep a directory's attributes for under a second, counted from when the
+// shard gave them. pages.go says what it may hold of a file.
 package mount
 
 import (
@@ -54,6 +54,7 @@ type fileSystem struct {
 	proofs proofs
 	files  handles[client.File]
 	dirs   handles[listing]
+	copies allowance // For originals.
 
 	interrupted sync.Map // Has a key for each *client.File whose latest fsync or lock gave up.
 }
@@ -76,6 +77,7 @@ func Run(ctx context.Context, config Config) error {
 		log:           config.Log,
 		table:         newTable(),
 	}
+	f.copies.Store(maxOriginals)
 	entrance := &lobby{f, make(chan struct{})}
 	if len(config.Client) > 0 {
 		entrance.admit(<-config.Client)

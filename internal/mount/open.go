@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"os"
 	"syscall"
 	"time"
@@ -16,6 +17,9 @@ import (
 // lockedPatience is how long a create may wait for another client's write lease. The kernel
 // keeps the directory locked meanwhile.
 const lockedPatience = time.Second
+
+// walkPatience is how long a thread counts as sent back, if its second walk leads to no open.
+const walkPatience = 10 * time.Second
 
 // errWalkAgain makes the kernel start an open afresh. It does so only once.
 var errWalkAgain = errors.New("the open must start again")
@@ -31,24 +35,54 @@ func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.
 		}
 		return fuse.EROFS
 	}
-	if s := r.node.standIn; s != nil && s.usual != nil {
-		f.table.forgetFormerNames(s)
-		return fuse.Status(syscall.ESTALE)
+	return r.endOpen(r.open(in, out))
+}
+
+func (r *request) open(in *fuse.OpenIn, out *fuse.OpenOut) error {
+	mode := in.Flags & syscall.O_ACCMODE
+	// An open by way of /proc makes no lookup, and so comes back with the same stand-in.
+	if s := r.node.standIn; s != nil && s.usual != nil && (mode == syscall.O_RDWR || !r.table.wasSentBack(r.caller.Pid)) {
+		r.table.forgetFormerNames(s)
+		return errWalkAgain
 	}
 	r.dropPrivilegesAtOpen(in.Mode)
-	file, err := f.client.OpenNode(r.ctx, r.node.id, client.OpenOptions{Flags: int(in.Flags) & openFlags})
+	file, err := r.client.OpenNode(r.ctx, r.node.id, client.OpenOptions{Flags: int(in.Flags) & openFlags})
 	if err != nil {
-		return r.status(err)
+		return err
 	}
-	mode := in.Flags & syscall.O_ACCMODE
 	mappableStandIn := mode == syscall.O_RDWR && r.node.standIn != nil
 	if mode == syscall.O_WRONLY || mappableStandIn {
 		_ = file.AwaitOtherWriter(r.ctx) // The first write meets the same error.
 	}
 	if mappableStandIn {
-		return r.status(cmp.Or(file.Close(r.ctx), error(syscall.ESTALE)))
+		return cmp.Or(file.Close(r.ctx), errWalkAgain)
 	}
-	return r.status(r.opened(file, in.Flags, out))
+	return r.opened(file, in.Flags, out)
+}
+
+// endOpen gives the answer to an open, and remembers the thread if the kernel will try again.
+func (r *request) endOpen(err error) fuse.Status {
+	status := fuse.Status(syscall.ESTALE)
+	if !errors.Is(err, errWalkAgain) {
+		status = r.status(err)
+	}
+	t, thread := r.table, r.caller.Pid
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if status == fuse.Status(syscall.ESTALE) {
+		maps.DeleteFunc(t.sentBack, func(_ uint32, at time.Time) bool { return time.Since(at) > walkPatience })
+		t.sentBack[thread] = time.Now()
+	} else if thread != 0 { // All callers in another pid namespace have this number.
+		delete(t.sentBack, thread)
+	}
+	return status
+}
+
+func (t *table) wasSentBack(thread uint32) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	at, found := t.sentBack[thread]
+	return found && time.Since(at) <= walkPatience
 }
 
 // Create follows a lookup that found the name free. Another client may have taken it since.
@@ -58,10 +92,8 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 	at := place{r.node, name}
 	r.dropPrivilegesAtOpen(in.OpenFlags)
 	file, err := r.create(at, in)
-	if errors.Is(err, errWalkAgain) {
-		return fuse.Status(syscall.ESTALE)
-	} else if err != nil {
-		return r.status(err)
+	if err != nil {
+		return r.endOpen(err)
 	}
 	attr, err := file.Stat(r.ctx, client.Recent)
 	if err != nil {
@@ -72,7 +104,7 @@ func (f *fileSystem) Create(interrupt <-chan struct{}, in *fuse.CreateIn, name s
 	if err = r.opened(file, in.Flags, &out.OpenOut); err != nil {
 		f.table.forget(r.node.number, 1)
 	}
-	return r.status(err)
+	return r.endOpen(err)
 }
 
 func (r *request) create(at place, in *fuse.CreateIn) (*client.File, error) {

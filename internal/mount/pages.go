@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -12,22 +13,32 @@ import (
 	"github.com/realmfs/realmfs/client"
 )
 
-// The kernel's page cache serves reads and mappings. A write() reaches the mount at
-// once, in one of two ways: a cached write goes through the page cache, and a direct
-// write goes past it. A store to a mapping reaches the mount later, in a writeback,
-// which carries whole pages. Three rules keep the cache and the file the same:
+// What the kernel may hold of a file, and why that is safe.
 //
-//  1. Pages are dropped when the contents have changed by any other route than this
-//     kernel inode. That is checked at an open, at a lock, and whenever the kernel asks
-//     for attributes, as it does before a read once a second (refresh).
-//  2. A direct write drops the pages that it outdates, and a writeback of such a page
-//     does not put the old bytes back (data.go).
-//  3. Beside a cached write, the kernel must not drop a page that may be mapped. It
-//     could read the page again before the write has reached the mount, and later write
-//     the old bytes back. It drops all pages when it is told a new mtime, so in that
-//     situation it is not told one (vet).
+// Of a file in a snapshot it may hold everything for ever, since that never changes.
+//
+// Of a live file it may trust nothing. Its attributes last for no time, and its handles are
+// direct, so each stat, read() and write() is answered here, by the client's own clock. But the
+// kernel does keep a size and pages, which it uses without asking: for mappings and sendfile,
+// and for the two kinds of handle that cannot be direct (accessFor). The mount cannot see
+// them, and any answer that should change them may be discarded, if it crosses another.
+// So nothing rests on an answer, and these rules hold instead:
+//
+//  1. Before an open or a lock returns, a cached read begins, or the kernel hears of a
+//     greater size, pages that are older than the file are dropped, and then the kernel's size
+//     is raised. Both are done by notifications, which it cannot discard (refresh).
+//  2. Pages are not filled short of a size that the kernel may go on believing, because it
+//     would take the rest for zeros (length.go).
+//  3. A write-back saves only what has been stored. It never lengthens the file, and puts
+//     back no byte that a write() or another client has changed since the page was read
+//     (writeback.go). So old pages may be seen until rule 1 applies, but do no harm.
+//  4. While a mapping can be stored to, this mount's own changes drop only the pages that they
+//     touch. A page that is dropped while a system call is filling it loses those bytes. The
+//     kernel drops all pages when it is told a new mtime, so it is not told one (steadyMtime).
 
 var pageSize = uint64(os.Getpagesize())
+
+var wholeFile = span{0, math.MaxInt64}
 
 // wholePages widens a span to the pages that it touches.
 func (s span) wholePages() span {
@@ -36,82 +47,107 @@ func (s span) wholePages() span {
 
 // access is how a handle uses the page cache.
 type access struct {
-	direct       bool // Its reads and writes go past the cache.
-	cachedWrites bool
-	mappable     bool // It allows a shared mapping that can be stored to.
+	direct   bool // Its reads and writes go past the cache.
+	mappable bool // It allows a shared mapping that can be stored to.
 }
 
-// accessFor prefers direct writes, because only their end can always be recognised.
-// But the kernel follows only a cached write under O_SYNC with an fsync, and before
-// Linux 6.6 it refuses a shared mapping of a direct handle.
-func (f *fileSystem) accessFor(flags uint32) access {
-	if flags&syscall.O_ACCMODE == syscall.O_RDONLY {
-		return access{}
-	}
-	mappable := flags&syscall.O_ACCMODE == syscall.O_RDWR
-	cached := flags&syscall.O_DSYNC != 0 || mappable && !f.kernel.MapsDirectHandles()
-	return access{direct: !cached, cachedWrites: cached, mappable: mappable}
+// accessFor makes a live file's handle direct, with two exceptions. Before Linux 6.6 the kernel
+// refuses a shared mapping of a direct handle, so there those that can read are cached. And
+// under O_SYNC only a cached write() has an end that can be recognised: an fsync follows it.
+func (r *request) accessFor(flags uint32) access {
+	mode := flags & syscall.O_ACCMODE
+	cached := r.node.id.ReadOnly() ||
+		mode != syscall.O_WRONLY && !r.kernel.MapsDirectHandles() ||
+		mode != syscall.O_RDONLY && flags&syscall.O_DSYNC != 0
+	return access{direct: !cached, mappable: mode == syscall.O_RDWR}
 }
 
 // pages is what the mount knows of the kernel's cache of one file.
 type pages struct {
 	mirror client.Mirror
-	// refreshing makes a second refresh wait until the first has dropped the pages.
+	// refreshing makes a second refresh wait until the first is over.
 	refreshing sync.Mutex
-	// order is held exclusively by a direct write and shared by writebacks, so that
+	// order is held exclusively by a write() and shared by write-backs, so that
 	// the file and `overwritten` change together.
 	order sync.RWMutex
 
-	mu                      sync.Mutex // It guards the rest, and nothing waits while holding it.
-	handles                 map[uint64]access
-	mappable, cachedWriters int    // How many of the handles are so.
-	end                     uint64 // The kernel has no page from here on.
-	dropping                bool   // The mirror has been renewed, and old pages may still be there.
-	// overwritten is what direct writes have changed in pages that the kernel has not
-	// read since. It is empty unless some handle is mappable.
-	overwritten spans
-	told        *fuse.Attr // The attributes with the kernel's mtime, or nil if it is due a new one.
+	mu        sync.Mutex // It guards the rest, and nothing waits while holding it.
+	handles   map[uint64]access
+	mappable  int       // How many of the handles are so.
+	end       uint64    // The kernel has no page from here on.
+	refreshes int       // How many are under way.
+	told      fuse.Attr // The attributes with the kernel's mtime.
+
+	// These are empty unless some handle is mappable.
+	originals   originals
+	overwritten spans // Bytes that no write-back may save, until the kernel reads their page again.
+	due         spans // Those of them that the next fsync drops.
 }
 
 // admit sets up the cache for a new handle, and returns the flags for the kernel.
-func (f *fileSystem) admit(n *node, handle uint64, flags uint32, attr client.Attr) uint32 {
-	p, how := f.table.pagesOf(n), f.accessFor(flags)
-	p.mirror.Follow(f.files.get(handle))
-	if flags&syscall.O_TRUNC == 0 {
-		f.refresh(n, attr)
-	} else {
-		// The kernel discards all pages itself. Asked to drop them, it would first
-		// write back the stores that the truncation must discard.
-		f.refreshAttr(n, attr)
-		p.mirror.Renew(attr)
+func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, error) {
+	n, how := r.node, r.accessFor(flags)
+	if !r.table.addHandle(n, handle, how, &r.copies) {
+		return 0, errWalkAgain
 	}
+	n.pages.mirror.Follow(r.files.get(handle))
+	r.refreshAttr(n, attr)
+	if flags&syscall.O_TRUNC == 0 {
+		r.refresh(n, attr)
+	} else {
+		// The kernel discards all pages itself, but does not wait for their write-backs.
+		for _, other := range r.holdWriteBacks() {
+			other.pages.overwrite(wholeFile)
+			other.pages.order.Unlock()
+		}
+		n.pages.mirror.Renew(attr)
+		n.length.impose(0)
+		r.refreshTwins(attr)
+	}
+	if how.direct {
+		return fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_DIRECT_IO, nil
+	}
+	return fuse.FOPEN_KEEP_CACHE, nil
+}
+
+// addHandle counts a new handle. All that are mappable belong to one node of their file, which
+// lookups then give. So it refuses one if another node has them, and reports whether it has not.
+func (t *table) addHandle(n *node, handle uint64, how access, copies *allowance) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if how.mappable {
+		if i := slices.IndexFunc(t.open[n.id], (*node).isMappable); i >= 0 && t.open[n.id][i] != n {
+			return false
+		}
+		t.files[n.id] = n
+	}
+	if n.pages == nil {
+		n.pages = &pages{handles: map[uint64]access{}, told: n.attr, originals: originals{copies: copies}}
+	}
+	t.countOpensLocked(n, 1)
+	p := n.pages
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.handles[handle] = how
-	p.count(how, 1)
-	if how.direct {
-		return fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_DIRECT_IO
+	if how.mappable {
+		if p.mappable++; p.mappable == 1 {
+			p.mirror.Outdate() // The pages that are there have no originals.
+		}
 	}
-	return fuse.FOPEN_KEEP_CACHE
+	return true
 }
 
-// release forgets a handle. The kernel has finished the writebacks that used it.
+// release forgets a handle. The kernel has finished the write-backs that used it.
 func (p *pages) release(handle uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.count(p.handles[handle], -1)
+	if p.handles[handle].mappable {
+		p.mappable--
+	}
 	delete(p.handles, handle)
 	if p.mappable == 0 {
-		p.overwritten = nil
-	}
-}
-
-func (p *pages) count(how access, more int) {
-	if how.mappable {
-		p.mappable += more
-	}
-	if how.cachedWrites {
-		p.cachedWriters += more
+		p.originals.clear()
+		p.overwritten, p.due = nil, nil
 	}
 }
 
@@ -121,18 +157,30 @@ func (p *pages) isDirect(handle uint64) bool {
 	return p.handles[handle].direct
 }
 
-// mayBeMapped reports whether a mapping that can be stored to may have pages.
-func (p *pages) mayBeMapped() bool {
-	if p == nil {
-		return false
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.mappable > 0 && p.end > 0
+// isMappable needs the table's lock, and a file that is open.
+func (n *node) isMappable() bool {
+	n.pages.mu.Lock()
+	defer n.pages.mu.Unlock()
+	return n.pages.mappable > 0
+}
+
+// mayHaveStores reports whether a file may have bytes that only the kernel knows of.
+func (t *table) mayHaveStores(id client.Node) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.mayHaveStoresLocked(id)
+}
+
+func (t *table) mayHaveStoresLocked(id client.Node) bool {
+	return !id.IsDir() && slices.ContainsFunc(t.open[id], func(n *node) bool {
+		n.pages.mu.Lock()
+		defer n.pages.mu.Unlock()
+		return len(n.pages.originals.byPage) > 0
+	})
 }
 
 // fill notes that the kernel is putting current bytes into some pages. It does that only
-// when all earlier writebacks of those pages are over.
+// when all earlier write-backs of those pages are over.
 func (p *pages) fill(s span) {
 	s = s.wholePages()
 	p.mu.Lock()
@@ -141,46 +189,21 @@ func (p *pages) fill(s span) {
 	p.overwritten.remove(s)
 }
 
-// overwrite notes a direct write, and reports whether it may have outdated a page.
-func (p *pages) overwrite(s span) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	s.end = min(s.end, p.end)
-	if p.mappable > 0 && !s.isEmpty() {
-		p.overwritten.add(s)
-	}
-	return !s.isEmpty()
-}
-
-// current returns the parts of a writeback that no direct write has outdated.
-func (p *pages) current(s span) []span {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.overwritten.gaps(s)
-}
-
-// vet prepares attributes for the kernel, and reports whether it may cache them. If it
-// may not, it asks again before the next read or stat, and GetAttr then does what is due.
-func (p *pages) vet(attr client.Attr, out *fuse.Attr) bool {
+// steadyMtime keeps a new mtime out of an answer, by rule 4. One that comes with new
+// permissions passes, or revealMtime would make the kernel discard those too.
+func (p *pages) steadyMtime(out *fuse.Attr) {
 	if p == nil {
-		return true
+		return
 	}
-	good := p.mirror.Holds(attr)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	good = good && !p.dropping || len(p.handles) == 0
-	told, atRisk := p.told, p.mappable > 0 && p.cachedWriters > 0
-	// Only news of this kernel inode's own writes is held back.
-	if !atRisk || !good || told == nil || told.Mode != out.Mode || told.Owner != out.Owner {
-		p.told = new(*out)
-		return good
+	if p.mappable == 0 || p.told.Mode != out.Mode || p.told.Owner != out.Owner {
+		p.told = *out
 	}
-	good = told.Mtime == out.Mtime && told.Mtimensec == out.Mtimensec
-	out.Mtime, out.Mtimensec = told.Mtime, told.Mtimensec
-	return good
+	out.Mtime, out.Mtimensec = p.told.Mtime, p.told.Mtimensec
 }
 
-// revealMtime puts the true mtime into the answer to a stat, if vet has held it back.
+// revealMtime puts the true mtime into the answer to a stat, if it has been held back.
 // The caller gets the answer, but the kernel does not keep one that crosses an invalidation.
 func (r *request) revealMtime(attr client.Attr, out *fuse.AttrOut) {
 	seconds, nanoseconds := splitTime(attr.Mtime)
@@ -190,63 +213,96 @@ func (r *request) revealMtime(attr client.Attr, out *fuse.AttrOut) {
 	}
 }
 
-// refresh makes the kernel give up whatever it has of a node that is older than
-// attr. It does so before the answer to an open or a lock: the flag that asks
-// the kernel to do it afterwards would let a second open slip in between.
-func (f *fileSystem) refresh(n *node, attr client.Attr) {
-	f.refreshAttr(n, attr)
-	f.refreshPages(n, attr)
+// prepareAnswer applies rule 1 before the kernel is told a file's attributes.
+//
+// A notification makes it discard the answer, and only an answer can lower its size. So a file
+// that has become shorter gets none. The kernel drops the pages by itself when its size changes.
+func (r *request) prepareAnswer(n *node, attr client.Attr, beforeRead bool) {
+	shorter := n.length.reaches(attr.Size + 1)
+	if r.table.isOpenFile(n) && !shorter && (beforeRead || !n.length.reaches(attr.Size)) {
+		r.refresh(n, attr)
+	}
 }
 
-func (f *fileSystem) refreshPages(n *node, attr client.Attr) {
-	p := f.table.pagesOf(n)
-	f.acquire(&p.refreshing)
-	defer p.refreshing.Unlock()
+// refresh applies rule 1 to an open node. The kernel may make it wait for the servers, since a
+// page stays locked while it is read or written back. A caller that is killed does not wait.
+func (r *request) refresh(n *node, attr client.Attr) {
+	p := n.pages
+	if n.id.ReadOnly() || p.mirror.Holds(attr) && n.length.reaches(attr.Size) && !p.isRefreshing() {
+		return
+	}
+	done, f := make(chan struct{}), r.fileSystem
+	p.countRefreshes(1)
+	go func() {
+		defer close(done)
+		defer p.countRefreshes(-1)
+		p.refreshing.Lock()
+		defer p.refreshing.Unlock()
+		f.dropOldPages(n, attr)
+		f.lengthen(n, attr)
+	}()
+	select {
+	case <-done:
+	case <-r.ctx.Done():
+	}
+}
+
+func (f *fileSystem) dropOldPages(n *node, attr client.Attr) {
+	p := n.pages
 	if p.mirror.Holds(attr) {
 		return
 	}
+	p.mirror.Renew(attr) // First, so that it follows the writes that are made meanwhile.
 	p.mu.Lock()
 	cached := p.end > 0
-	if len(p.handles) == 0 {
-		p.end = 0
-	}
-	p.dropping, p.told = true, nil
 	p.mu.Unlock()
-
-	p.mirror.Renew(attr) // First, so that it follows the writes that are made meanwhile.
 	if cached {
-		f.kernel.ForgetPages(n.number, 0, 0)
+		f.forgetPages(n, wholeFile)
 	}
-
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.dropping = false
 }
 
-func (f *fileSystem) forgetAttr(n *node) { f.kernel.ForgetAttr(n.number) }
+func (p *pages) countRefreshes(more int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.refreshes += more
+}
 
-// pagesOf gives a file its record of pages, when it is first opened.
-func (t *table) pagesOf(n *node) *pages {
+func (p *pages) isRefreshing() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.refreshes > 0
+}
+
+// refreshTwins follows a truncation, of which the kernel tells only the node that it came through.
+func (r *request) refreshTwins(attr client.Attr) {
+	for _, n := range r.table.openNodes(r.node.id) {
+		if n != r.node {
+			r.refresh(n, attr)
+		}
+	}
+}
+
+func (f *fileSystem) forgetAttr(n *node) {
+	defer n.length.stir()()
+	f.kernel.ForgetAttr(n.number)
+}
+
+func (f *fileSystem) forgetPages(n *node, s span) {
+	defer n.length.stir()()
+	f.kernel.ForgetPages(n.number, int64(s.start), int64(s.end-s.start))
+}
+
+func (t *table) isOpenFile(n *node) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if n.pages == nil {
-		n.pages = &pages{handles: map[uint64]access{}}
-	}
-	return n.pages
+	return n.opens > 0 && n.pages != nil
 }
 
 // openNodes returns the nodes through which a file is open, in the order for locking them.
 func (t *table) openNodes(id client.Node) []*node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	nodes := slices.DeleteFunc(slices.Clone(t.open[id]), func(n *node) bool { return n.pages == nil })
+	nodes := slices.Clone(t.open[id])
 	slices.SortFunc(nodes, func(a, b *node) int { return cmp.Compare(a.number, b.number) })
 	return nodes
-}
-
-// grew notes a change after which the kernel takes the file to reach `end` at least.
-func (t *table) grew(n *node, end uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	n.attr.Size = max(n.attr.Size, end)
 }

@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"syscall"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/realmfs/realmfs/client"
@@ -23,13 +21,5 @@ func (r *request) dropPrivileges() {
 func (r *request) dropPrivilegesAtOpen(fuseFlags uint32) {
 	if fuseFlags&fuse.OPEN_KILL_SUIDGID != 0 {
 		r.dropPrivileges()
-	}
-}
-
-// doubtPrivileges follows such a change if its answer has no attributes, so that the
-// kernel does not go on running the file with bits that are gone.
-func (r *request) doubtPrivileges() {
-	if r.table.lastAttr(r.node).Mode&(syscall.S_ISUID|syscall.S_ISGID) != 0 {
-		r.forgetAttr(r.node)
 	}
 }

@@ -70,7 +70,7 @@ func TestTheTableStaysBoundedAndKeepsWhatIsInUse(t *testing.T) {
 			kernel, _ := startPruner(t, old)
 			assets, opened := kernel.lookUp(0, 100), kernel.lookUp(1, 100)
 			for i := range assets {
-				kernel.table.pagesOf(assets[i])
+				assets[i].pages = &pages{}
 				kernel.table.countOpens(opened[i], 1)
 			}
 			time.Sleep(2500 * time.Millisecond)

@@ -42,6 +42,8 @@ type node struct {
 	used       time.Time          // When it was last looked up, or picked (prune.go).
 	picked     bool
 
+	length length
+
 	// The kernel holds no attributes that are older than floor, and will accept none.
 	floorMu sync.Mutex
 	floor   fuse.Attr
@@ -76,6 +78,8 @@ type table struct {
 	byNumber map[uint64]*node
 	files    map[client.Node]*node   // The node that a lookup of each file gives.
 	open     map[client.Node][]*node // The nodes that have handles.
+	// sentBack has the threads whose open is starting again, and when it was refused (open.go).
+	sentBack map[uint32]time.Time
 }
 
 func newTable() *table {
@@ -87,6 +91,7 @@ func newTable() *table {
 		byNumber: map[uint64]*node{root.number: root},
 		files:    map[client.Node]*node{},
 		open:     map[client.Node][]*node{},
+		sentBack: map[uint32]time.Time{},
 	}
 }
 
@@ -115,11 +120,15 @@ func (t *table) forget(number, lookups uint64) {
 	}
 }
 
-// retire makes the next lookup of a file give a new node.
-func (t *table) retire(n *node) {
+// retireUnlessOpen makes the next lookup of a file give a new node, and reports whether it has.
+// An open file keeps its node, since its mappings must share their pages with later ones.
+func (t *table) retireUnlessOpen(n *node) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.retireLocked(n)
+	if n.opens == 0 {
+		t.retireLocked(n)
+	}
+	return n.opens == 0
 }
 
 func (t *table) retireLocked(n *node) {
@@ -158,7 +167,8 @@ func (t *table) enterStandIn(at place, attr client.Attr, why *standIn, out *fuse
 
 func (t *table) newNodeLocked(attr client.Attr) *node {
 	t.made++
-	n := &node{id: attr.Node, number: t.first + t.made, floor: kernelAttr(attr)}
+	n := &node{id: attr.Node, number: t.first + t.made, floor: lastingAttr(attr)}
+	n.length.least = attr.Size
 	t.byNumber[n.number] = n
 	return n
 }
@@ -245,11 +255,14 @@ func (t *table) spare(target *dentry) (walkAgain bool) {
 	return true
 }
 
-// countOpens notes a new handle, or with -1 the end of one. It returns the open nodes
-// of that file if there are several.
-func (t *table) countOpens(n *node, more int) (twins []*node) {
+// countOpens notes a new handle, or with -1 the end of one.
+func (t *table) countOpens(n *node, more int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.countOpensLocked(n, more)
+}
+
+func (t *table) countOpensLocked(n *node, more int) {
 	n.opens += more
 	open := slices.DeleteFunc(t.open[n.id], func(other *node) bool { return other == n })
 	if n.opens > 0 {
@@ -259,13 +272,4 @@ func (t *table) countOpens(n *node, more int) (twins []*node) {
 	if len(open) == 0 {
 		delete(t.open, n.id)
 	}
-	if len(open) < 2 {
-		return nil
-	}
-	return slices.Clone(open)
-}
-
-// hasTwinLocked reports whether the node's file is open as another node.
-func (t *table) hasTwinLocked(n *node) bool {
-	return slices.ContainsFunc(t.open[n.id], func(other *node) bool { return other != n })
 }

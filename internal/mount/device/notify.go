@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 const outHeaderSize = int(unsafe.Sizeof(fuse.OutHeader{}))
@@ -19,6 +20,25 @@ func (d *Device) ForgetAttr(node uint64) {
 // and for the writeback of those that are dirty.
 func (d *Device) ForgetPages(node uint64, offset, length int64) {
 	d.notify(fuse.NOTIFY_INVAL_INODE, bytesOf(&fuse.NotifyInvalInodeOut{Ino: node, Off: offset, Length: length}))
+}
+
+// Lengthen makes the kernel take a file to have at least this size, whatever answers cross.
+// It waits for the request that has the last page locked, if there is one.
+//
+// The kernel raises the size when it is asked to store a byte beyond it, before it fetches
+// that byte. Here the byte lies at an address that cannot be read, so nothing is stored. A true
+// byte would take a store's answer, and could replace one that a mapping has just changed.
+func (d *Device) Lengthen(node, size uint64) {
+	d.Relieve()
+	body := bytesOf(&fuse.NotifyStoreOut{Nodeid: node, Offset: size - 1, Size: 1})
+	header := fuse.OutHeader{Length: uint32(outHeaderSize + len(body) + 1), Status: -fuse.NOTIFY_STORE_CACHE}
+	message := slices.Concat(bytesOf(&header), body)
+	parts := []unix.Iovec{{Base: &message[0]}, {Base: nil}}
+	parts[0].SetLen(len(message))
+	parts[1].SetLen(1)
+	_ = d.conn.Control(func(fd uintptr) { // It fails only once Serve has returned.
+		_, _, _ = unix.Syscall(unix.SYS_WRITEV, fd, uintptr(unsafe.Pointer(&parts[0])), uintptr(len(parts))) // EFAULT
+	})
 }
 
 // EntryNotify takes a name away. It waits for the directory's lock.
