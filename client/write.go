@@ -26,6 +26,8 @@ type Write struct {
 	Offset int64
 	// Append puts the data at the file's true end, whoever else writes it.
 	Append bool
+	// Appends, if set, has the last word on Append. It is asked only if Offset is not that end.
+	Appends func() bool
 	// More says that the same write() may continue in the handle's next request.
 	// Until it has, or clearly won't, nothing is committed and the lease stays. Any
 	// other write to the file, a truncation or a Sync of it shows that it won't.
@@ -120,7 +122,7 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	if err := f.yieldLocked(ctx, len(w.Data)); err != nil {
 		return 0, err
 	}
-	s, err := f.prepareToGrowLocked(ctx, w.More, w.sizeAfter)
+	s, err := f.placeLocked(ctx, &w)
 	if offset = uint64(w.Offset); w.Append {
 		offset = n.size()
 	}
@@ -148,6 +150,18 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		s.log.CutIfLong()
 	}
 	return offset, err
+}
+
+// placeLocked prepares for a write, and settles whether it appends.
+func (f *File) placeLocked(ctx context.Context, w *Write) (*session, error) {
+	s, err := f.prepareToGrowLocked(ctx, w.More, w.sizeAfter)
+	if err != nil || w.Appends == nil || uint64(w.Offset) == f.inode.size() {
+		return s, err
+	}
+	f.client.mu.Unlock()
+	w.Append = w.Appends()
+	f.client.mu.Lock()
+	return f.prepareToGrowLocked(ctx, w.More, w.sizeAfter)
 }
 
 // noteChangeLocked follows the handle's logging of a change to a file that had the given size.

@@ -74,6 +74,7 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 		Append: in.Flags&syscall.O_APPEND != 0, // The kernel's idea of the end may be old.
 		Caller: uint64(in.Pid),
 	}
+	piece.Appends = func() bool { return r.appends(piece.Append) }
 	synchronous, direct := in.Flags&syscall.O_DSYNC != 0, r.node.pages.isDirect(in.Fh)
 	switch size := uint64(len(data)); {
 	case synchronous && direct: // No fsync follows, so any piece must be confirmed as the last.

@@ -1,0 +1,303 @@
+package mounts
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+)
+
+// playAll gives each scenario a directory in a new cluster, one after the other.
+func playAll(t *testing.T, scenarios ...scenario) {
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	for _, s := range scenarios {
+		t.Run(s.name, func(t *testing.T) {
+			d := dirs{filepath.Join(cluster.MountPath(0), s.name), filepath.Join(cluster.MountPath(1), s.name)}
+			check(t, os.Mkdir(d.a, 0o755))
+			s.run(t, d)
+		})
+	}
+}
+
+func TestReadsOfChangingFiles(t *testing.T) {
+	t.Parallel()
+	playAll(t,
+		scenario{"a file that is saved again has no zeros", func(t *testing.T, d dirs) {
+			needDirectReads(t)
+			testReadsBesideSaves(t, d, os.ReadFile)
+		}},
+		scenario{"nor has one that is truncated", func(t *testing.T, d dirs) {
+			needDirectReads(t)
+			testReadsBesideTruncations(t, d, os.ReadFile)
+		}},
+		scenario{"a call by name leaves no old length", testLengthAfterCallByName},
+		scenario{"a truncation under a new name reaches old descriptors", testTruncationAfterMove},
+		scenario{"a lock brings the new length", testLengthAfterLock},
+		scenario{"a file can be mapped as far as fstat says", testMappingAGrowingFile},
+		scenario{"names that are exchanged can be opened", testOpensBesideExchanges},
+		scenario{"every link of a mapped file can be opened", testManyLinksOfAMapping},
+	)
+}
+
+// isLinuxBefore reports whether the kernel is older than a version.
+func isLinuxBefore(t *testing.T, major, minor int) bool {
+	var name unix.Utsname
+	check(t, unix.Uname(&name))
+	have := make([]int, 2)
+	_, err := fmt.Sscanf(string(name.Release[:]), "%d.%d", &have[0], &have[1])
+	check(t, err)
+	return slices.Compare(have, []int{major, minor}) < 0
+}
+
+func needDirectReads(t *testing.T) {
+	if isLinuxBefore(t, 6, 6) {
+		t.Skip("this kernel reads through its cache, as TestCachedReadsOfShrinkingFiles does")
+	}
+}
+
+// sendAll reads a file as cp does, through the kernel's pages.
+func sendAll(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return send(file)
+}
+
+func send(file *os.File) ([]byte, error) {
+	fd, err := unix.MemfdCreate("copy", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	copied := os.NewFile(uintptr(fd), "copy")
+	defer copied.Close()
+	var offset int64
+	for n := 1; n > 0; {
+		if n, err = unix.Sendfile(fd, int(file.Fd()), &offset, 1<<20); errors.Is(err, unix.EINTR) {
+			n = 1
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return io.ReadAll(io.NewSectionReader(copied, 0, offset))
+}
+
+// beside runs a task, and meanwhile repeats each of some steps.
+func beside(t *testing.T, task func() error, steps ...func() error) {
+	t.Helper()
+	var over atomic.Bool
+	tasks := []func() error{func() error {
+		defer over.Store(true)
+		return task()
+	}}
+	for _, step := range steps {
+		tasks = append(tasks, func() (err error) {
+			for err == nil && !over.Load() {
+				err = step()
+			}
+			return err
+		})
+	}
+	together(t, tasks...)
+}
+
+func withoutZeros(readAll func(string) ([]byte, error), path string) func() error {
+	return func() error {
+		data, err := readAll(path)
+		if zeros := bytes.Count(data, []byte{0}); zeros > 0 {
+			return fmt.Errorf("%d of %d bytes are zeros", zeros, len(data))
+		}
+		return err
+	}
+}
+
+func testReadsBesideSaves(t *testing.T, d dirs, readAll func(string) ([]byte, error)) {
+	write(t, d.a+"/texture", "x")
+	piece := bytes.Repeat([]byte("x"), 300_000)
+	beside(t, repeat(3*time.Second, func(int) error {
+		file, err := os.Create(d.a + "/texture")
+		for i := 0; i < 4 && err == nil; i++ {
+			_, err = file.Write(piece)
+			err = errors.Join(err, file.Sync())
+		}
+		return errors.Join(err, file.Close())
+	}), slices.Repeat([]func() error{withoutZeros(readAll, d.b+"/texture")}, 8)...)
+}
+
+func testReadsBesideTruncations(t *testing.T, d dirs, readAll func(string) ([]byte, error)) {
+	path, contents := d.a+"/log", bytes.Repeat([]byte("x"), 1<<20)
+	file := open(t, path, os.O_CREATE|os.O_WRONLY)
+	beside(t, repeat(2*time.Second, func(int) error {
+		_, err := file.WriteAt(contents, 0)
+		return errors.Join(err, file.Sync(), os.Truncate(path, 0))
+	}), withoutZeros(readAll, path), func() error {
+		return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	})
+}
+
+func testLengthAfterCallByName(t *testing.T, d dirs) {
+	calls := map[string]func(string) error{
+		"/renamed":  func(path string) error { return os.Rename(path, path+".taken") },
+		"/unlinked": unix.Unlink,
+	}
+	readers, longer := map[string][2]*os.File{}, random(5000)
+	for name := range calls {
+		write(t, d.a+name, random(1000))
+		readers[name] = [2]*os.File{open(t, d.b+name, os.O_RDONLY), open(t, d.b+name, os.O_RDONLY)}
+		_, err := io.ReadAll(readers[name][0])
+		check(t, err)
+		writeAt(t, open(t, d.a+name, os.O_WRONLY|os.O_SYNC), 0, longer)
+	}
+	for name, call := range calls {
+		check(t, call(d.b+name))
+	}
+	time.Sleep(1100 * time.Millisecond) // So far may an open descriptor lag.
+	got := make([]byte, 2*len(longer))
+	if n, err := unix.Pread(int(readers["/renamed"][0].Fd()), got, 0); err != nil || string(got[:n]) != longer {
+		t.Errorf("a read gave %d bytes of %d, and %v", n, len(longer), err)
+	}
+	if end, err := readers["/unlinked"][1].Seek(0, io.SeekEnd); err != nil || end != int64(len(longer)) {
+		t.Errorf("the end is at %d of %d, and %v", end, len(longer), err)
+	}
+}
+
+func mapToRead(t *testing.T, file *os.File, size int) []byte {
+	t.Helper()
+	memory, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
+	check(t, err)
+	t.Cleanup(func() { _ = unix.Munmap(memory) })
+	return memory
+}
+
+// load reads a byte of a mapping, and turns SIGBUS into an error.
+func load(memory []byte, at int) (value byte, err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if recover() != nil {
+			err = fmt.Errorf("SIGBUS at byte %d", at)
+		}
+	}()
+	return memory[at], nil
+}
+
+func wantLoad(t *testing.T, memory []byte, at int, want byte) {
+	t.Helper()
+	if got, err := load(memory, at); err != nil || got != want {
+		t.Fatalf("byte %d of the mapping is %q, and not %q: %v", at, got, want, err)
+	}
+}
+
+func testTruncationAfterMove(t *testing.T, d dirs) {
+	write(t, d.a+"/log", strings.Repeat("x", 20_000))
+	file := open(t, d.b+"/log", os.O_RDONLY)
+	memory := mapToRead(t, file, page)
+	wantLoad(t, memory, 200, 'x')
+	check(t, os.Rename(d.a+"/log", d.a+"/moved"))
+	_, err := file.Stat()
+	check(t, errors.Join(err, os.Truncate(d.b+"/moved", 100)))
+	wantLoad(t, memory, 200, 0)
+	info, err := file.Stat()
+	data, readErr := io.ReadAll(file)
+	check(t, errors.Join(err, readErr))
+	if info.Size() != 100 || len(data) != 100 {
+		t.Fatalf("fstat gives %d bytes and read %d, after a truncation to 100", info.Size(), len(data))
+	}
+}
+
+// Nothing here asks for attributes, since that would hide the old length.
+func testLengthAfterLock(t *testing.T, d dirs) {
+	write(t, d.a+"/log", strings.Repeat("a", 100))
+	file, other := open(t, d.a+"/log", os.O_RDWR), open(t, d.b+"/log", os.O_WRONLY|os.O_SYNC)
+	memory := mapShared(t, file, 2*page)
+	wantLoad(t, memory, 0, 'a')
+
+	writeAt(t, other, 100, strings.Repeat("b", 100))
+	check(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
+	if sent, err := send(file); err != nil || len(sent) != 200 {
+		t.Errorf("sendfile gave %d bytes of 200, and %v", len(sent), err)
+	}
+	memory[150] = 'X'
+	check(t, errors.Join(unix.Msync(memory, unix.MS_SYNC), unix.Flock(int(file.Fd()), unix.LOCK_UN)))
+	wantAt(t, open(t, d.b+"/log", os.O_RDONLY), 149, "bXb")
+
+	writeAt(t, other, page, "c") // The new last byte begins a page, and must not become a zero.
+	check(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
+	wantLoad(t, memory, page, 'c')
+}
+
+func testMappingAGrowingFile(t *testing.T, d dirs) {
+	write(t, d.a+"/cache", "x")
+	writer, piece := open(t, d.a+"/cache", os.O_WRONLY|os.O_APPEND|os.O_SYNC), bytes.Repeat([]byte("x"), 2500)
+	loadLast := func() error {
+		file, err := os.Open(d.b + "/cache")
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		memory, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
+		if err != nil {
+			return err
+		}
+		last, err := load(memory, len(memory)-1)
+		if err == nil && last != 'x' {
+			err = fmt.Errorf("the last of %d bytes is %q", len(memory), last)
+		}
+		return errors.Join(err, unix.Munmap(memory))
+	}
+	beside(t, repeat(3*time.Second, func(int) error {
+		_, err := writer.Write(piece)
+		return err
+	}), slices.Repeat([]func() error{loadLast}, 8)...)
+}
+
+func testOpensBesideExchanges(t *testing.T, d dirs) {
+	var opens []func() error
+	for _, name := range []string{"/current", "/next"} {
+		write(t, d.a+name, "x")
+		wantLoad(t, mapShared(t, open(t, d.b+name, os.O_RDWR), page), 0, 'x')
+		for _, mode := range []int{os.O_RDONLY, os.O_RDWR} {
+			opens = append(opens, func() error {
+				file, err := os.OpenFile(d.b+name, mode, 0)
+				if err != nil {
+					return err
+				}
+				return file.Close()
+			})
+		}
+	}
+	beside(t, repeat(2*time.Second, func(int) error {
+		return unix.Renameat2(unix.AT_FDCWD, d.a+"/current", unix.AT_FDCWD, d.a+"/next", unix.RENAME_EXCHANGE)
+	}), opens...)
+}
+
+func testManyLinksOfAMapping(t *testing.T, d dirs) {
+	const links = 60
+	write(t, d.a+"/texture", random(page))
+	memory := mapShared(t, open(t, d.a+"/texture", os.O_RDWR), page)
+	memory[0] = 'x'
+	for i := range links {
+		check(t, os.Link(d.a+"/texture", fmt.Sprint(d.a, "/", i)))
+	}
+	for i := range links {
+		mapShared(t, open(t, fmt.Sprint(d.a, "/", i), os.O_RDWR), page)[i] = 'y'
+		wantLoad(t, memory, i, 'y')
+	}
+}

@@ -1,0 +1,235 @@
+package mounts
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+)
+
+func TestMappingsLoseNothing(t *testing.T) {
+	t.Parallel()
+	playAll(t,
+		scenario{"another mount's bytes stay", testStoresBesideAnotherMount},
+		scenario{"another mount's truncation stays", testStoresAfterAnotherMountsTruncation},
+		scenario{"writes under O_DSYNC stay beside new mappings", testSyncWritesBesideNewMappings},
+		scenario{"a read into a mapping stays beside a stat", func(t *testing.T, d dirs) {
+			testReadIntoMapping(t, d, func(path string) error { return unix.Stat(path, new(unix.Stat_t)) })
+		}},
+		scenario{"untouched mappings share their pages after a rename", testTwoMappingsAfterRename},
+		scenario{"O_TRUNC is not undone", testTruncatingOpenBesideWriteBacks},
+		scenario{"stores are no holes", testStoresAreData},
+	)
+}
+
+func testStoresBesideAnotherMount(t *testing.T, d dirs) {
+	write(t, d.a+"/tiles", "........")
+	file, other := open(t, d.a+"/tiles", os.O_RDWR), open(t, d.b+"/tiles", os.O_WRONLY|os.O_SYNC)
+	memory := mapShared(t, file, page)
+	memory[0], memory[2] = 'M', 'M'
+	writeAt(t, other, 1, "b")
+	writeAt(t, other, 4, "in")
+	check(t, unix.Msync(memory, unix.MS_SYNC))
+	wantFile(t, d.b+"/tiles", "MbM.in..")
+
+	memory[0], memory[7] = '.', 'M' // The first puts an earlier value back.
+	writeAt(t, other, 2, "b")
+	writeAt(t, other, 8, "appended")
+	_, err := os.Stat(d.a + "/tiles")
+	check(t, errors.Join(err, unix.Msync(memory, unix.MS_SYNC)))
+	wantFile(t, d.b+"/tiles", ".bb.in.Mappended")
+}
+
+func testStoresAfterAnotherMountsTruncation(t *testing.T, d dirs) {
+	write(t, d.a+"/frame", "old contents")
+	memory := mapShared(t, open(t, d.a+"/frame", os.O_RDWR), page)
+	memory[10] = 'M'
+	write(t, d.b+"/frame", "new")
+	check(t, unix.Msync(memory, unix.MS_SYNC))
+	wantFile(t, d.b+"/frame", "new")
+}
+
+// The kernel drops all of a file's pages at each mmap of a direct handle.
+func testSyncWritesBesideNewMappings(t *testing.T, d dirs) {
+	writer, mapped := open(t, d.a+"/index", os.O_CREATE|os.O_RDWR|syscall.O_DSYNC), open(t, d.a+"/index", os.O_RDWR)
+	check(t, writer.Truncate(page))
+	const writes = 400
+	beside(t, func() (err error) {
+		for at := int64(1); at <= writes && err == nil; at++ {
+			_, err = writer.WriteAt([]byte("x"), at)
+		}
+		return err
+	}, func() error {
+		memory, err := unix.Mmap(int(mapped.Fd()), 0, page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		if err != nil {
+			return err
+		}
+		memory[0]++
+		return unix.Munmap(memory)
+	})
+	check(t, mapped.Close())
+	if kept := strings.Count(read(t, d.b+"/index")[1:], "x"); kept != writes {
+		t.Fatalf("%d of %d writes are gone", writes-kept, writes)
+	}
+}
+
+// testReadIntoMapping copies a file by direct reads, which pin the pages that they fill.
+func testReadIntoMapping(t *testing.T, d dirs, meanwhile func(path string) error) {
+	const size, piece = 16 << 20, 1 << 20
+	contents := strings.Repeat("x", size)
+	write(t, d.a+"/source", contents)
+	source, target := open(t, d.a+"/source", os.O_RDWR), open(t, d.a+"/copy", os.O_CREATE|os.O_RDWR)
+	check(t, target.Truncate(size))
+	memory := mapShared(t, target, size)
+	beside(t, func() (err error) {
+		for at := 0; at < size && err == nil; at += piece {
+			_, err = source.ReadAt(memory[at:][:piece], int64(at))
+			err = errors.Join(err, unix.Msync(memory[at:][:piece], unix.MS_SYNC))
+		}
+		return err
+	}, func() error { return meanwhile(d.a + "/copy") })
+	if lost := size - strings.Count(read(t, d.b+"/copy"), "x"); lost > 0 {
+		t.Fatalf("%d bytes of the copy are lost", lost)
+	}
+}
+
+func testTwoMappingsAfterRename(t *testing.T, d dirs) {
+	write(t, d.a+"/first", "..")
+	one := mapShared(t, open(t, d.a+"/first", os.O_RDWR), page)
+	check(t, os.Rename(d.b+"/first", d.b+"/second"))
+	two := mapShared(t, open(t, d.a+"/second", os.O_RDWR), page)
+	one[0], two[1] = '1', '2'
+	if !bytes.Equal(one[:2], two[:2]) {
+		t.Errorf("the mappings show %q and %q", one[:2], two[:2])
+	}
+	check(t, errors.Join(unix.Msync(one, unix.MS_SYNC), unix.Msync(two, unix.MS_SYNC)))
+	wantFile(t, d.b+"/second", "12")
+}
+
+func testTruncatingOpenBesideWriteBacks(t *testing.T, d dirs) {
+	path := d.a + "/frame"
+	mapped := open(t, path, os.O_CREATE|os.O_RDWR)
+	memory := mapShared(t, mapped, page)
+	beside(t, repeat(2*time.Second, func(int) error {
+		if err := mapped.Truncate(page); err != nil {
+			return err
+		}
+		memory[1], memory[4000] = 'o', 'o'
+		err := os.WriteFile(path, []byte("new"), 0o644)
+		data, readErr := os.ReadFile(d.b + "/frame")
+		if string(data) != "new" {
+			err = errors.Join(err, fmt.Errorf("the file has %d bytes, %.10q", len(data), data))
+		}
+		return errors.Join(err, readErr)
+	}), func() error {
+		time.Sleep(50 * time.Microsecond)
+		return unix.SyncFileRange(int(mapped.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+	})
+}
+
+func testStoresAreData(t *testing.T, d dirs) {
+	const size, at = 4 << 20, 3 << 20
+	mapped := open(t, d.a+"/image", os.O_CREATE|os.O_RDWR)
+	check(t, errors.Join(mapped.Truncate(size), mapped.Sync()))
+	mapShared(t, mapped, size)[at] = 'x'
+	fd := int(open(t, d.a+"/image", os.O_RDONLY).Fd())
+	data, err := unix.Seek(fd, at, unix.SEEK_DATA)
+	hole, holeErr := unix.Seek(fd, at, unix.SEEK_HOLE)
+	var stat unix.Stat_t
+	check(t, errors.Join(err, holeErr, unix.Fstat(fd, &stat)))
+	if data != at || hole <= at || stat.Blocks == 0 {
+		t.Fatalf("after a store at %d there is data at %d, a hole at %d, and %d blocks", at, data, hole, stat.Blocks)
+	}
+}
+
+func TestAKilledReaderCostsAMappingNothing(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	mine, theirs := cluster.MountPath(0)+"/frame", cluster.MountPath(1)+"/frame"
+	write(t, theirs, "......")
+	reader, input := exec.Command("sleep", "600"), open(t, mine, os.O_RDONLY)
+	reader.Stdin = input
+	check(t, errors.Join(reader.Start(), input.Close()))
+	file := open(t, mine, os.O_RDWR)
+	memory, meta := mapShared(t, file, page), cluster.Nodes(local.Meta)[0]
+	check(t, cluster.Pause(meta))
+	resumed := make(chan error, 1)
+	time.AfterFunc(2*time.Second, func() { resumed <- cluster.Resume(meta) }) // Long enough for the mount to see the death.
+	copy(memory, "pixels")
+	check(t, reader.Process.Kill())
+	check(t, <-resumed)
+	_ = reader.Wait() // It was killed.
+	check(t, unix.Fsync(int(file.Fd())))
+	wantFile(t, theirs, "pixels")
+}
+
+func TestARefusedStoreIsNotSavedLater(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	path := cluster.MountPath(0) + "/frame"
+	fenced := startWriter(t, path)
+	for _, order := range []string{"half", "map", "sync"} {
+		fenced.do(order, fine)
+	}
+	fenceAll(t, cluster)
+	write(t, path, "finished")
+	memory := mapShared(t, open(t, path, os.O_RDWR), page)
+	fenced.do("store", eio)
+	fenced.do("exit", "")
+	// Stores are refused until the kernel has released the fenced handle.
+	labtest.Eventually(t, time.Minute, func() error {
+		memory[7]++
+		_ = unix.Msync(memory, unix.MS_SYNC) // This handle has heard of the loss for good.
+		if err := os.Mkdir(cluster.MountPath(0)+"/.snap/now", 0o755); err != nil {
+			return err
+		}
+		saved := read(t, cluster.MountPath(0)+"/.snap/now/frame")
+		check(t, os.Remove(cluster.MountPath(0)+"/.snap/now"))
+		if !strings.HasPrefix(saved, "finishe") {
+			t.Fatalf("the frame has become %q", saved)
+		} else if saved == "finished" {
+			return errors.New("the new store is not saved")
+		}
+		return nil
+	})
+}
+
+func TestAWriteAppendsAsItsOwnFlagsSay(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root's mount can see its callers' flags")
+	}
+	playAll(t, scenario{"RWF_APPEND", func(t *testing.T, d dirs) {
+		file := afterAnotherMountsAppend(t, d, 0)
+		_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("third")}, -1, unix.RWF_APPEND)
+		check(t, errors.Join(err, file.Close()))
+		wantFile(t, d.b+"/log", "first second third")
+	}}, scenario{"RWF_NOAPPEND", func(t *testing.T, d dirs) {
+		if isLinuxBefore(t, 6, 9) {
+			t.Skip("this kernel lacks the flag")
+		}
+		file := afterAnotherMountsAppend(t, d, os.O_APPEND)
+		_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("FIRST")}, 0, unix.RWF_NOAPPEND)
+		check(t, errors.Join(err, file.Close()))
+		wantFile(t, d.b+"/log", "FIRST second ")
+	}})
+}
+
+// afterAnotherMountsAppend returns a file whose end the kernel takes to be before "second ".
+func afterAnotherMountsAppend(t *testing.T, d dirs, flags int) *os.File {
+	file := open(t, d.a+"/log", os.O_CREATE|os.O_WRONLY|flags)
+	_, err := file.WriteString("first ")
+	check(t, errors.Join(err, file.Sync()))
+	writeAt(t, open(t, d.b+"/log", os.O_WRONLY|os.O_SYNC), 6, "second ")
+	return file
+}
