@@ -134,6 +134,7 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	// The kernel names a handle when it asks before a cached read, or a seek to the end.
 	beforeRead := in.Flags()&fuse.FUSE_GETATTR_FH != 0
 	r.prepareAnswer(r.node, attr, beforeRead)
+	defer r.node.length.depart(in.Pid, true)
 	f.table.answer(r.node, attr, out)
 	if !beforeRead {
 		r.revealMtime(attr, out)
@@ -156,7 +157,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		r.refreshTwins(attr)
 	}
 	f.table.answer(r.node, attr, out)
-	r.node.length.impose(attr.Size)
+	r.node.length.impose(in.Pid, attr.Size)
 	return fuse.OK
 }
 

@@ -92,6 +92,8 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 // write takes a piece of a write(), and drops the pages that it outdates before it returns.
 // If the file is open as several nodes, each has pages of its own.
 func (r *request) write(in *fuse.WriteIn, data []byte) error {
+	r.node.length.arrive(in.Pid)
+	r.node.length.awaitReaders(r.ctx)
 	file, nodes := r.files.get(in.Fh), r.holdWriteBacks()
 	basis := file.Basis()
 	at, err := file.Write(r.ctx, r.pieceOf(in, data))

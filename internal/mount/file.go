@@ -43,6 +43,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 	if in.Pid != 0 {
 		f.client.Returned(uint64(in.Pid))
 	}
+	r.node.length.arrive(in.Pid)
 	r.limitIfInterrupted(file)
 	err := file.Flush(r.ctx)
 	if unlockErr := r.unlockAll(file, in.LockOwner); err == nil {

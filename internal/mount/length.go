@@ -1,26 +1,71 @@
 package mount
 
 import (
+	"context"
+	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
-// length bounds the size that the kernel has for a live file. The mount cannot know that size:
-// the kernel discards an answer's, and the end that a short read shows, if anything else has
-// stirred the file's attributes since it sent the request.
+// length bounds the size that the kernel has for a live file. The mount cannot know that size.
+// The kernel discards the one in an answer, and the end that a short read shows, if since
+// it made the request it has taken another answer, or been stirred: by a notification, a
+// write or a setattr.
 type length struct {
 	mu          sync.Mutex
 	least, most uint64
 	rising      bool        // The kernel has yet to hear of least.
 	newest      client.Attr // Of all that the mount has passed on.
-	previous    uint64      // The size in the latest answer.
 	stirring    int         // How many stirs are under way.
-	stirs       uint64      // It counts their beginnings and ends, and the answers.
-	stirsAtTell uint64      // As of the latest answer.
+	calm        *calm       // Nil during a stir, and until something happens after it.
+	// cutter has truncated the file. Until it has woken, the kernel may still have the size uncut.
+	cutter sleeper
+	uncut  uint64
+	// readers have had pages cut short. Each looks at the size when it wakes, so nothing may stir before.
+	readers []sleeper
+	reads   []*pageRead // Those that are under way.
+}
+
+// sleeper is a thread that has an answer, and may not have acted on it yet. Its next request shows
+// that it has. Nothing else does, and it may make none, so after wakeLimit it is taken to have.
+type sleeper struct {
+	thread uint32
+	since  time.Time
+}
+
+const wakeLimit = 250 * time.Millisecond
+
+func (s sleeper) hasWoken() bool { return time.Since(s.since) > wakeLimit }
+
+// calm is a time without stirs. The stir before it has voided all earlier answers. So once the
+// kernel has dealt with an answer to a request that it made in this time, it has some size that
+// it was told in this time. Only a thread's later requests show when it made one, and dealt with it.
+type calm struct {
+	most      uint64 // Of those sizes.
+	witnesses map[uint32]testimony
+}
+
+type testimony int
+
+const (
+	answered testimony = iota + 1 // The thread's next request will have been made in this time.
+	toldSize                      // It has had a size in answer to such a request.
+)
+
+// maxWitnesses bounds what a file keeps of threads that never come back.
+const maxWitnesses = 256
+
+func (l *length) calmLocked() *calm {
+	if l.stirring > 0 {
+		return &calm{}
+	}
+	if l.calm == nil {
+		l.calm = &calm{}
+	}
+	return l.calm
 }
 
 // reaches reports whether the kernel is sure to have this size at least.
@@ -30,17 +75,56 @@ func (l *length) reaches(size uint64) bool {
 	return size <= l.least && !l.rising
 }
 
-// tell notes an answer with attributes. Of two in a row, the kernel takes one at least.
+// mayExceed reports whether the kernel may have a greater size.
+func (l *length) mayExceed(size uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return size < l.most
+}
+
+// arrive notes a thread's request.
+func (l *length) arrive(thread uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.arriveLocked(thread)
+}
+
+// arriveLocked reports whether the request is known to have been made in the present calm.
+func (l *length) arriveLocked(thread uint32) (dated bool) {
+	if l.cutter.thread == thread {
+		l.cutter = sleeper{}
+	}
+	l.readers = slices.DeleteFunc(l.readers, func(s sleeper) bool { return s.thread == thread || s.hasWoken() })
+	c := l.calmLocked()
+	testimony := c.witnesses[thread]
+	if testimony == toldSize {
+		l.most, c.witnesses = c.most, nil
+	}
+	return testimony != 0
+}
+
+// depart notes that a thread's request is answered, with a size or without.
+func (l *length) depart(thread uint32, withSize bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch c := l.calmLocked(); {
+	case c.most >= l.most: // There is nothing to learn.
+	case withSize && c.witnesses[thread] == answered:
+		c.witnesses[thread] = toldSize
+	case c.witnesses == nil || len(c.witnesses) >= maxWitnesses:
+		c.witnesses = map[uint32]testimony{thread: answered}
+	default:
+		c.witnesses[thread] = max(c.witnesses[thread], answered)
+	}
+}
+
+// tell notes an answer with attributes.
 func (l *length) tell(attr client.Attr) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.seeLocked(attr)
-	if l.stirs == l.stirsAtTell && l.stirring == 0 {
-		l.most = max(l.previous, l.newest.Size)
-	}
-	l.least, l.most, l.previous = min(l.least, attr.Size), max(l.most, attr.Size), attr.Size
-	l.stirs++
-	l.stirsAtTell = l.stirs
+	l.offerLocked(attr.Size)
+	l.most = max(l.most, attr.Size)
 }
 
 func (l *length) seeLocked(attr client.Attr) {
@@ -49,112 +133,104 @@ func (l *length) seeLocked(attr client.Attr) {
 	}
 }
 
+// offerLocked notes a size that the kernel may take.
+func (l *length) offerLocked(size uint64) {
+	c := l.calmLocked()
+	l.least, c.most = min(l.least, size), max(c.most, size)
+	for _, read := range l.reads {
+		read.offered = max(read.offered, size)
+	}
+}
+
 // impose notes a size that the kernel takes whatever has crossed: that of a truncation or a setattr.
-func (l *length) impose(size uint64) {
+func (l *length) impose(thread uint32, size uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.least, l.most = min(l.least, size), size
-	l.stirs++
+	if l.cutter.hasWoken() {
+		l.uncut = 0
+	}
+	if size < l.most {
+		l.cutter, l.uncut = sleeper{thread, time.Now()}, max(l.uncut, l.most)
+	}
+	l.least, l.most, l.calm = min(l.least, size), size, nil
 }
 
 // grew notes a write or a fallocate, at whose end the kernel raises its size by itself.
 func (l *length) grew(end uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.most = max(l.most, end)
-	l.stirs++
+	l.most, l.calm = max(l.most, end), nil
 }
 
-// stir notes something that makes the kernel discard answers, until the result is called.
+// stir notes the beginning of a stir. The result notes its end.
 func (l *length) stir() (over func()) {
 	count := func(more int) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.stirring += more
-		l.stirs++
+		l.stirring, l.calm = l.stirring+more, nil
 	}
 	count(1)
 	return func() { count(-1) }
+}
+
+// awaitReaders must come before a stir.
+func (l *length) awaitReaders(ctx context.Context) {
+	l.mu.Lock()
+	earlier := slices.Clone(l.readers)
+	l.mu.Unlock()
+	for _, reader := range earlier {
+		for l.sleeps(reader) && wire.Sleep(ctx, time.Millisecond) == nil {
+			continue
+		}
+	}
+}
+
+func (l *length) sleeps(reader sleeper) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !reader.hasWoken() && slices.Contains(l.readers, reader)
+}
+
+// notify sends the kernel a notification, which is a stir.
+func (f *fileSystem) notify(n *node, send func()) {
+	f.kernel.Relieve()
+	defer n.length.stir()()
+	n.length.awaitReaders(f.ctx)
+	send()
 }
 
 // lengthen raises the kernel's size to the file's. Neither a page fault nor a write-back asks
 // for it, so one that is too small gives SIGBUS, and cuts off stores without an error.
 func (f *fileSystem) lengthen(n *node, attr client.Attr) {
 	l := &n.length
-	l.mu.Lock()
-	l.seeLocked(attr)
-	size := min(attr.Size, l.newest.Size) // A truncation may have overtaken attr.
-	short := size > l.least
-	l.least, l.most, l.rising = max(l.least, size), max(l.most, size), short
-	l.mu.Unlock()
-	if !short {
+	if l.reaches(attr.Size) {
 		return
 	}
-	defer l.stir()()
-	f.kernel.ForgetAttr(n.number) // An older answer may be on its way.
-	f.kernel.Lengthen(n.number, size)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.rising = false
+	f.notify(n, func() {
+		if size := l.rise(attr); size > 0 {
+			f.kernel.ForgetAttr(n.number) // An older answer may be on its way.
+			f.kernel.Lengthen(n.number, size)
+		}
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.rising = false
+	})
 }
 
-// A page that must be filled short waits for so many pauses for the kernel to take the new size.
-const (
-	shortReadPause  = 10 * time.Millisecond
-	shortReadPauses = 20
-)
-
-// readWithoutFalseZeros reads for the page cache, by rule 2. If the file has become shorter than
-// the kernel may believe, a short answer is safe only if the kernel takes its size from it.
-//
-// Several pages are asked for only by read-ahead. That can be refused, since the kernel then
-// asks for each page as it needs it. A single page's error reaches the program, so that is the
-// last resort.
-func (r *request) readWithoutFalseZeros(file *client.File, buffer []byte, offset uint64) (int, error) {
-	l := &r.node.length
-	arrived := l.mark()
-	for pauses := 0; ; pauses++ {
-		n, err := file.ReadAt(r.ctx, buffer, int64(offset))
-		if err != nil || n == len(buffer) {
-			return n, err
-		}
-		single := uint64(len(buffer)) <= pageSize
-		switch {
-		case l.mayEndAt(offset+uint64(n), single, arrived):
-			return n, nil
-		case !single || pauses >= shortReadPauses && !l.isStirring() || pauses >= 50*shortReadPauses:
-			return 0, syscall.ESTALE
-		}
-		if wire.Sleep(r.ctx, shortReadPause) != nil {
-			return 0, syscall.EINTR
-		}
-	}
-}
-
-// mark returns a value that is the same later only if nothing has stirred meanwhile.
-func (l *length) mark() uint64 {
+// rise returns the size to give the kernel. That is less than attr's, if a truncation has overtaken it.
+func (l *length) rise(attr client.Attr) uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.stirs - uint64(l.stirring)
+	l.seeLocked(attr)
+	size := min(attr.Size, l.newest.Size)
+	l.least, l.most, l.rising = max(l.least, size), max(l.most, size), true
+	return size
 }
 
-func (l *length) isStirring() bool {
+// see notes the attributes of something that the kernel gets, and returns the newest of all those.
+func (l *length) see(attr client.Attr) client.Attr {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.stirring > 0
-}
-
-// mayEndAt reports whether a read that arrived at a mark may be answered short, and notes it if so.
-func (l *length) mayEndAt(end uint64, single bool, arrived uint64) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if end < l.most {
-		if !single || l.stirs != arrived {
-			return false
-		}
-		l.most = end
-		l.stirs++
-	}
-	l.least = min(l.least, end)
-	return true
+	l.seeLocked(attr)
+	return l.newest
 }

@@ -85,6 +85,7 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 func (r *request) enterFile(at place, attr client.Attr, checked linkState, out *fuse.EntryOut) {
 	if n := r.table.usualNode(attr.Node); n != nil {
 		r.prepareAnswer(n, attr, false)
+		defer n.length.depart(r.caller.Pid, true)
 	}
 	r.refreshAttr(r.table.enter(at, attr, checked, out), attr)
 }

@@ -28,13 +28,16 @@ import (
 //     greater size, pages that are older than the file are dropped, and then the kernel's size
 //     is raised. Both are done by notifications, which it cannot discard (refresh).
 //  2. Pages are not filled short of a size that the kernel may go on believing, because it
-//     would take the rest for zeros (length.go).
+//     would take the rest for zeros (shortread.go).
 //  3. A write-back saves only what has been stored. It never lengthens the file, and puts
 //     back no byte that a write() or another client has changed since the page was read
 //     (writeback.go). So old pages may be seen until rule 1 applies, but do no harm.
 //  4. While a mapping can be stored to, this mount's own changes drop only the pages that they
 //     touch. A page that is dropped while a system call is filling it loses those bytes. The
 //     kernel drops all pages when it is told a new mtime, so it is not told one (steadyMtime).
+//
+// Two things are beyond the mount. It cannot see when a thread acts on an answer, so rule 2 takes
+// that to be within wakeLimit. And the kernel drops all pages at each mmap of a direct handle.
 
 var pageSize = uint64(os.Getpagesize())
 
@@ -101,7 +104,7 @@ func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, 
 			other.pages.order.Unlock()
 		}
 		n.pages.mirror.Renew(attr)
-		n.length.impose(0)
+		n.length.impose(r.caller.Pid, 0)
 		r.refreshTwins(attr)
 	}
 	if how.direct {
@@ -218,6 +221,10 @@ func (r *request) revealMtime(attr client.Attr, out *fuse.AttrOut) {
 // A notification makes it discard the answer, and only an answer can lower its size. So a file
 // that has become shorter gets none. The kernel drops the pages by itself when its size changes.
 func (r *request) prepareAnswer(n *node, attr client.Attr, beforeRead bool) {
+	if attr.IsDir() || attr.Node.ReadOnly() {
+		return
+	}
+	n.length.arrive(r.caller.Pid)
 	shorter := n.length.reaches(attr.Size + 1)
 	if r.table.isOpenFile(n) && !shorter && (beforeRead || !n.length.reaches(attr.Size)) {
 		r.refresh(n, attr)
@@ -228,6 +235,8 @@ func (r *request) prepareAnswer(n *node, attr client.Attr, beforeRead bool) {
 // page stays locked while it is read or written back. A caller that is killed does not wait.
 func (r *request) refresh(n *node, attr client.Attr) {
 	p := n.pages
+	n.length.arrive(r.caller.Pid)
+	defer n.length.depart(r.caller.Pid, false)
 	if n.id.ReadOnly() || p.mirror.Holds(attr) && n.length.reaches(attr.Size) && !p.isRefreshing() {
 		return
 	}
@@ -238,8 +247,9 @@ func (r *request) refresh(n *node, attr client.Attr) {
 		defer p.countRefreshes(-1)
 		p.refreshing.Lock()
 		defer p.refreshing.Unlock()
-		f.dropOldPages(n, attr)
-		f.lengthen(n, attr)
+		newest := n.length.see(attr)
+		f.dropOldPages(n, newest)
+		f.lengthen(n, newest)
 	}()
 	select {
 	case <-done:
@@ -256,7 +266,7 @@ func (f *fileSystem) dropOldPages(n *node, attr client.Attr) {
 	p.mu.Lock()
 	cached := p.end > 0
 	p.mu.Unlock()
-	if cached {
+	if cached || n.length.mayExceed(attr.Size) { // The latter begins a new calm.
 		f.forgetPages(n, wholeFile)
 	}
 }
@@ -282,14 +292,10 @@ func (r *request) refreshTwins(attr client.Attr) {
 	}
 }
 
-func (f *fileSystem) forgetAttr(n *node) {
-	defer n.length.stir()()
-	f.kernel.ForgetAttr(n.number)
-}
+func (f *fileSystem) forgetAttr(n *node) { f.notify(n, func() { f.kernel.ForgetAttr(n.number) }) }
 
 func (f *fileSystem) forgetPages(n *node, s span) {
-	defer n.length.stir()()
-	f.kernel.ForgetPages(n.number, int64(s.start), int64(s.end-s.start))
+	f.notify(n, func() { f.kernel.ForgetPages(n.number, int64(s.start), int64(s.end-s.start)) })
 }
 
 func (t *table) isOpenFile(n *node) bool {

@@ -3,6 +3,7 @@ package mount
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -15,5 +16,16 @@ func TestAttributesInDoubtAreNotCached(t *testing.T) {
 	table.enter(place{table.node(fuse.FUSE_ROOT_ID), "f"}, client.Attr{Node: client.Node{Ino: 2049}, Mode: syscall.S_IFREG}, linkState{}, &out)
 	if out.EntryTimeout() != 0 || out.AttrTimeout() != 0 {
 		t.Errorf("the kernel may keep the name for %v, and the attributes for %v", out.EntryTimeout(), out.AttrTimeout())
+	}
+}
+
+// The kernel counts a timeout from when it gets the answer, however long the mount was paused before.
+func TestALiveFilesAttributesAreNeverCached(t *testing.T) {
+	table := newTable()
+	var out fuse.EntryOut
+	attr := client.Attr{Node: client.Node{Ino: 2049}, Mode: syscall.S_IFREG, Expires: time.Now().Add(time.Hour)}
+	table.enter(place{table.node(fuse.FUSE_ROOT_ID), "f"}, attr, linkState{}, &out)
+	if out.AttrTimeout() != 0 {
+		t.Errorf("the kernel may keep them for %v", out.AttrTimeout())
 	}
 }

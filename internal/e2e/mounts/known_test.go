@@ -92,3 +92,13 @@ func readAsynchronously(t *testing.T, file *os.File, offset uint64) string {
 	}
 	return string(buffer[:event[2]])
 }
+
+// sendAll reads a file as cp does, through the kernel's pages.
+func sendAll(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return send(file)
+}

@@ -1,7 +1,6 @@
 package mounts
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -10,7 +9,6 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,19 +33,9 @@ func playAll(t *testing.T, scenarios ...scenario) {
 func TestReadsOfChangingFiles(t *testing.T) {
 	t.Parallel()
 	playAll(t,
-		scenario{"a file that is saved again has no zeros", func(t *testing.T, d dirs) {
-			needDirectReads(t)
-			testReadsBesideSaves(t, d, os.ReadFile)
-		}},
-		scenario{"nor has one that is truncated", func(t *testing.T, d dirs) {
-			needDirectReads(t)
-			testReadsBesideTruncations(t, d, os.ReadFile)
-		}},
 		scenario{"a call by name leaves no old length", testLengthAfterCallByName},
 		scenario{"a truncation under a new name reaches old descriptors", testTruncationAfterMove},
 		scenario{"a lock brings the new length", testLengthAfterLock},
-		scenario{"a file can be mapped as far as fstat says", testMappingAGrowingFile},
-		scenario{"names that are exchanged can be opened", testOpensBesideExchanges},
 		scenario{"every link of a mapped file can be opened", testManyLinksOfAMapping},
 	)
 }
@@ -60,22 +48,6 @@ func isLinuxBefore(t *testing.T, major, minor int) bool {
 	_, err := fmt.Sscanf(string(name.Release[:]), "%d.%d", &have[0], &have[1])
 	check(t, err)
 	return slices.Compare(have, []int{major, minor}) < 0
-}
-
-func needDirectReads(t *testing.T) {
-	if isLinuxBefore(t, 6, 6) {
-		t.Skip("this kernel reads through its cache, as TestCachedReadsOfShrinkingFiles does")
-	}
-}
-
-// sendAll reads a file as cp does, through the kernel's pages.
-func sendAll(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return send(file)
 }
 
 func send(file *os.File) ([]byte, error) {
@@ -94,59 +66,6 @@ func send(file *os.File) ([]byte, error) {
 		}
 	}
 	return io.ReadAll(io.NewSectionReader(copied, 0, offset))
-}
-
-// beside runs a task, and meanwhile repeats each of some steps.
-func beside(t *testing.T, task func() error, steps ...func() error) {
-	t.Helper()
-	var over atomic.Bool
-	tasks := []func() error{func() error {
-		defer over.Store(true)
-		return task()
-	}}
-	for _, step := range steps {
-		tasks = append(tasks, func() (err error) {
-			for err == nil && !over.Load() {
-				err = step()
-			}
-			return err
-		})
-	}
-	together(t, tasks...)
-}
-
-func withoutZeros(readAll func(string) ([]byte, error), path string) func() error {
-	return func() error {
-		data, err := readAll(path)
-		if zeros := bytes.Count(data, []byte{0}); zeros > 0 {
-			return fmt.Errorf("%d of %d bytes are zeros", zeros, len(data))
-		}
-		return err
-	}
-}
-
-func testReadsBesideSaves(t *testing.T, d dirs, readAll func(string) ([]byte, error)) {
-	write(t, d.a+"/texture", "x")
-	piece := bytes.Repeat([]byte("x"), 300_000)
-	beside(t, repeat(3*time.Second, func(int) error {
-		file, err := os.Create(d.a + "/texture")
-		for i := 0; i < 4 && err == nil; i++ {
-			_, err = file.Write(piece)
-			err = errors.Join(err, file.Sync())
-		}
-		return errors.Join(err, file.Close())
-	}), slices.Repeat([]func() error{withoutZeros(readAll, d.b+"/texture")}, 8)...)
-}
-
-func testReadsBesideTruncations(t *testing.T, d dirs, readAll func(string) ([]byte, error)) {
-	path, contents := d.a+"/log", bytes.Repeat([]byte("x"), 1<<20)
-	file := open(t, path, os.O_CREATE|os.O_WRONLY)
-	beside(t, repeat(2*time.Second, func(int) error {
-		_, err := file.WriteAt(contents, 0)
-		return errors.Join(err, file.Sync(), os.Truncate(path, 0))
-	}), withoutZeros(readAll, path), func() error {
-		return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
-	})
 }
 
 func testLengthAfterCallByName(t *testing.T, d dirs) {
@@ -237,55 +156,6 @@ func testLengthAfterLock(t *testing.T, d dirs) {
 	writeAt(t, other, page, "c") // The new last byte begins a page, and must not become a zero.
 	check(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
 	wantLoad(t, memory, page, 'c')
-}
-
-func testMappingAGrowingFile(t *testing.T, d dirs) {
-	write(t, d.a+"/cache", "x")
-	writer, piece := open(t, d.a+"/cache", os.O_WRONLY|os.O_APPEND|os.O_SYNC), bytes.Repeat([]byte("x"), 2500)
-	loadLast := func() error {
-		file, err := os.Open(d.b + "/cache")
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		info, err := file.Stat()
-		if err != nil {
-			return err
-		}
-		memory, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
-		if err != nil {
-			return err
-		}
-		last, err := load(memory, len(memory)-1)
-		if err == nil && last != 'x' {
-			err = fmt.Errorf("the last of %d bytes is %q", len(memory), last)
-		}
-		return errors.Join(err, unix.Munmap(memory))
-	}
-	beside(t, repeat(3*time.Second, func(int) error {
-		_, err := writer.Write(piece)
-		return err
-	}), slices.Repeat([]func() error{loadLast}, 8)...)
-}
-
-func testOpensBesideExchanges(t *testing.T, d dirs) {
-	var opens []func() error
-	for _, name := range []string{"/current", "/next"} {
-		write(t, d.a+name, "x")
-		wantLoad(t, mapShared(t, open(t, d.b+name, os.O_RDWR), page), 0, 'x')
-		for _, mode := range []int{os.O_RDONLY, os.O_RDWR} {
-			opens = append(opens, func() error {
-				file, err := os.OpenFile(d.b+name, mode, 0)
-				if err != nil {
-					return err
-				}
-				return file.Close()
-			})
-		}
-	}
-	beside(t, repeat(2*time.Second, func(int) error {
-		return unix.Renameat2(unix.AT_FDCWD, d.a+"/current", unix.AT_FDCWD, d.a+"/next", unix.RENAME_EXCHANGE)
-	}), opens...)
 }
 
 func testManyLinksOfAMapping(t *testing.T, d dirs) {

@@ -3,11 +3,9 @@ package mounts
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -22,12 +20,7 @@ func TestMappingsLoseNothing(t *testing.T) {
 	playAll(t,
 		scenario{"another mount's bytes stay", testStoresBesideAnotherMount},
 		scenario{"another mount's truncation stays", testStoresAfterAnotherMountsTruncation},
-		scenario{"writes under O_DSYNC stay beside new mappings", testSyncWritesBesideNewMappings},
-		scenario{"a read into a mapping stays beside a stat", func(t *testing.T, d dirs) {
-			testReadIntoMapping(t, d, func(path string) error { return unix.Stat(path, new(unix.Stat_t)) })
-		}},
 		scenario{"untouched mappings share their pages after a rename", testTwoMappingsAfterRename},
-		scenario{"O_TRUNC is not undone", testTruncatingOpenBesideWriteBacks},
 		scenario{"stores are no holes", testStoresAreData},
 	)
 }
@@ -59,50 +52,6 @@ func testStoresAfterAnotherMountsTruncation(t *testing.T, d dirs) {
 	wantFile(t, d.b+"/frame", "new")
 }
 
-// The kernel drops all of a file's pages at each mmap of a direct handle.
-func testSyncWritesBesideNewMappings(t *testing.T, d dirs) {
-	writer, mapped := open(t, d.a+"/index", os.O_CREATE|os.O_RDWR|syscall.O_DSYNC), open(t, d.a+"/index", os.O_RDWR)
-	check(t, writer.Truncate(page))
-	const writes = 400
-	beside(t, func() (err error) {
-		for at := int64(1); at <= writes && err == nil; at++ {
-			_, err = writer.WriteAt([]byte("x"), at)
-		}
-		return err
-	}, func() error {
-		memory, err := unix.Mmap(int(mapped.Fd()), 0, page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-		if err != nil {
-			return err
-		}
-		memory[0]++
-		return unix.Munmap(memory)
-	})
-	check(t, mapped.Close())
-	if kept := strings.Count(read(t, d.b+"/index")[1:], "x"); kept != writes {
-		t.Fatalf("%d of %d writes are gone", writes-kept, writes)
-	}
-}
-
-// testReadIntoMapping copies a file by direct reads, which pin the pages that they fill.
-func testReadIntoMapping(t *testing.T, d dirs, meanwhile func(path string) error) {
-	const size, piece = 16 << 20, 1 << 20
-	contents := strings.Repeat("x", size)
-	write(t, d.a+"/source", contents)
-	source, target := open(t, d.a+"/source", os.O_RDWR), open(t, d.a+"/copy", os.O_CREATE|os.O_RDWR)
-	check(t, target.Truncate(size))
-	memory := mapShared(t, target, size)
-	beside(t, func() (err error) {
-		for at := 0; at < size && err == nil; at += piece {
-			_, err = source.ReadAt(memory[at:][:piece], int64(at))
-			err = errors.Join(err, unix.Msync(memory[at:][:piece], unix.MS_SYNC))
-		}
-		return err
-	}, func() error { return meanwhile(d.a + "/copy") })
-	if lost := size - strings.Count(read(t, d.b+"/copy"), "x"); lost > 0 {
-		t.Fatalf("%d bytes of the copy are lost", lost)
-	}
-}
-
 func testTwoMappingsAfterRename(t *testing.T, d dirs) {
 	write(t, d.a+"/first", "..")
 	one := mapShared(t, open(t, d.a+"/first", os.O_RDWR), page)
@@ -114,27 +63,6 @@ func testTwoMappingsAfterRename(t *testing.T, d dirs) {
 	}
 	check(t, errors.Join(unix.Msync(one, unix.MS_SYNC), unix.Msync(two, unix.MS_SYNC)))
 	wantFile(t, d.b+"/second", "12")
-}
-
-func testTruncatingOpenBesideWriteBacks(t *testing.T, d dirs) {
-	path := d.a + "/frame"
-	mapped := open(t, path, os.O_CREATE|os.O_RDWR)
-	memory := mapShared(t, mapped, page)
-	beside(t, repeat(2*time.Second, func(int) error {
-		if err := mapped.Truncate(page); err != nil {
-			return err
-		}
-		memory[1], memory[4000] = 'o', 'o'
-		err := os.WriteFile(path, []byte("new"), 0o644)
-		data, readErr := os.ReadFile(d.b + "/frame")
-		if string(data) != "new" {
-			err = errors.Join(err, fmt.Errorf("the file has %d bytes, %.10q", len(data), data))
-		}
-		return errors.Join(err, readErr)
-	}), func() error {
-		time.Sleep(50 * time.Microsecond)
-		return unix.SyncFileRange(int(mapped.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
-	})
 }
 
 func testStoresAreData(t *testing.T, d dirs) {

@@ -1,0 +1,90 @@
+//go:build heavy || knownbugs
+
+package mounts
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// beside runs a task, and meanwhile repeats each of some steps.
+func beside(t *testing.T, task func() error, steps ...func() error) {
+	t.Helper()
+	var over atomic.Bool
+	tasks := []func() error{func() error {
+		defer over.Store(true)
+		return task()
+	}}
+	for _, step := range steps {
+		tasks = append(tasks, func() (err error) {
+			for err == nil && !over.Load() {
+				err = step()
+			}
+			return err
+		})
+	}
+	together(t, tasks...)
+}
+
+func withoutZeros(readAll func(string) ([]byte, error), path string) func() error {
+	return func() error {
+		data, err := readAll(path)
+		if zeros := bytes.Count(data, []byte{0}); zeros > 0 {
+			return fmt.Errorf("%d of %d bytes are zeros", zeros, len(data))
+		}
+		return err
+	}
+}
+
+func testReadsBesideSaves(t *testing.T, d dirs, readAll func(string) ([]byte, error)) {
+	write(t, d.a+"/texture", "x")
+	piece := bytes.Repeat([]byte("x"), 300_000)
+	beside(t, repeat(3*time.Second, func(int) error {
+		file, err := os.Create(d.a + "/texture")
+		for i := 0; i < 4 && err == nil; i++ {
+			_, err = file.Write(piece)
+			err = errors.Join(err, file.Sync())
+		}
+		return errors.Join(err, file.Close())
+	}), slices.Repeat([]func() error{withoutZeros(readAll, d.b+"/texture")}, 24)...)
+}
+
+func testReadsBesideTruncations(t *testing.T, d dirs, readAll func(string) ([]byte, error)) {
+	path, contents := d.a+"/log", bytes.Repeat([]byte("x"), 1<<20)
+	file := open(t, path, os.O_CREATE|os.O_WRONLY)
+	beside(t, repeat(2*time.Second, func(int) error {
+		_, err := file.WriteAt(contents, 0)
+		return errors.Join(err, file.Sync(), os.Truncate(path, 0))
+	}), withoutZeros(readAll, path), func() error {
+		return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+	})
+}
+
+// testReadIntoMapping copies a file by direct reads, which pin the pages that they fill.
+func testReadIntoMapping(t *testing.T, d dirs, meanwhile func(path string) error) {
+	const size, piece = 64 << 20, 1 << 20
+	contents := strings.Repeat("x", size)
+	write(t, d.a+"/source", contents)
+	source, target := open(t, d.a+"/source", os.O_RDWR), open(t, d.a+"/copy", os.O_CREATE|os.O_RDWR)
+	check(t, target.Truncate(size))
+	memory := mapShared(t, target, size)
+	beside(t, func() (err error) {
+		for at := 0; at < size && err == nil; at += piece {
+			_, err = source.ReadAt(memory[at:][:piece], int64(at))
+			err = errors.Join(err, unix.Msync(memory[at:][:piece], unix.MS_SYNC))
+		}
+		return err
+	}, slices.Repeat([]func() error{func() error { return meanwhile(d.a + "/copy") }}, 2)...)
+	if lost := size - strings.Count(read(t, d.b+"/copy"), "x"); lost > 0 {
+		t.Fatalf("%d bytes of the copy are lost", lost)
+	}
+}
