@@ -20,6 +20,7 @@ type length struct {
 	rising      bool        // The kernel has yet to hear of least.
 	newest      client.Attr // Of all that the mount has passed on.
 	stirring    int         // How many stirs are under way.
+	stirred     time.Time   // When one last began or ended.
 	calm        *calm       // Nil during a stir, and until something happens after it.
 	// cutter has truncated the file. Until it has woken, the kernel may still have the size uncut.
 	cutter sleeper
@@ -167,7 +168,7 @@ func (l *length) stir() (over func()) {
 	count := func(more int) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.stirring, l.calm = l.stirring+more, nil
+		l.stirring, l.stirred, l.calm = l.stirring+more, time.Now(), nil
 	}
 	count(1)
 	return func() { count(-1) }

@@ -52,7 +52,7 @@ func TestPagesEndShortOnlyWhereTheKernelWillKnow(t *testing.T) {
 			var l length
 			l.answer(bystander, was)
 			c.before(&l)
-			read := l.beginRead(reader, c.single)
+			read := l.beginRead(reader, 0, c.single)
 			c.meanwhile(&l)
 			if got := l.mayEndAt(is, read); got != c.want {
 				t.Errorf("%s: a short answer is taken to be safe: %v", c.name, got)

@@ -19,6 +19,7 @@ const (
 // pageRead is a request to fill pages.
 type pageRead struct {
 	thread  uint32
+	offset  uint64
 	single  bool // It is for one page.
 	began   time.Time
 	came    *calm
@@ -35,7 +36,7 @@ type pageRead struct {
 // last resort.
 func (r *request) readWithoutFalseZeros(file *client.File, buffer []byte, offset uint64) (int, error) {
 	l := &r.node.length
-	read := l.beginRead(r.caller.Pid, uint64(len(buffer)) <= pageSize)
+	read := l.beginRead(r.caller.Pid, offset, uint64(len(buffer)) <= pageSize)
 	defer l.endRead(read)
 	for ; ; read.waited = true {
 		n, err := file.ReadAt(r.ctx, buffer, int64(offset))
@@ -62,10 +63,11 @@ func (r *request) readWithoutFalseZeros(file *client.File, buffer []byte, offset
 	}
 }
 
-func (l *length) beginRead(thread uint32, single bool) *pageRead {
+func (l *length) beginRead(thread uint32, offset uint64, single bool) *pageRead {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	read := &pageRead{thread: thread, single: single, began: time.Now(), dated: l.arriveLocked(thread), came: l.calmLocked()}
+	read := &pageRead{thread: thread, offset: offset, single: single, began: time.Now()}
+	read.dated, read.came = l.arriveLocked(thread), l.calmLocked()
 	l.reads = append(l.reads, read)
 	return read
 }
@@ -82,9 +84,10 @@ func (l *length) mayEndAt(end uint64, read *pageRead) bool {
 	defer l.mu.Unlock()
 	c := l.calmLocked()
 	uncrossed := read.single && c == read.came && read.offered <= end
-	// Something may have crossed it before it came. In a crowd, others soon settle the size. If
-	// they don't, there was most likely no crowd.
-	willBeTaken := uncrossed && (read.dated && c.most <= end || time.Since(read.began) > wakeLimit)
+	// Something may have crossed it before it came, and then others soon settle the size as a rule.
+	// If they don't, it is trusted. But a page beyond the end can be refused at no risk to a mapping.
+	trusted := time.Since(read.began) > wakeLimit && (end > read.offset || read.began.Sub(l.stirred) > wakeLimit)
+	willBeTaken := uncrossed && (read.dated && c.most <= end || trusted)
 	if end < l.uncut && !l.cutter.hasWoken() || end < l.most && !willBeTaken {
 		return false
 	}

@@ -83,7 +83,10 @@ func testReadIntoMapping(t *testing.T, d dirs, meanwhile func(path string) error
 			err = errors.Join(err, unix.Msync(memory[at:][:piece], unix.MS_SYNC))
 		}
 		return err
-	}, slices.Repeat([]func() error{func() error { return meanwhile(d.a + "/copy") }}, 2)...)
+	}, func() error {
+		time.Sleep(3 * time.Millisecond) // So that it comes during a read, and not just before.
+		return meanwhile(d.a + "/copy")
+	})
 	if lost := size - strings.Count(read(t, d.b+"/copy"), "x"); lost > 0 {
 		t.Fatalf("%d bytes of the copy are lost", lost)
 	}
