@@ -131,12 +131,11 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	if err != nil {
 		return r.status(err)
 	}
-	// The kernel names a handle when it asks before a cached read, or a seek to the end.
-	beforeRead := in.Flags()&fuse.FUSE_GETATTR_FH != 0
-	r.prepareAnswer(r.node, attr, beforeRead)
+	handle := in.Fh() // It is 0 for a stat.
+	r.prepareAnswer(r.node, attr, handle)
 	defer r.node.length.depart(in.Pid, true)
 	f.table.answer(r.node, attr, out)
-	if !beforeRead {
+	if handle == 0 {
 		r.revealMtime(attr, out)
 	}
 	return fuse.OK

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -19,9 +20,13 @@ type length struct {
 	least, most uint64
 	rising      bool        // The kernel has yet to hear of least.
 	newest      client.Attr // Of all that the mount has passed on.
+	offered     uint64      // The greatest size that it has been told since the latest stirs began.
 	stirring    int         // How many stirs are under way.
 	stirred     time.Time   // When one last began or ended.
 	calm        *calm       // Nil during a stir, and until something happens after it.
+	// goal is what the latest refresh aims at. A page that has been filled since ends at ceiling.
+	goal    client.Attr
+	ceiling uint64
 	// cutter has truncated the file. Until it has woken, the kernel may still have the size uncut.
 	cutter sleeper
 	uncut  uint64
@@ -41,12 +46,12 @@ const wakeLimit = 250 * time.Millisecond
 
 func (s sleeper) hasWoken() bool { return time.Since(s.since) > wakeLimit }
 
-// calm is a time without stirs. The stir before it has voided all earlier answers. So once the
-// kernel has dealt with an answer to a request that it made in this time, it has some size that
-// it was told in this time. Only a thread's later requests show when it made one, and dealt with it.
+// calm is a time without stirs. The stir before it has voided all answers from before that stir.
+// So once the kernel has dealt with an answer to a request that it made in the calm, its size is
+// within `offered`. Only a thread's later requests show when it made one, and dealt with it.
 type calm struct {
-	most      uint64 // Of those sizes.
 	witnesses map[uint32]testimony
+	refused   spans // Pages whose next read will have been made in the calm.
 }
 
 type testimony int
@@ -99,7 +104,7 @@ func (l *length) arriveLocked(thread uint32) (dated bool) {
 	c := l.calmLocked()
 	testimony := c.witnesses[thread]
 	if testimony == toldSize {
-		l.most, c.witnesses = c.most, nil
+		l.most, c.witnesses = min(l.most, l.offered), nil
 	}
 	return testimony != 0
 }
@@ -108,8 +113,12 @@ func (l *length) arriveLocked(thread uint32) (dated bool) {
 func (l *length) depart(thread uint32, withSize bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.departLocked(thread, withSize)
+}
+
+func (l *length) departLocked(thread uint32, withSize bool) {
 	switch c := l.calmLocked(); {
-	case c.most >= l.most: // There is nothing to learn.
+	case l.offered >= l.most: // There is nothing to learn.
 	case withSize && c.witnesses[thread] == answered:
 		c.witnesses[thread] = toldSize
 	case c.witnesses == nil || len(c.witnesses) >= maxWitnesses:
@@ -136,8 +145,7 @@ func (l *length) seeLocked(attr client.Attr) {
 
 // offerLocked notes a size that the kernel may take.
 func (l *length) offerLocked(size uint64) {
-	c := l.calmLocked()
-	l.least, c.most = min(l.least, size), max(c.most, size)
+	l.least, l.offered = min(l.least, size), max(l.offered, size)
 	for _, read := range l.reads {
 		read.offered = max(read.offered, size)
 	}
@@ -160,7 +168,7 @@ func (l *length) impose(thread uint32, size uint64) {
 func (l *length) grew(end uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.most, l.calm = max(l.most, end), nil
+	l.most, l.offered, l.calm = max(l.most, end), max(l.offered, end), nil
 }
 
 // stir notes the beginning of a stir. The result notes its end.
@@ -168,6 +176,9 @@ func (l *length) stir() (over func()) {
 	count := func(more int) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
+		if l.stirring == 0 {
+			l.offered = 0
+		}
 		l.stirring, l.stirred, l.calm = l.stirring+more, time.Now(), nil
 	}
 	count(1)
@@ -223,15 +234,16 @@ func (l *length) rise(attr client.Attr) uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.seeLocked(attr)
-	size := min(attr.Size, l.newest.Size)
+	size := min(attr.Size, l.newest.Size, l.ceiling)
 	l.least, l.most, l.rising = max(l.least, size), max(l.most, size), true
 	return size
 }
 
-// see notes the attributes of something that the kernel gets, and returns the newest of all those.
-func (l *length) see(attr client.Attr) client.Attr {
+// beginRefresh returns the newest attributes that are known, which may be these.
+func (l *length) beginRefresh(attr client.Attr) client.Attr {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.seeLocked(attr)
-	return l.newest
+	l.goal, l.ceiling = l.newest, math.MaxUint64
+	return l.goal
 }

@@ -20,7 +20,7 @@ func (l *length) answer(thread uint32, size uint64) {
 func TestPagesEndShortOnlyWhereTheKernelWillKnow(t *testing.T) {
 	const was, is = 9000, 100
 	stir := func(l *length) { l.stir()() }
-	refuse := func(l *length) { stir(l); l.depart(reader, false) }
+	refuse := func(l *length) { stir(l); l.refuse(span{0, 2 * pageSize}) }
 	nothing := func(*length) {}
 	for _, c := range []struct {
 		name              string

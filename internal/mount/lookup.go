@@ -84,7 +84,7 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 // enterFile gives the kernel a live file's usual node.
 func (r *request) enterFile(at place, attr client.Attr, checked linkState, out *fuse.EntryOut) {
 	if n := r.table.usualNode(attr.Node); n != nil {
-		r.prepareAnswer(n, attr, false)
+		r.prepareAnswer(n, attr, 0)
 		defer n.length.depart(r.caller.Pid, true)
 	}
 	r.refreshAttr(r.table.enter(at, attr, checked, out), attr)

@@ -96,7 +96,7 @@ func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, 
 	n.pages.mirror.Follow(r.files.get(handle))
 	r.refreshAttr(n, attr)
 	if flags&syscall.O_TRUNC == 0 {
-		r.refresh(n, attr)
+		r.refreshOwn(attr)
 	} else {
 		// The kernel discards all pages itself, but does not wait for their write-backs.
 		for _, other := range r.holdWriteBacks() {
@@ -216,27 +216,43 @@ func (r *request) revealMtime(attr client.Attr, out *fuse.AttrOut) {
 	}
 }
 
-// prepareAnswer applies rule 1 before the kernel is told a file's attributes.
-//
-// A notification makes it discard the answer, and only an answer can lower its size. So a file
-// that has become shorter gets none. The kernel drops the pages by itself when its size changes.
-func (r *request) prepareAnswer(n *node, attr client.Attr, beforeRead bool) {
+// prepareAnswer applies rule 1 before the kernel is told a file's attributes. It names a
+// handle, and not 0, if it asks before a cached read or a seek to the end.
+func (r *request) prepareAnswer(n *node, attr client.Attr, handle uint64) {
 	if attr.IsDir() || attr.Node.ReadOnly() {
 		return
 	}
-	n.length.arrive(r.caller.Pid)
-	shorter := n.length.reaches(attr.Size + 1)
-	if r.table.isOpenFile(n) && !shorter && (beforeRead || !n.length.reaches(attr.Size)) {
+	l := &n.length
+	if l.arrive(r.caller.Pid); !r.table.isOpenFile(n) {
+		return
+	}
+	// A notification makes the kernel discard this answer, and only an answer can lower its size.
+	// A seek and a read go on with the size that it has then, so they get none if that may be too great.
+	var due bool
+	switch {
+	case handle == 0: // Told a smaller size, the kernel would clear the rest of a page that a reader may be copying.
+		due = !l.reaches(attr.Size) || l.mayExceed(attr.Size) && n.pages.mayHaveAny()
+	case n.pages.isDirect(handle):
+		due = !l.reaches(attr.Size) && !l.mayExceed(attr.Size)
+	default:
+		due = !l.reaches(attr.Size + 1) // Otherwise the size changes, and the kernel drops the pages by itself.
+	}
+	if due {
 		r.refresh(n, attr)
 	}
+}
+
+// refreshOwn is refresh for an open or a lock.
+func (r *request) refreshOwn(attr client.Attr) {
+	r.node.length.arrive(r.caller.Pid)
+	r.refresh(r.node, attr)
+	r.node.length.depart(r.caller.Pid, false)
 }
 
 // refresh applies rule 1 to an open node. The kernel may make it wait for the servers, since a
 // page stays locked while it is read or written back. A caller that is killed does not wait.
 func (r *request) refresh(n *node, attr client.Attr) {
 	p := n.pages
-	n.length.arrive(r.caller.Pid)
-	defer n.length.depart(r.caller.Pid, false)
 	if n.id.ReadOnly() || p.mirror.Holds(attr) && n.length.reaches(attr.Size) && !p.isRefreshing() {
 		return
 	}
@@ -247,7 +263,7 @@ func (r *request) refresh(n *node, attr client.Attr) {
 		defer p.countRefreshes(-1)
 		p.refreshing.Lock()
 		defer p.refreshing.Unlock()
-		newest := n.length.see(attr)
+		newest := n.length.beginRefresh(attr)
 		f.dropOldPages(n, newest)
 		f.lengthen(n, newest)
 	}()
@@ -262,13 +278,16 @@ func (f *fileSystem) dropOldPages(n *node, attr client.Attr) {
 	if p.mirror.Holds(attr) {
 		return
 	}
-	p.mirror.Renew(attr) // First, so that it follows the writes that are made meanwhile.
-	p.mu.Lock()
-	cached := p.end > 0
-	p.mu.Unlock()
-	if cached || n.length.mayExceed(attr.Size) { // The latter begins a new calm.
+	p.mirror.Renew(attr)                                 // First, so that it follows the writes that are made meanwhile.
+	if p.mayHaveAny() || n.length.mayExceed(attr.Size) { // The latter begins a new calm.
 		f.forgetPages(n, wholeFile)
 	}
+}
+
+func (p *pages) mayHaveAny() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.end > 0
 }
 
 func (p *pages) countRefreshes(more int) {

@@ -23,8 +23,9 @@ type pageRead struct {
 	single  bool // It is for one page.
 	began   time.Time
 	came    *calm
-	dated   bool   // It is known to have been made in that calm.
-	offered uint64 // The greatest size that the kernel has been told since it came.
+	dated   bool        // It is known to have been made in that calm.
+	offered uint64      // The greatest size that the kernel has been told since it came.
+	after   client.Attr // What it has read is no older.
 	waited  bool
 }
 
@@ -39,21 +40,19 @@ func (r *request) readWithoutFalseZeros(file *client.File, buffer []byte, offset
 	read := l.beginRead(r.caller.Pid, offset, uint64(len(buffer)) <= pageSize)
 	defer l.endRead(read)
 	for ; ; read.waited = true {
-		n, err := file.ReadAt(r.ctx, buffer, int64(offset))
-		if err != nil || n == len(buffer) {
-			return n, err
-		}
-		attr, err := file.Stat(r.ctx, client.Recent)
-		if err != nil {
+		var err error
+		if read.after, err = file.Stat(r.ctx, client.Recent); err != nil {
 			return 0, err
 		}
-		l.see(attr)
+		n, err := file.ReadAt(r.ctx, buffer, int64(offset))
 		switch {
-		case l.mayEndAt(offset+uint64(n), read):
-			return n, nil
+		case err != nil || n == len(buffer) || l.mayEndAt(offset+uint64(n), read):
+			return n, err
 		case !read.single:
-			r.forgetAttr(r.node) // So that the kernel asks again in a new calm.
-			l.depart(read.thread, false)
+			if l.hasOfferedOver(offset + uint64(n)) {
+				r.forgetAttr(r.node) // It voids those answers, before the kernel asks again.
+			}
+			l.refuse(span{offset, offset + uint64(len(buffer))})
 			return 0, syscall.ESTALE
 		case read.waited && time.Since(read.began) > shortReadLimit:
 			return 0, syscall.ESTALE
@@ -68,6 +67,7 @@ func (l *length) beginRead(thread uint32, offset uint64, single bool) *pageRead 
 	defer l.mu.Unlock()
 	read := &pageRead{thread: thread, offset: offset, single: single, began: time.Now()}
 	read.dated, read.came = l.arriveLocked(thread), l.calmLocked()
+	read.dated = read.dated || single && len(read.came.refused.gaps(span{offset, offset + 1})) == 0
 	l.reads = append(l.reads, read)
 	return read
 }
@@ -78,22 +78,51 @@ func (l *length) endRead(read *pageRead) {
 	l.reads = slices.DeleteFunc(l.reads, func(other *pageRead) bool { return other == read })
 }
 
+func (l *length) hasOfferedOver(size uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.offered > size
+}
+
+func (l *length) refuse(s span) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.calmLocked().refused.add(s)
+}
+
 // mayEndAt reports whether a read may be answered short, and notes it if so.
 func (l *length) mayEndAt(end uint64, read *pageRead) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c := l.calmLocked()
-	uncrossed := read.single && c == read.came && read.offered <= end
-	// Something may have crossed it before it came, and then others soon settle the size as a rule.
-	// If they don't, it is trusted. But a page beyond the end can be refused at no risk to a mapping.
-	trusted := time.Since(read.began) > wakeLimit && (end > read.offset || read.began.Sub(l.stirred) > wakeLimit)
-	willBeTaken := uncrossed && (read.dated && c.most <= end || trusted)
-	if end < l.uncut && !l.cutter.hasWoken() || end < l.most && !willBeTaken {
+	if end < l.uncut && !l.cutter.hasWoken() || end < l.most && !l.willTakeLocked(end, read) {
 		return false
 	}
 	if end < l.most || read.waited {
 		l.readers = append(l.readers, sleeper{read.thread, time.Now()})
 	}
+	if !read.after.Precedes(l.goal) { // Otherwise that refresh drops its pages.
+		l.ceiling = min(l.ceiling, end)
+	}
+	l.seeLocked(read.after)
 	l.offerLocked(end)
+	l.departLocked(read.thread, read.dated)
 	return true
+}
+
+// willTakeLocked reports whether the kernel will take its size from a short answer.
+func (l *length) willTakeLocked(end uint64, read *pageRead) bool {
+	c, patient := l.calmLocked(), time.Since(read.began) > wakeLimit
+	if !read.single || c != read.came || read.offered > end {
+		return false
+	}
+	sure := read.dated && l.offered <= end
+	if end > read.offset {
+		// Something may have crossed it before it came, but then others soon settle the size as a
+		// rule. It cannot be refused on suspicion, since a mapping has a right to its last page.
+		return sure || patient
+	}
+	// A page beyond the end would give the kernel its own offset for a size, and cross the answer
+	// that has the true end. So that one goes first.
+	lower := slices.ContainsFunc(l.reads, func(other *pageRead) bool { return other.offset < read.offset })
+	return patient && !lower && (sure || read.began.Sub(l.stirred) > wakeLimit)
 }
