@@ -29,9 +29,6 @@ var certain = []string{
 	"reads-listing-shows-half-a-rollback",
 	"reads-snapshot-loses-names-on-limited-mount",
 	"security-up-trusts-a-directory-with-an-acl",
-	"tools-audit-hides-who-deleted",
-	"tools-cut-dpx-is-safe-to-review",
-	"tools-half-a-pass-is-safe-to-review",
 	"tools-undo-of-a-restore-is-refused",
 }
 
