@@ -1,5 +1,8 @@
 # Mappings, the page cache and whole writes
 
+Parts of this have been replaced: live files are [read past the kernel's cache](bug-check-read-beside-overwrite-gives-zeros.md), and a write-back
+[is compared with its original](bug-mount-mapping-overwrites-other-mounts-writes.md) after all. `internal/mount/pages.go` has the present rules.
+
 ## The problem
 
 Five wrong answers had one source: the mount did not know what the kernel's page cache held.

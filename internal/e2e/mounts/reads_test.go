@@ -36,6 +36,7 @@ func TestReadsOfChangingFiles(t *testing.T) {
 		scenario{"a call by name leaves no old length", testLengthAfterCallByName},
 		scenario{"a truncation under a new name reaches old descriptors", testTruncationAfterMove},
 		scenario{"a lock brings the new length", testLengthAfterLock},
+		scenario{"a removed file can still be mapped", testMappingARemovedFile},
 		scenario{"every link of a mapped file can be opened", testManyLinksOfAMapping},
 	)
 }
@@ -170,4 +171,16 @@ func testManyLinksOfAMapping(t *testing.T, d dirs) {
 		mapShared(t, open(t, fmt.Sprint(d.a, "/", i), os.O_RDWR), page)[i] = 'y'
 		wantLoad(t, memory, i, 'y')
 	}
+}
+
+func testMappingARemovedFile(t *testing.T, d dirs) {
+	write(t, d.a+"/scratch", "old")
+	file := open(t, d.b+"/scratch", os.O_RDWR)
+	check(t, os.Remove(d.a+"/scratch"))
+	time.Sleep(1100 * time.Millisecond) // So that the mount must ask for the file again.
+	memory := mapShared(t, file, page)
+	wantLoad(t, memory, 0, 'o')
+	memory[0] = 'O'
+	check(t, unix.Msync(memory, unix.MS_SYNC))
+	wantAt(t, file, 0, "Old")
 }

@@ -1,0 +1,37 @@
+# A file that another mount was saving again was read with zeros that it never had
+
+**State** Partly fixed.
+
+**Seen** With no fault, up to 380 KB of zeros in 0.3% to 3% of a crowd's readings.
+
+**Cause** The mount answered a read for the page cache short. The kernel fills the rest with zeros, and takes the end for its new size,
+but not if any other answer or notification has crossed the request.
+
+**Fix** One design for this and the other bugs of reads and mappings, stated at the top of `internal/mount/pages.go`. Live files are read past the
+kernel's cache, and their attributes last for no time. That settles `read` from Linux 6.6 on.
+
+The cache still serves mappings, `sendfile`, `splice` and `copy_file_range` (and so `cp` within a mount), `O_RDWR|O_SYNC`, and all reads before 6.6, where
+a direct handle cannot be mapped. For those the mount keeps bounds on the kernel's size (`length.go`). While that may exceed the file's, read-ahead is refused,
+and a single page is answered short only if nothing has crossed it. Otherwise it waits, and after 5 s gets ESTALE (`shortread.go`).
+
+That cannot be exact. The kernel samples its version before the mount sees a request, acts on an answer when the caller next runs, and reports neither. Only an
+answer can lower its size. A file's last page cannot be refused on suspicion either, or a mapping would get SIGBUS inside the file.
+
+| Tried | Result |
+|---|---|
+| Taking two equal answers in a row as accepted | Still 450 KB of zeros: in a crowd both are discarded. Only one thread's successive requests prove anything. |
+| Telling a smaller size with the old pages in place | The kernel clears the rest of the last page while a pipe still refers to it. |
+
+Not tried: answering `COPY_FILE_RANGE` in the mount, which would take `cp` off the cache.
+
+**Test** `TestRacesWithTheKernelsCache` ("a file that is saved again has no zeros") in `internal/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
+`TestPagesEndShortOnlyWhereTheKernelWillKnow` in `internal/mount/length_test.go` has the rules for the cache. `TestCachedReadsOfShrinkingFiles` in `internal/e2e/mounts/known_test.go` is expected to fail now and then.
+With 24 readers by `sendfile` and a load of 120 on 32 cores, one of 24 runs of 3 s had zeros: 2,112 bytes, in three readings.
+
+**Cost** In a trial of direct reads alone, a warm render task went from 760 to 920 ms, a cached 4 KiB read from 1.5 to 75 µs, and large reads from 4.6 to 1.9 GB/s.
+Each `mmap` of a live file, and so each start of a program, drops that file's pages. A page at the end of a file that has just shrunk can wait 250 ms.
+Direct reads also bring [one new bug](bug-mount-asynchronous-read-ends-early.md) and [widen another](bug-mount-read-into-mapping-lost.md). Both are far rarer than this one.
+
+**Known issue** If a file is shortened while many programs copy it with `cp` or `sendfile` (or, before Linux 6.6, read it), a copy can rarely get zeros up to the end of a page, or ESTALE, and a mapping SIGBUS. Publish by renaming.
+
+**Attack**

@@ -1,0 +1,21 @@
+# RWF_APPEND overwrote another mount's bytes, RWF_NOAPPEND appended, and O_APPEND gives a false offset
+
+**State** Partly fixed.
+
+**Seen** `first second ` became `first THIRD  `. A write at 0 went to the end. The offset after an append was 12, in a file of 19 bytes.
+
+**Cause** FUSE does not pass on the flags of one call. The kernel turns an append into a write at its own idea of the end, and sets the offset from that.
+
+**Fix** When a write is not at the file's true end, the mount looks in procfs for the flags of its caller's `pwritev2` (`internal/mount/append.go`). That takes root's mount and a caller that it can see.
+
+Otherwise such an append is the very request that a `pwrite` at the old end makes, and refusing those would break programs that write adjoining ranges. The answer to a write
+has no field for the offset. The kernel's size could be kept right only if every write waited for all other mounts that have the file open, paused ones too.
+
+**Test** `TestAWriteAppendsAsItsOwnFlagsSay` in `internal/e2e/mounts/stores_test.go`. It fails without the fix. `TestTheOffsetAfterAnAppendIsTheEnd` in `internal/e2e/mounts/known_test.go` is expected to fail.
+The reproducer still says "WRONG", for the offset alone.
+
+**Cost** Each write that is not at the end reads one file in procfs.
+
+**Known issue** After another mount has appended, the offset that follows an `O_APPEND` write is too small. `RWF_APPEND` can then overwrite that mount's bytes if it comes through io_uring, from a 32-bit program, or to a mount that is not root's or is in a container. Use `O_APPEND`, and take a lock if you need the offset.
+
+**Attack**
