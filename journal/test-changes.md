@@ -254,3 +254,8 @@ longest time for its writers, and the independent check caught it. The refresh i
 | `TestCopiesAreNumberedAboveThoseOfEveryLostEra` has lost its first sleep. | That kept the dead metas' last messages from their successors, and so hid a bug. |
 | In `TestR15ASeatMovesOnlyWhenTheRestCanMakeUpForIt`, a drained seat no longer moves to a spare that has no copy. Its reports now name a leader, and ten cases are added. | The old case demanded the bug. |
 | `TestAForcedRecoveryWhoseEraIsSlowToReachTheDisk` names the node whose disk is slow, and a twin slows the other. | The first write of an identity used to be the era's. It is now the other node's offer, so both are tested. |
+
+## Mappings in parallel tests
+
+`testTwoMappings` unmapped a mapping, and its cleanup unmapped the same addresses again. By then another test could have them, which once got ENOMEM from `msync`.
+It now lays inaccessible memory over the mapping, which ends it in the same way. The pruner's test gives a node its record of pages directly, since `pagesOf` is gone. Neither demands less.

@@ -99,10 +99,11 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 	at, err := file.Write(r.ctx, r.pieceOf(in, data))
 	written := span{uint64(at), uint64(at) + uint64(len(data))}
 	var outdated []*node
+	var doubtful spans
 	for _, n := range nodes {
 		switch {
 		case n == r.node && in.WriteFlags&fuse.WRITE_LOCKOWNER == 0: // Only a direct write is made for an owner.
-			r.noteCachedWrite(in, data, basis, written, err)
+			doubtful = r.noteCachedWrite(in, data, basis, written, err)
 		case err == nil && n.pages.overwrite(written):
 			outdated = append(outdated, n)
 		}
@@ -115,17 +116,19 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 	for _, n := range outdated {
 		r.forgetPages(n, written)
 	}
+	r.dropUnlessLocked(doubtful)
 	if in.Flags&syscall.O_DSYNC != 0 && r.node.pages.isDirect(in.Fh) { // This is pwritev2's RWF_DSYNC.
 		return file.Sync(r.ctx)
 	}
 	return nil
 }
 
-// noteCachedWrite follows a write whose bytes the kernel has put into its pages already. It
-// may keep one of them locked until it has the answer, so they cannot be dropped now.
-func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Basis, written span, err error) {
+// noteCachedWrite follows a write whose bytes the kernel has put into its pages already. It may
+// have dropped a page since, and read the old bytes again. So those that it has read lately must go,
+// and are returned unless an fsync will follow.
+func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Basis, written span, err error) spans {
 	p, copied := r.node.pages, span{in.Offset, in.Offset + uint64(len(data))}
-	p.patch(extent{in.Offset, data}, basis)
+	doubtful := p.patch(extent{in.Offset, data}, basis)
 	switch {
 	case err != nil:
 		r.disown(copied)
@@ -133,8 +136,30 @@ func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Ba
 		r.disown(copied)
 		r.disown(written)
 	case in.Flags&syscall.O_DSYNC != 0:
-		// The kernel may have dropped a page since it copied the bytes, and read the old ones again.
-		p.dropAtFsync(copied)
+		p.dropAtFsync(doubtful)
+	default:
+		return doubtful
+	}
+	return nil
+}
+
+// dropUnlessLocked drops pages during a cached write. The kernel keeps the last one locked until it has
+// the answer, if that lacked its other bytes. Nobody can have read such a page, so the write need not wait.
+func (r *request) dropUnlessLocked(all spans) {
+	if len(all) == 0 {
+		return
+	}
+	done, f, n := make(chan struct{}), r.fileSystem, r.node
+	r.kernel.Relieve()
+	go func() {
+		defer close(done)
+		for _, s := range all {
+			f.forgetPages(n, s)
+		}
+	}()
+	select {
+	case <-done:
+	case <-time.After(wakeLimit):
 	}
 }
 

@@ -85,6 +85,9 @@ type pages struct {
 	originals   originals
 	overwritten spans // Bytes that no write-back may save, until the kernel reads their page again.
 	due         spans // Those of them that the next fsync drops.
+	// lately has the offsets of the pages that were read since a cached write or a refresh last dropped them.
+	// They move to dropping while a refresh does.
+	lately, dropping map[uint64]bool
 }
 
 // admit sets up the cache for a new handle, and returns the flags for the kernel.
@@ -150,7 +153,7 @@ func (p *pages) release(handle uint64) {
 	delete(p.handles, handle)
 	if p.mappable == 0 {
 		p.originals.clear()
-		p.overwritten, p.due = nil, nil
+		p.overwritten, p.due, p.lately = nil, nil, nil
 	}
 }
 
@@ -190,6 +193,15 @@ func (p *pages) fill(s span) {
 	defer p.mu.Unlock()
 	p.end = max(p.end, s.end)
 	p.overwritten.remove(s)
+	if p.mappable == 0 {
+		return
+	}
+	if p.lately == nil {
+		p.lately = map[uint64]bool{}
+	}
+	for page := range s.byPages {
+		p.lately[page.start] = true
+	}
 }
 
 // steadyMtime keeps a new mtime out of an answer, by rule 4. One that comes with new
@@ -278,10 +290,17 @@ func (f *fileSystem) dropOldPages(n *node, attr client.Attr) {
 	if p.mirror.Holds(attr) {
 		return
 	}
-	p.mirror.Renew(attr)                                 // First, so that it follows the writes that are made meanwhile.
-	if p.mayHaveAny() || n.length.mayExceed(attr.Size) { // The latter begins a new calm.
-		f.forgetPages(n, wholeFile)
+	p.mirror.Renew(attr)                                   // First, so that it follows the writes that are made meanwhile.
+	if !p.mayHaveAny() && !n.length.mayExceed(attr.Size) { // In the second case, it begins a new calm.
+		return
 	}
+	p.mu.Lock()
+	p.lately, p.dropping = nil, p.lately
+	p.mu.Unlock()
+	f.forgetPages(n, wholeFile)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.dropping = nil
 }
 
 func (p *pages) mayHaveAny() bool {

@@ -67,7 +67,7 @@ func (l *length) beginRead(thread uint32, offset uint64, single bool) *pageRead 
 	defer l.mu.Unlock()
 	read := &pageRead{thread: thread, offset: offset, single: single, began: time.Now()}
 	read.dated, read.came = l.arriveLocked(thread), l.calmLocked()
-	read.dated = read.dated || single && len(read.came.refused.gaps(span{offset, offset + 1})) == 0
+	read.dated = read.dated || single && read.came.refused.has(span{offset, offset + 1})
 	l.reads = append(l.reads, read)
 	return read
 }

@@ -113,21 +113,29 @@ func (p *pages) remember(read extent, basis client.Basis) {
 }
 
 // patch notes bytes that a cached write has put into pages. Those that it fills, the kernel does not read.
-func (p *pages) patch(copied extent, basis client.Basis) {
+// It returns the bytes that lie in pages that have been read lately, and notes them as overwritten.
+func (p *pages) patch(copied extent, basis client.Basis) (doubtful spans) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.end = max(p.end, copied.span().wholePages().end)
 	if p.mappable == 0 {
-		return
+		return nil
 	}
 	for part := range copied.span().byPages {
-		if part == part.wholePages() {
+		page := part.wholePages()
+		if part == page {
 			p.overwritten.remove(part)
 			p.originals.put(part.start, copied.part(part).data, basis)
-		} else if old, found := p.originals.byPage[part.wholePages().start]; found {
+		} else if old, found := p.originals.byPage[page.start]; found {
 			p.originals.put(part.start, copied.part(part).data, old.basis)
 		}
+		if p.lately[page.start] || p.dropping[page.start] {
+			delete(p.lately, page.start)
+			p.overwritten.add(part)
+			doubtful.add(part)
+		}
 	}
+	return doubtful
 }
 
 // holdWriteBacks returns the open nodes of the request's file, each with pages.order locked.
@@ -154,12 +162,10 @@ func (p *pages) overwrite(s span) bool {
 	return !s.isEmpty()
 }
 
-// dropAtFsync is overwrite for pages that cannot be dropped yet.
-func (p *pages) dropAtFsync(s span) {
+func (p *pages) dropAtFsync(all spans) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.mappable > 0 {
-		p.overwritten.add(s)
+	for _, s := range all {
 		p.due.add(s)
 	}
 }
@@ -195,9 +201,9 @@ func (r *request) writeBack(file *client.File, back extent) error {
 			return err
 		}
 	}
-	// The kernel stops at its own size, and clears the rest of that page.
+	// The kernel stops at its own size, and clears the rest of that page. Another client's bytes may belong there.
 	if rest := (span{all.end, all.wholePages().end}); !rest.isEmpty() {
-		if attr, err := file.Stat(r.ctx, client.Recent); err != nil || attr.Size > rest.start {
+		if attr, err := file.Stat(r.ctx, client.Recent); err != nil || attr.Size > rest.start && !p.mirror.Holds(attr) {
 			r.disown(rest)
 		}
 	}

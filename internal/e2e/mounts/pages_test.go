@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -63,8 +64,14 @@ func mapShared(t *testing.T, file *os.File, size int) []byte {
 	t.Helper()
 	memory, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	check(t, err)
-	t.Cleanup(func() { _ = unix.Munmap(memory) })
+	t.Cleanup(func() { check(t, unix.Munmap(memory)) })
 	return memory
+}
+
+// unmap ends a mapping early. It keeps the addresses, or the cleanup could end another test's mapping.
+func unmap(memory []byte) error {
+	_, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&memory[0]), uintptr(len(memory)), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_FIXED)
+	return err
 }
 
 // The kernel writes a page back through whichever mapped descriptor it likes.
@@ -76,7 +83,7 @@ func testTwoMappings(t *testing.T, d dirs) {
 		memories := [][]byte{mapShared(t, files[0], page), mapShared(t, files[1], page)}
 		want := random(page)
 		copy(memories[closed%2], want)
-		check(t, errors.Join(unix.Munmap(memories[closed%2]), files[closed].Close()))
+		check(t, errors.Join(unmap(memories[closed%2]), files[closed].Close()))
 		check(t, os.Mkdir(d.b+"/.snap"+name, 0o755))
 		wantFile(t, d.b+"/.snap"+name+name, want)
 	}

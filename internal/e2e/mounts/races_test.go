@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -33,6 +34,7 @@ func TestRacesWithTheKernelsCache(t *testing.T) {
 		scenario{"a read into a mapping stays beside a stat", func(t *testing.T, d dirs) {
 			testReadIntoMapping(t, d, func(path string) error { return unix.Stat(path, new(unix.Stat_t)) })
 		}},
+		scenario{"two mounts share pages", testTwoMountsSharePages},
 		scenario{"O_TRUNC is not undone", testTruncatingOpenBesideWriteBacks},
 		scenario{"a page that cannot be merged gives an error", testStoresBeyondTheOriginals},
 	)
@@ -172,4 +174,44 @@ func testStoresBeyondTheOriginals(t *testing.T, d dirs) {
 	saved := open(t, d.b+"/image", os.O_RDONLY)
 	wantAt(t, saved, 0, "Mb.")
 	wantAt(t, saved, last, "Mb.")
+}
+
+// Four threads on two mounts own every fourth byte each. They store to those and write them, append
+// to the file, and do whatever makes the kernel drop pages or write them back.
+func testTwoMountsSharePages(t *testing.T, d dirs) {
+	const threads, size = 4, 2*page + 1000
+	want := make([]byte, size)
+	write(t, d.a+"/tiles", string(want))
+	var tasks []func() error
+	var files []*os.File
+	for thread := range threads {
+		path := []string{d.a, d.b}[thread%2] + "/tiles"
+		file, log := open(t, path, os.O_RDWR|thread/2*syscall.O_DSYNC), open(t, path, os.O_WRONLY|os.O_APPEND)
+		memory := mapShared(t, file, size)
+		files = append(files, file, log)
+		tasks = append(tasks, repeat(4*time.Second, func(int) (err error) {
+			switch at := rand.IntN(size/threads)*threads + thread; rand.IntN(8) {
+			case 0:
+				err = unix.Msync(memory, unix.MS_SYNC)
+			case 1:
+				_, err = os.ReadFile(path)
+			case 2:
+				_, err = log.WriteString("appended")
+			case 3, 4:
+				want[at]++
+				_, err = file.WriteAt(want[at:at+1], int64(at))
+			default:
+				want[at]++
+				memory[at] = want[at]
+			}
+			return err
+		}))
+	}
+	together(t, tasks...)
+	for _, file := range files {
+		check(t, file.Sync())
+	}
+	if got := read(t, d.a+"/tiles"); got[:size] != string(want) || strings.ReplaceAll(got[size:], "appended", "") != "" {
+		t.Fatal("a store, a write or an append has been undone")
+	}
 }
