@@ -239,6 +239,34 @@ is still open. The script runs with its old limit in the ordinary suite.
 `p5-snapshot-waits-for-writers` follows the new signature of the timeline's `flush`. It still makes every snapshot wait the
 longest time for its writers, and the independent check caught it. The refresh itself has had no second reader.
 
+## Changes that came with the fixes to rollbacks
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| `TestResumedCloneIsFinishedOrLeavesNothing` is no longer expected to fail, and runs with the heavy tests. | [Its bug](bug-leads-refused-clone-leaves-its-copies.md) is fixed. | It is stricter: the clone must succeed, and a failed set-up fails the test. |
+| `TestEachRoleMayCallTheseMethodsOnly` lets supervisors call `Arrival`. | It is a new call, [for a rollback's rights](bug-security-rollback-destroys-protected-files.md). | The lists are still exact. |
+| The load's `Hold` and `Release` pass a snapshot in place of a name. | The signatures changed. | They give no sequence, and so go by name as before. |
+
+These have had no second reader yet.
+## A third stamp
+
+In `TestDamagedFilesDoNotKeepAStoreDown`, the case "both stamps" wanted the store to be refilled with three copies, and now wants none: the store
+finds its third stamp, and keeps its data. That is stricter. What the case used to check is now `TestAStoreWithoutAnyStampIsRefilled`,
+with the same demands and the same wait.
+## The load rehearses rollbacks
+
+The 40 s test demands three rollbacks, and [the load left their number to the machine's speed](bug-too-few-rollbacks.md). Each mount now has one more director, with a small stage.
+It starts after the old jobs, which keep their random numbers and their steps. Its rollbacks are watched and judged by the same rules. No seed, length, limit or demand has changed.
+One thing is different: the three rollbacks may now be of small stages, so the test no longer fails merely because the large ones were slow to set up.
+
+The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-sequences.md). The rule that uses them is unchanged.
+
+## Two mistakes in the simulation's model
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| `checkDiff` takes a link for one that came with its directory, even if another link of the same file had that path. | It [refused a true diff](bug-diff-lacks-a-removal.md). | The diff must now account for the link that had the path. Before, it could leave that out. |
+| After a lost session, a renderer writes a file once more if no image shows whether its last write survived. | It [guessed, and was wrong](bug-link-count-after-a-second-rollback.md). | What may survive is judged as before, and first. The write keeps the file's bytes, and every later comparison is exact. |
 ## Leases by the operator's word, and no trust in a majority
 
 | Change | Why it is as strict |
