@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"fmt"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -27,6 +28,7 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 		return cmp.Or(r.files.take(handle).Close(r.fileSystem.ctx), err)
 	}
 	out.Fh = handle
+	r.noteOpen(out.Fh, flags)
 	if r.node.id.ReadOnly() {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
@@ -49,6 +51,11 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 	if unlockErr := r.unlockAll(file, in.LockOwner); err == nil {
 		err = unlockErr
 	}
+	if client.Errno(err) == syscall.EINTR {
+		// A close cannot be repeated, so programs and C libraries take EINTR from it for success.
+		err = fmt.Errorf("close gave up waiting: %w", syscall.EIO)
+	}
+	r.noteFlush(in, err)
 	return r.status(err)
 }
 
@@ -66,7 +73,8 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	n.pages.release(in.Fh)
 	file := f.files.take(in.Fh)
 	f.interrupted.Delete(file)
-	if err := file.Close(f.ctx); err != nil && f.ctx.Err() == nil {
+	f.noteRelease(in.Fh, file)
+	if err := file.Release(f.ctx); err != nil && f.ctx.Err() == nil {
 		f.log.Warn("releasing a file", "inode", n.id.Ino, "error", err)
 	}
 }

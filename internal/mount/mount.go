@@ -56,6 +56,7 @@ type fileSystem struct {
 	dirs   handles[listing]
 	copies allowance // For originals.
 
+	audiences   sync.Map // Has an *audience for the number of each open file (reports.go).
 	interrupted sync.Map // Has a key for each *client.File whose latest fsync or lock gave up.
 }
 

@@ -40,6 +40,7 @@ type leader struct {
 
 	position   watermark // The shard has applied at least this.
 	warrants   atomic.Pointer[warrant.Key]
+	sealed     atomic.Pointer[pb.LogPoint] // The last that was handed out.
 	tries      atomic.Uint64
 	drivers    turns[realm.Session]
 	writers    turns[realm.Ino]
@@ -48,6 +49,7 @@ type leader struct {
 	briefMaps  *cache.Cache[mapKey, *pb.ListReply_Map]
 	guests     *guests
 	readLeases *readlease.Table
+	rollCall   rollCall
 	courier    courier
 	closed     closedFiles
 	accounts   accounts
@@ -71,7 +73,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		l.position.Store(s.machine.totals.Position)
 		l.guests = newGuests(s.machine)
 	})
-	for l.noteForced() != nil {
+	for l.beginReign() != nil || l.noteForced() != nil {
 		if wire.Sleep(ctx, tick) != nil {
 			return
 		}
@@ -120,13 +122,20 @@ func (l *leader) indexBefore(d time.Duration) uint64 {
 // follow brings the timeline's events into the shard's own log. Asking for more
 // is also what tells the timeline that the last ones are applied.
 func (l *leader) follow() {
+	var vouched *pb.LogPoint
 	for l.ctx.Err() == nil {
-		request := &pb.FollowRequest{Shard: uint32(l.machine.id)}
+		request := &pb.FollowRequest{Shard: uint32(l.machine.id), Vouched: vouched, RollCall: l.rollCall.list()}
 		l.group.View(func(pebble.Reader) {
+			request.Point = l.machine.point.Load()
 			request.Applied, request.Seeded = l.machine.totals.Position, l.machine.totals.Seeded
 			request.AppliedTime, request.Lost = l.machine.totals.EventTime, l.machine.totals.Lost
 		})
 		news, err := wire.Follow.Ask(l.ctx, l.router, realm.Timeline, request)
+		if seen := news.GetSeen(); seen != nil {
+			if err = l.vouch(l.ctx, seen); err == nil {
+				vouched = seen
+			}
+		}
 		if news.GetDiverged() {
 			l.noteDiverged(request)
 			continue
@@ -137,7 +146,7 @@ func (l *leader) follow() {
 		if err == nil && (len(news.Events) > 0 || news.Seed != nil || news.Era != nil) {
 			news.Events = l.lightEvents(news.Events)
 			command := &pb.ShardCommand{What: &pb.ShardCommand_Advance{Advance: news}}
-			if hasSnapshot(news.Events) {
+			if slices.ContainsFunc(news.Events, makesMarksLast) {
 				command.Finished = l.closed.list()
 			}
 			if err = l.run(l.ctx, command); err == nil {

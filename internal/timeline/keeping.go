@@ -137,6 +137,9 @@ func (u update) chore(chore *pb.Chore) any {
 			return wire.Refused(syscall.Errno(errno))
 		}
 	}
+	if successor := kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(chore.Dir).Bytes(chore.SuccessorName)); successor.GetSequence() != chore.Successor {
+		return &pb.Empty{}
+	}
 	for _, name := range chore.Expire {
 		if kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(chore.Dir).Bytes(name)).GetSchedule() == s.Id {
 			u.recorded(pb.Deed_DELETE, nil, u.deleteSnapshot(&pb.DeleteSnapshotRequest{Dir: chore.Dir, Name: name}))
@@ -206,8 +209,12 @@ func (k keeper) Realm(dir uint64) (snapshots []*pb.Snapshot, spread *pb.Mileston
 	return snapshots, spread
 }
 
+func (k keeper) Applied(ctx context.Context, snapshot *pb.Snapshot) bool {
+	return k.awaitShards(ctx, &pb.Milestone{Position: snapshot.Sequence, Shards: snapshot.Shards}) == nil
+}
+
 // Do leaves an expiry that must wait for readers to the background. A round takes one directory
-// at a time, so this snapshot and all the later ones would wait too.
+// at a time, so all the later ones would wait too.
 func (k keeper) Do(ctx context.Context, chore *pb.Chore) error {
 	commandOf := func(chore *pb.Chore) *pb.TimelineCommand {
 		return &pb.TimelineCommand{What: &pb.TimelineCommand_Chore{Chore: chore}}
@@ -216,10 +223,12 @@ func (k keeper) Do(ctx context.Context, chore *pb.Chore) error {
 		_, err := propose[pb.Empty](ctx, k.leader, commandOf(chore))
 		return err
 	}
-	_, err := propose[pb.Empty](ctx, k.leader, commandOf(&pb.Chore{Schedule: chore.Schedule, Dir: chore.Dir, Take: chore.Take}))
-	if err == nil {
-		expiry := commandOf(&pb.Chore{Schedule: chore.Schedule, Dir: chore.Dir, Expire: chore.Expire})
-		k.expiries.Go(func() { _, _ = propose[pb.Empty](ctx, k.leader, expiry) }) // After a failure the next round tries again.
+	expiry := proto.CloneOf(chore)
+	expiry.Take = nil
+	k.expiries.Go(func() { _, _ = propose[pb.Empty](ctx, k.leader, commandOf(expiry)) }) // After a failure the next round tries again.
+	if len(chore.Take) == 0 {
+		return nil
 	}
+	_, err := propose[pb.Empty](ctx, k.leader, commandOf(&pb.Chore{Schedule: chore.Schedule, Dir: chore.Dir, Take: chore.Take}))
 	return err
 }
