@@ -135,10 +135,11 @@ func inOneProcess(thread, other uint32) bool {
 	return isVisible(thread) && err == nil
 }
 
-// systemCall is what a thread waits in. The count is its third argument.
+// systemCall is what a thread waits in. The count is its third argument, and the flags its sixth.
 type systemCall struct {
 	number int
 	count  uint64
+	flags  uint64
 }
 
 var unknownCall = systemCall{number: -1}
@@ -158,7 +159,7 @@ func (r *request) systemCall() systemCall {
 				found <- parseSystemCall(string(text))
 				return
 			}
-			time.Sleep(time.Millisecond)
+			time.Sleep(50 * time.Microsecond)
 		}
 	}()
 	select {
@@ -172,13 +173,14 @@ func (r *request) systemCall() systemCall {
 // parseSystemCall reads the format of proc_pid_syscall(5).
 func parseSystemCall(text string) systemCall {
 	fields := strings.Fields(text)
-	if len(fields) < 4 {
+	if len(fields) < 7 {
 		return unknownCall
 	}
 	number, err := strconv.Atoi(fields[0])
 	count, countErr := strconv.ParseUint(fields[3], 0, 64)
-	if err != nil || countErr != nil {
+	flags, flagsErr := strconv.ParseUint(fields[6], 0, 64)
+	if err != nil || countErr != nil || flagsErr != nil {
 		return unknownCall
 	}
-	return systemCall{number, count}
+	return systemCall{number, count, flags}
 }
