@@ -317,3 +317,8 @@ The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-seque
 
 `testTwoMappings` unmapped a mapping, and its cleanup unmapped the same addresses again. By then another test could have them, which once got ENOMEM from `msync`.
 It now lays inaccessible memory over the mapping, which ends it in the same way. The pruner's test gives a node its record of pages directly, since `pagesOf` is gone. Neither demands less.
+
+## The race in frame-ranges.sh
+
+`ln -f` goes by way of a random name. When that had a digit, the check rightly took it for a frame that it cannot read, and refused the snapshot: five of six runs failed.
+The script now links under a hidden name and renames that. The frame is still replaced atomically, as fast as a shell can, and every snapshot must have the good one.
