@@ -53,7 +53,7 @@ func (p place) byID() client.Place { return client.Place{Dir: p.dir.id, Name: p.
 // found gives the kernel a node for what a lookup has found.
 func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	if attr.IsDir() || attr.Node.ReadOnly() {
-		r.refreshAttr(r.table.enter(at, attr, linkState{}, out), attr)
+		r.enterFresh(at, attr, linkState{}, out)
 		return nil
 	}
 	if r.table.wasSentBack(r.caller.Pid) { // This walk is for an open, which has no try left.
@@ -75,7 +75,7 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	case moved && !r.table.retireUnlessOpen(known):
 		r.table.enterStandIn(at, attr, &standIn{known, others}, out)
 		return nil
-	case moved:
+	case moved, r.table.isIdleWithOtherOwner(known, attr) && r.table.retireUnlessOpen(known):
 		checked = linkState{}
 	}
 	r.enterFile(at, attr, checked, out)
@@ -84,11 +84,12 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 
 // enterFile gives the kernel a live file's usual node.
 func (r *request) enterFile(at place, attr client.Attr, checked linkState, out *fuse.EntryOut) {
-	if n := r.table.usualNode(attr.Node); n != nil {
+	// An answer with a new owner must not be discarded (owner.go).
+	if n := r.table.usualNode(attr.Node); n != nil && !r.table.hasOtherOwner(at, attr) {
 		r.prepareAnswer(n, attr, 0)
 		defer n.length.depart(r.caller.Pid, true)
 	}
-	r.refreshAttr(r.table.enter(at, attr, checked, out), attr)
+	r.enterFresh(at, attr, checked, out)
 }
 
 // standIn marks a node that only one lookup gives. It has pages of its own, and two mappings with
