@@ -97,7 +97,9 @@ func (r *rights) narrow(ctx context.Context) error {
 
 func (r *rights) staysBelowTop(ctx context.Context, dir uint64) (bool, error) {
 	reply, err := wire.Arrival.Ask(ctx, r.New.router, realm.Timeline, &pb.ArrivalRequest{Dir: dir, Top: r.top})
-	return reply.GetPosition() < r.Old.snapshot, err
+	// The live tree is not read at one instant, and what has left it meanwhile stops nobody.
+	left := r.New.snapshot == 0 && reply.GetPosition() == uint64(realm.Forever)
+	return left || reply.GetPosition() < r.Old.snapshot, err
 }
 
 // rules reports whether she has an owner's rights in a directory.
@@ -170,14 +172,12 @@ func (r *rights) mayRevert(ctx context.Context, dir *pb.ChangedInodes_Pair) erro
 	return r.require(ctx, dir.Now.Ino, dir.Was.Uid == r.user.Uid && dir.Now.Uid == r.user.Uid)
 }
 
-// may checks permission bits. She may be in a group that she has not proved, so as a stranger
-// she needs the group's bits as well as the others'.
+// may checks permission bits, which an owner could give herself. She may be in a group that she
+// has not proved, so as a stranger she needs the group's bits as well as the others'.
 func (r *rights) may(dir *pb.Inode, want uint32) bool {
 	granted := dir.Mode & (dir.Mode >> 3)
-	if dir.Uid == r.user.Uid {
-		granted = dir.Mode >> 6
-	} else if slices.Contains(r.user.Groups, dir.Gid) {
+	if slices.Contains(r.user.Groups, dir.Gid) {
 		granted = dir.Mode >> 3
 	}
-	return granted&want == want
+	return dir.Uid == r.user.Uid || granted&want == want
 }

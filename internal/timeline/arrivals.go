@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"context"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,6 +16,10 @@ import (
 // elsewhere and then moved in (see compare.CheckRights). Two snapshots cannot tell those apart,
 // so each directory remembers its latest move.
 
+// maxStays bounds what a directory remembers. To an ancestor that is more levels above both ends
+// of a move, the directory seems to have come in with that move.
+const maxStays = 32
+
 // describeMove is called before a directory goes to another parent.
 func (u update) describeMove(ino, parent uint64) *pb.TimelineDir_Move {
 	above := map[uint64]bool{}
@@ -22,31 +27,42 @@ func (u update) describeMove(ino, parent uint64) *pb.TimelineDir_Move {
 		above[ancestor] = true
 	}
 	move := &pb.TimelineDir_Move{Position: u.next()}
-	for ancestor := range u.upward(ino) {
-		if above[ancestor] {
-			move.Within, move.Arrived = ancestor, arrival(u.state, ino, ancestor)
+	var way []*pb.TimelineDir_Move
+	for ancestor, dir := range u.upward(ino) {
+		if len(move.Stays) == maxStays {
 			break
+		} else if above[ancestor] {
+			move.Stays = append(move.Stays, &pb.TimelineDir_Move_Stay{Within: ancestor, Arrived: arrivalBy(way, ancestor)})
 		}
+		way = append(way, dir.Moved)
 	}
 	return move
 }
 
 // arrival is pb.ArrivalReply's position. It is realm.Forever if the directory is not below the top.
-func arrival(state pebble.Reader, ino, top uint64) (position uint64) {
-	var moves []*pb.TimelineDir_Move
-	way := map[uint64]bool{top: true}
+func arrival(state pebble.Reader, ino, top uint64) uint64 {
+	var way []*pb.TimelineDir_Move
 	for ino != top {
 		dir := readDir(state, ino)
 		if dir.GetParent() == 0 {
 			return uint64(realm.Forever)
 		}
-		moves, way[ino], ino = append(moves, dir.Moved), true, dir.Parent
+		way, ino = append(way, dir.Moved), dir.Parent
 	}
-	for _, move := range moves {
-		if way[move.GetWithin()] { // This move did not bring it in.
-			position = max(position, move.GetArrived())
-		} else {
-			position = max(position, move.GetPosition())
+	return arrivalBy(way, top)
+}
+
+// arrivalBy takes the latest moves, or nil, of a directory and its ancestors below the top.
+func arrivalBy(way []*pb.TimelineDir_Move, top uint64) (position uint64) {
+	for _, move := range slices.Backward(way) {
+		if move.GetPosition() <= position {
+			continue // It came in with its parent.
+		}
+		position = move.Position
+		for _, stay := range move.Stays {
+			if stay.Within == top { // It was there before this move.
+				position = stay.Arrived
+			}
 		}
 	}
 	return position

@@ -76,6 +76,30 @@ func TestAnOwnerCannotRollBackWhatSheMovedInAndMayNotChange(t *testing.T) {
 			s.move("x/sq12", "x/decoy/sq12")
 			return "decoy", "x/decoy/" + published
 		},
+		"exchanged in": func(s supervised) (string, string) {
+			s.write("x/decoy/notes", "")
+			s.snapshot("x", "s")
+			s.must(s.a.Rename(s.ctx, "x/decoy", "sq12", client.Exchange))
+			return "", "x/decoy/published/frame"
+		},
+		"carried in by a directory that was there": func(s supervised) (string, string) {
+			s.must(s.a.Mkdir(s.ctx, "x/cart", 0o777))
+			s.snapshot("x", "s")
+			s.move("x/cart", "cart")
+			s.move("sq12", "cart/sq12")
+			s.move("cart", "x/cart")
+			s.move("x/cart/sq12", "x/sq12")
+			return "", "x/" + published
+		},
+		"brought in by a rollback above": func(s supervised) (string, string) {
+			s.move("sq12", "x/sq12")
+			inside := s.snapshot("", "inside")
+			s.move("x/sq12", "sq12")
+			s.snapshot("x", "s")
+			_, err := s.boss.Rollback(s.ctx, client.Place{Dir: client.Root}, inside, client.RestoreOptions{})
+			s.must(err)
+			return "", "x/" + published
+		},
 		"sticky": func(s supervised) (string, string) {
 			s.must(s.a.SetAttr(s.ctx, "sq12/published", client.AttrChange{Mode: new(uint32(0o1777))}))
 			s.snapshot("x", "s")
@@ -139,5 +163,50 @@ func TestAnOwnerRollsBackWhatOthersDidBelowHerDirectory(t *testing.T) {
 		_, err = s.asArtist("x", "gone", first)
 		s.must(err)
 		s.wantFile("x/gone/frame", "take 1")
+	})
+}
+
+func TestAnOwnerRollsBackWhatHasOnlyMovedAboutInHerDirectory(t *testing.T) {
+	besideRoot(t, func(s supervised) {
+		s.write("x/wip/v2/frame", "take 1", "x/render/old/notes", "", "x/render/new/notes", "")
+		first := s.snapshot("x", "first")
+		s.write("x/wip/v2/frame", "take 2")
+		s.move("x/wip/v2", "x/render/v2")
+		s.move("x/render/v2", "x/render/old/v2")
+		s.move("x/render/old", "x/old")
+		_, err := s.asArtist("x", "", first)
+		s.must(err, s.look("x").differ(s.look("x/.snap/first"), false))
+	})
+}
+
+// She could give herself the right to write.
+func TestAnOwnerRollsBackHerOwnReadOnlyDirectoryThatCameIn(t *testing.T) {
+	besideRoot(t, func(s supervised) {
+		empty := s.snapshot("x", "empty")
+		s.must(s.a.SetAttr(s.ctx, "sq12/published", client.AttrChange{UID: new(uint32(artist)), Mode: new(uint32(0o555))}))
+		s.move("sq12", "x/sq12")
+		_, err := s.asArtist("x", "", empty)
+		s.must(err)
+	})
+}
+
+// The client's own check reads the live tree, from which a render removes its scratch directory.
+func TestADirectoryThatIsRemovedDuringTheCheckStopsNoOwner(t *testing.T) {
+	besideRoot(t, func(s supervised) {
+		empty := s.snapshot("x", "empty")
+		s.write("x/scratch/tile", "")
+		var once sync.Once
+		asked, proceed, done := make(chan struct{}), make(chan struct{}), make(chan error)
+		s.Net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+			if call.Request.Method == wire.Arrival.ID {
+				once.Do(func() { fate.HoldRequest = proceed; close(asked) })
+			}
+			return fate
+		})
+		go func() { _, err := s.asArtist("x", "", empty); done <- err }()
+		<-asked
+		s.must(s.a.RemoveAll(s.ctx, "x/scratch"))
+		close(proceed)
+		s.must(<-done)
 	})
 }

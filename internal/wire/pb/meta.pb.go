@@ -3820,10 +3820,9 @@ func (x *TimelineDir_Branches) GetCount() uint64 {
 
 // Move is its latest one to another parent.
 type TimelineDir_Move struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Within        uint64                 `protobuf:"varint,2,opt,name=within,proto3" json:"within,omitempty"`   // The lowest directory above both of its places.
-	Arrived       uint64                 `protobuf:"varint,3,opt,name=arrived,proto3" json:"arrived,omitempty"` // When it had come below that one: see ArrivalReply.
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Position      uint64                   `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Stays         []*TimelineDir_Move_Stay `protobuf:"bytes,4,rep,name=stays,proto3" json:"stays,omitempty"` // Only the lowest few.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3865,14 +3864,60 @@ func (x *TimelineDir_Move) GetPosition() uint64 {
 	return 0
 }
 
-func (x *TimelineDir_Move) GetWithin() uint64 {
+func (x *TimelineDir_Move) GetStays() []*TimelineDir_Move_Stay {
+	if x != nil {
+		return x.Stays
+	}
+	return nil
+}
+
+// Stay is below a directory that is above both of its places.
+type TimelineDir_Move_Stay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Within        uint64                 `protobuf:"varint,1,opt,name=within,proto3" json:"within,omitempty"`
+	Arrived       uint64                 `protobuf:"varint,2,opt,name=arrived,proto3" json:"arrived,omitempty"` // See ArrivalReply.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimelineDir_Move_Stay) Reset() {
+	*x = TimelineDir_Move_Stay{}
+	mi := &file_meta_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimelineDir_Move_Stay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimelineDir_Move_Stay) ProtoMessage() {}
+
+func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimelineDir_Move_Stay.ProtoReflect.Descriptor instead.
+func (*TimelineDir_Move_Stay) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{16, 1, 0}
+}
+
+func (x *TimelineDir_Move_Stay) GetWithin() uint64 {
 	if x != nil {
 		return x.Within
 	}
 	return 0
 }
 
-func (x *TimelineDir_Move) GetArrived() uint64 {
+func (x *TimelineDir_Move_Stay) GetArrived() uint64 {
 	if x != nil {
 		return x.Arrived
 	}
@@ -3891,7 +3936,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3903,7 +3948,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3957,7 +4002,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4014,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4008,7 +4053,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4020,7 +4065,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4052,7 +4097,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4064,7 +4109,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4099,7 +4144,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4156,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4168,7 +4213,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4180,7 +4225,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4382,7 +4427,7 @@ const file_meta_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
 	"\adecided\x18\x03 \x01(\v2\x10.realmfs.AttemptR\adecided\x12#\n" +
-	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\xce\x02\n" +
+	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\x8d\x03\n" +
 	"\vTimelineDir\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +
@@ -4392,11 +4437,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x05moved\x18\x8e\x02 \x01(\v2\x19.realmfs.TimelineDir.MoveR\x05moved\x1a8\n" +
 	"\bBranches\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\rR\x06height\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\x1aT\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x1a\x92\x01\n" +
 	"\x04Move\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06within\x18\x02 \x01(\x04R\x06within\x12\x18\n" +
-	"\aarrived\x18\x03 \x01(\x04R\aarrived\"\xb7\x01\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
+	"\x05stays\x18\x04 \x03(\v2\x1e.realmfs.TimelineDir.Move.StayR\x05stays\x1a8\n" +
+	"\x04Stay\x12\x16\n" +
+	"\x06within\x18\x01 \x01(\x04R\x06within\x12\x18\n" +
+	"\aarrived\x18\x02 \x01(\x04R\aarrived\"\xb7\x01\n" +
 	"\x0fSnapshotOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
@@ -4561,7 +4608,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -4606,69 +4653,70 @@ var file_meta_proto_goTypes = []any{
 	(*TimelineCommand_Replan)(nil),         // 40: realmfs.TimelineCommand.Replan
 	(*TimelineDir_Branches)(nil),           // 41: realmfs.TimelineDir.Branches
 	(*TimelineDir_Move)(nil),               // 42: realmfs.TimelineDir.Move
-	(*ShardCommand_Acquire)(nil),           // 43: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 44: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 45: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 46: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Delivered_Stretch)(nil), // 47: realmfs.ShardCommand.Delivered.Stretch
-	(*RecoveryStep_Begin)(nil),             // 48: realmfs.RecoveryStep.Begin
-	(*Snapshot)(nil),                       // 49: realmfs.Snapshot
-	(*Empty)(nil),                          // 50: realmfs.Empty
-	(*MapChange)(nil),                      // 51: realmfs.MapChange
-	(*Quota)(nil),                          // 52: realmfs.Quota
-	(*Restore)(nil),                        // 53: realmfs.Restore
-	(*Inode)(nil),                          // 54: realmfs.Inode
-	(*Changes)(nil),                        // 55: realmfs.Changes
-	(*Header)(nil),                         // 56: realmfs.Header
-	(*Holder)(nil),                         // 57: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 58: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 59: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 60: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 61: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 62: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 63: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 64: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 65: realmfs.KeepRequest
-	(*Chore)(nil),                          // 66: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 67: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 68: realmfs.Cluster
-	(*Recovery)(nil),                       // 69: realmfs.Recovery
-	(*Session)(nil),                        // 70: realmfs.Session
-	(*Schedule)(nil),                       // 71: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 72: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 73: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 74: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 75: realmfs.LossRequest
-	(*Mark)(nil),                           // 76: realmfs.Mark
-	(*Outcome)(nil),                        // 77: realmfs.Outcome
-	(*Claims)(nil),                         // 78: realmfs.Claims
-	(*TreeEdit)(nil),                       // 79: realmfs.TreeEdit
-	(*RestoreTrace)(nil),                   // 80: realmfs.RestoreTrace
-	(*Lock)(nil),                           // 81: realmfs.Lock
-	(*Entry)(nil),                          // 82: realmfs.Entry
+	(*TimelineDir_Move_Stay)(nil),          // 43: realmfs.TimelineDir.Move.Stay
+	(*ShardCommand_Acquire)(nil),           // 44: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 45: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 46: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 47: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Delivered_Stretch)(nil), // 48: realmfs.ShardCommand.Delivered.Stretch
+	(*RecoveryStep_Begin)(nil),             // 49: realmfs.RecoveryStep.Begin
+	(*Snapshot)(nil),                       // 50: realmfs.Snapshot
+	(*Empty)(nil),                          // 51: realmfs.Empty
+	(*MapChange)(nil),                      // 52: realmfs.MapChange
+	(*Quota)(nil),                          // 53: realmfs.Quota
+	(*Restore)(nil),                        // 54: realmfs.Restore
+	(*Inode)(nil),                          // 55: realmfs.Inode
+	(*Changes)(nil),                        // 56: realmfs.Changes
+	(*Header)(nil),                         // 57: realmfs.Header
+	(*Holder)(nil),                         // 58: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 59: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 60: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 61: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 62: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 63: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 64: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 65: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 66: realmfs.KeepRequest
+	(*Chore)(nil),                          // 67: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 68: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 69: realmfs.Cluster
+	(*Recovery)(nil),                       // 70: realmfs.Recovery
+	(*Session)(nil),                        // 71: realmfs.Session
+	(*Schedule)(nil),                       // 72: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 73: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 74: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 75: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 76: realmfs.LossRequest
+	(*Mark)(nil),                           // 77: realmfs.Mark
+	(*Outcome)(nil),                        // 78: realmfs.Outcome
+	(*Claims)(nil),                         // 79: realmfs.Claims
+	(*TreeEdit)(nil),                       // 80: realmfs.TreeEdit
+	(*RestoreTrace)(nil),                   // 81: realmfs.RestoreTrace
+	(*Lock)(nil),                           // 82: realmfs.Lock
+	(*Entry)(nil),                          // 83: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	49,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	50,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	50,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	51,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
 	4,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	51,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	52,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	2,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	52,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	53,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
 	25,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
-	50,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
-	49,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	53,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	51,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
+	50,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	54,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	34,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
 	3,   // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
 	34,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	54,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
+	55,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
 	35,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
 	36,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
 	37,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	55,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
+	56,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
 	3,   // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	5,   // 19: realmfs.Prepared.part:type_name -> realmfs.Part
-	56,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	57,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	6,   // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
 	38,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
 	1,   // 23: realmfs.Events.events:type_name -> realmfs.Event
@@ -4677,86 +4725,87 @@ var file_meta_proto_depIdxs = []int32{
 	38,  // 26: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
 	38,  // 27: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
 	34,  // 28: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	49,  // 29: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	50,  // 29: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
 	39,  // 30: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	51,  // 31: realmfs.Seed.map:type_name -> realmfs.MapChange
-	52,  // 32: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	56,  // 33: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	57,  // 34: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	58,  // 35: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	59,  // 36: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	60,  // 37: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	61,  // 38: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	52,  // 31: realmfs.Seed.map:type_name -> realmfs.MapChange
+	53,  // 32: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	57,  // 33: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	58,  // 34: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	59,  // 35: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	60,  // 36: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	61,  // 37: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	62,  // 38: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	4,   // 39: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	62,  // 40: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	63,  // 40: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
 	40,  // 41: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	63,  // 42: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	64,  // 43: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	65,  // 44: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	66,  // 45: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	67,  // 46: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	64,  // 42: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	65,  // 43: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	66,  // 44: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	67,  // 45: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	68,  // 46: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
 	22,  // 47: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	68,  // 48: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	69,  // 49: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	70,  // 50: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	69,  // 48: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	70,  // 49: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	71,  // 50: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	3,   // 51: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
 	41,  // 52: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
 	42,  // 53: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	49,  // 54: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	50,  // 54: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	12,  // 55: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	71,  // 56: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	57,  // 57: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	72,  // 56: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	58,  // 57: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
 	10,  // 58: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	72,  // 59: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	73,  // 59: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	6,   // 60: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	43,  // 61: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	45,  // 62: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	46,  // 63: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	73,  // 64: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	74,  // 65: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	75,  // 66: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	75,  // 67: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	76,  // 68: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	44,  // 61: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	46,  // 62: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	47,  // 63: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	74,  // 64: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	75,  // 65: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	76,  // 66: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	76,  // 67: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	77,  // 68: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
 	38,  // 69: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	77,  // 70: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	78,  // 70: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
 	12,  // 71: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
 	3,   // 72: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	78,  // 73: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	48,  // 74: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	79,  // 73: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	49,  // 74: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
 	24,  // 75: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	50,  // 76: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	51,  // 77: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	52,  // 78: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	79,  // 79: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	49,  // 80: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	51,  // 76: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	52,  // 77: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	53,  // 78: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	80,  // 79: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	50,  // 80: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
 	25,  // 81: realmfs.Mend.shard:type_name -> realmfs.ShardMend
 	34,  // 82: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
 	5,   // 83: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	49,  // 84: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	56,  // 85: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	51,  // 86: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	80,  // 87: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	56,  // 88: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	50,  // 84: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	57,  // 85: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	52,  // 86: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	81,  // 87: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	57,  // 88: realmfs.SurveyRequest.header:type_name -> realmfs.Header
 	0,   // 89: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
 	36,  // 90: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	54,  // 91: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	55,  // 91: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
 	34,  // 92: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	49,  // 93: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	81,  // 94: realmfs.Locks.locks:type_name -> realmfs.Lock
-	54,  // 95: realmfs.Remains.inode:type_name -> realmfs.Inode
-	57,  // 96: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	82,  // 97: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	50,  // 93: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	82,  // 94: realmfs.Locks.locks:type_name -> realmfs.Lock
+	55,  // 95: realmfs.Remains.inode:type_name -> realmfs.Inode
+	58,  // 96: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	83,  // 97: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
 	3,   // 98: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	51,  // 99: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	44,  // 100: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	47,  // 101: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	51,  // 102: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	80,  // 103: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
-	104, // [104:104] is the sub-list for method output_type
-	104, // [104:104] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	52,  // 99: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	43,  // 100: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	45,  // 101: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	48,  // 102: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	52,  // 103: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	81,  // 104: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -4836,7 +4885,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1295,7 +1295,7 @@ func (x *ArrivalRequest) GetTop() uint64 {
 type ArrivalReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The directory has been below the top since this position, or since it was made if that is
-	// later. After several moves the position may be too high, but it is never too low.
+	// later. After a move very far below the top the position may be too high, but it is never too low.
 	Position      uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
