@@ -98,7 +98,8 @@ may still be listed.`,
 }
 
 func surveyFrames(cmd *cobra.Command, dir, name string, wanted *frames.Range) (*frames.Report, error) {
-	snapshot, err := findSnapshot(control.Subject{Dir: dir}, name)
+	subject := control.Subject{Dir: dir, Ino: identify(dir).Ino}
+	snapshot, err := findSnapshot(subject, name)
 	if errors.Is(err, syscall.ENOENT) && isMounted(dir) {
 		return nil, errNoSnapshot
 	} else if err != nil {
@@ -108,7 +109,7 @@ func surveyFrames(cmd *cobra.Command, dir, name string, wanted *frames.Range) (*
 	progress, erase := showProgress(cmd, "Checking", 0)
 	defer erase()
 	shown := time.Now()
-	return control.Survey(dir, snapshot, frames.Options{Range: wanted, GoOn: func(names uint64) error {
+	return subject.Survey(snapshot, frames.Options{Range: wanted, GoOn: func(names uint64) error {
 		if progress != nil && time.Since(shown) > 200*time.Millisecond {
 			shown = time.Now()
 			progress(names)

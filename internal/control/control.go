@@ -235,14 +235,26 @@ func Counters(dir string) (client.Counters, error) {
 }
 
 func call(dir string, in message) (out message, err error) {
-	err = exchange(dir, in, &out)
+	err = exchange(unix.AT_FDCWD, dir, in, &out)
 	return out, err
 }
 
-func exchange(dir string, in message, out *message) error {
-	file, err := os.OpenFile(dir, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+// openAt takes a path from a directory's descriptor. Its error lacks the path, which the caller knows.
+func openAt(base int, path string, flags int) (*os.File, error) {
+	for {
+		fd, err := unix.Openat(base, path, flags|unix.O_CLOEXEC, 0)
+		if err == nil {
+			return os.NewFile(uintptr(fd), path), nil
+		} else if !errors.Is(err, syscall.EINTR) {
+			return nil, err
+		}
+	}
+}
+
+func exchange(base int, dir string, in message, out *message) error {
+	file, err := openAt(base, dir, os.O_RDONLY|syscall.O_DIRECTORY)
 	if err != nil {
-		return errors.Unwrap(err) // The caller knows the path.
+		return err
 	}
 	defer file.Close()
 	// Another file system might give the ioctl's number a meaning of its own.

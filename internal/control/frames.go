@@ -54,21 +54,35 @@ func FrameRange(dir string, sequence uint64) (string, error) {
 	return string(out.Chunk), err
 }
 
-// Survey finds the frame sequences of a directory in a snapshot. Given the zero
-// Snapshot it looks at the live tree, which it does not read at one instant.
+// Survey is Subject.Survey, for whichever directory has the path.
 func Survey(dir string, snapshot client.Snapshot, options frames.Options) (*frames.Report, error) {
-	tree := mountedTree{live: dir, top: dir, sequence: snapshot.Sequence}
+	return Subject{Dir: dir}.Survey(snapshot, options)
+}
+
+// Survey finds the frame sequences of the subject's directory in a snapshot. Given the zero
+// Snapshot it looks at the live tree, which it does not read at one instant.
+func (s Subject) Survey(snapshot client.Snapshot, options frames.Options) (*frames.Report, error) {
+	live, err := openAt(unix.AT_FDCWD, s.Dir, unix.O_PATH|unix.O_DIRECTORY)
+	if err != nil {
+		return nil, err
+	}
+	defer live.Close()
+	if err := checkIdentity(live, s.Ino); err != nil {
+		return nil, err
+	}
+	tree := mountedTree{live: int(live.Fd()), sequence: snapshot.Sequence}
 	if snapshot.Sequence == 0 {
 		return frames.Survey(tree, options)
 	}
-	tree.top += "/" + realm.SnapDir + "/" + snapshot.Name
+	tree.top = realm.SnapDir + "/" + snapshot.Name + "/"
 	report, err := frames.Survey(tree, options)
 	if err != nil {
 		return nil, err
 	}
 	// The frames were read by way of its name. If it still has that, it has had it all along.
-	now, err := FindSnapshot(dir, snapshot.Name)
-	if err == nil && now.Sequence != snapshot.Sequence {
+	var now message
+	err = exchange(tree.live, ".", message{Operation: opFind, Name: []byte(snapshot.Name)}, &now)
+	if err == nil && now.Snapshot.Sequence != snapshot.Sequence {
 		err = errors.New("another snapshot took its name during the check")
 	}
 	return report, err
@@ -76,13 +90,15 @@ func Survey(dir string, snapshot client.Snapshot, options frames.Options) (*fram
 
 // mountedTree is a frames.Tree in a mount.
 type mountedTree struct {
-	live, top string // The directory, and where it is in the snapshot.
-	sequence  uint64
+	live     int    // A descriptor of the directory, since another may take its path during a long check.
+	top      string // The way from there into the snapshot.
+	sequence uint64
 }
 
 // List asks the mount since, unlike stat, that tells what is being written.
 func (t mountedTree) List(dir, after string) (entries []frames.Entry, more bool, err error) {
-	out, err := call(t.top+"/"+dir, message{Operation: opEntries, Name: []byte(after)})
+	var out message
+	err = exchange(t.live, t.top+dir, message{Operation: opEntries, Name: []byte(after)}, &out)
 	for rest := out.Entries; len(rest) > 2 && len(rest) >= 2+int(rest[1]); rest = rest[2+int(rest[1]):] {
 		has := func(flag byte) bool { return rest[0]&flag != 0 }
 		entries = append(entries, frames.Entry{
@@ -94,10 +110,17 @@ func (t mountedTree) List(dir, after string) (entries []frames.Entry, more bool,
 
 func (t mountedTree) Declared(dir string) (string, error) {
 	if dir == "." {
-		return FrameRange(t.live, t.sequence)
+		var out message
+		err := exchange(t.live, dir, message{Operation: opFrameRange, From: t.sequence}, &out)
+		return string(out.Chunk), err
 	}
+	file, err := openAt(t.live, t.top+dir, os.O_RDONLY|syscall.O_DIRECTORY)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
 	value := make([]byte, maxRange)
-	n, err := unix.Getxattr(t.top+"/"+dir, frames.RangeAttribute, value)
+	n, err := unix.Fgetxattr(int(file.Fd()), frames.RangeAttribute, value)
 	if errors.Is(err, syscall.ENODATA) {
 		return "", nil
 	} else if err != nil {
@@ -107,17 +130,21 @@ func (t mountedTree) Declared(dir string) (string, error) {
 }
 
 func (t mountedTree) Target(path string) (string, error) {
-	target, err := os.Readlink(t.top + "/" + path)
-	if errors.Is(err, syscall.EINVAL) {
-		return "", nil
+	target := make([]byte, unix.PathMax)
+	for {
+		n, err := unix.Readlinkat(t.live, t.top+path, target)
+		if errors.Is(err, syscall.EINVAL) {
+			return "", nil
+		} else if !errors.Is(err, syscall.EINTR) {
+			return string(target[:max(n, 0)]), err
+		}
 	}
-	return target, errors.Unwrap(err) // The caller knows the path.
 }
 
 func (t mountedTree) Read(path string, use func(io.ReaderAt, int64) error) error {
-	file, err := os.Open(t.top + "/" + path)
+	file, err := openAt(t.live, t.top+path, os.O_RDONLY)
 	if err != nil {
-		return errors.Unwrap(err) // The caller knows the path.
+		return err
 	}
 	defer file.Close()
 	info, err := file.Stat()

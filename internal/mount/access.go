@@ -50,9 +50,9 @@ type proofs struct {
 type proof struct {
 	token  uint64
 	groups []uint32
-	// writable is the directory that was reached through a writable mount, or 0. A container
-	// may have one directory that it may change, and another of the same mount that it may not.
-	writable uint64
+	// writable is the directory that was reached through a writable mount, if any. A container may
+	// have one directory that it may change, and another, even below that one, that it may not.
+	writable client.Node
 }
 
 func (p *proofs) add(uid uint32, dir client.Node, claim control.Claim) {
@@ -68,7 +68,7 @@ func (p *proofs) add(uid uint32, dir client.Node, claim control.Claim) {
 		p.byUser[uid], i = all, len(all)-1
 	}
 	if claim.Writable {
-		all[i].writable = dir.Ino
+		all[i].writable = dir
 	} else if !slices.Contains(all[i].groups, claim.Group) {
 		all[i].groups = append(all[i].groups, claim.Group)
 	}
@@ -108,5 +108,5 @@ func (t *table) enterClaim(at place, claim control.Claim, who fuse.Owner, out *f
 func (r controlled) UseProof(token uint64) (writable bool) {
 	proved := r.proofs.take(r.caller.Uid, token)
 	r.caller.groups = proved.groups
-	return proved.writable == r.node.id.Ino
+	return proved.writable.Ino == r.node.id.Ino && proved.writable.Snapshot == r.node.id.Snapshot
 }

@@ -43,6 +43,7 @@ var pathScenarios = []scenario{
 	{"a descriptor's first listing is the latest", testFirstListing},
 	{"a stranger renames onto a new file in a sticky directory", testStickyRace},
 	{"proofs for commands hold on a busy mount", testProofs},
+	{"a check of frames keeps to its directory and its snapshot", testSurveyOfAMovingTarget},
 	{"exclusive creates", testExclusiveCreates},
 	{"saves by rename", testSavesByRename},
 	{"stat sees the latest close", testStatSeesLatestClose},
