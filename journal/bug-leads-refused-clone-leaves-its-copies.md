@@ -13,4 +13,5 @@
 
 **Cost** See the other bug.
 
-**Attack** Not yet.
+**Attack** A second reader followed a refusal through the abort and the discard, and found no fault: the target is freed, and the client answered, before any shard is asked.
+The short test passed 40 times and under the race detector, and the original reproducer once.

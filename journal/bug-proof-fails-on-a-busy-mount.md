@@ -13,4 +13,4 @@ that made changes while others had the kernel evict inodes. By the code, the pro
 
 **Cost** None known.
 
-**Attack** Not yet.
+**Attack** A second reader read the fix, and the retry of a proof that was pushed out, and found no fault. The test passed with read leases on and off.

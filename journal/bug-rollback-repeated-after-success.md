@@ -16,4 +16,4 @@ The seed fails at 34e1abb and passes now, which proves little, since any change 
 
 **Cost** Such a refusal takes one entry in the timeline's log, as the others do.
 
-**Attack** Not yet.
+**Attack** A second reader read both orders, and whether a client can set `refusal` itself (the leader overwrites it), and found no fault. Both tests passed 40 times, and under the race detector.

@@ -19,7 +19,15 @@ What others write below her directory after the snapshot, she may still roll bac
 the check. `TestAnOwnerRollsBackWhatOthersDidBelowHerDirectory` shows what stays allowed. The original reproducer failed at 34e1abb, and passes unchanged.
 
 **Cost** Protocol, and a new field in the timeline's directories; moves from before the upgrade are not known. An owner's rollback walks what it removes twice more, and asks the timeline once for each changed directory
-that she could not change by hand. Moving a directory reads its ancestors three more times. Only root can now roll back a protected directory that has moved several times inside the tree, between different
-levels, or one that existed in the snapshot and has since taken the place of the name that is rolled back.
+that she could not change by hand. Moving a directory reads its ancestors twice more, and stores up to 32 pairs of numbers with it. Only root can now roll back a protected directory that has moved more than
+32 levels below the top, or one that existed in the snapshot and has since taken the place of the name that is rolled back.
 
-**Attack** Not yet.
+**Attack** A second reader could not get a tree past the check with an exchange, with a directory that went out to fetch it, or with a rollback further up. Those are now cases of the test. Hard links and copies
+were only read. But three kinds of honest rollback were refused. Each is fixed, with a test in the same file that failed before:
+
+- A render's directory had moved twice inside hers. A move now records the arrival below each of the 32 nearest common ancestors, and `TestArrivalsAreExactAfterAnyMoves` compares that with a model.
+- A render removed its scratch directory while the client checked the live tree, and the timeline's "not below yours" was taken for "moved in".
+- The directory that came in was her own, and read-only.
+
+By the code, the record is one for each directory, and is transferred with the rest of the state. A forced recovery of the timeline records anew the moves that it mends. If the lost entries both made a directory
+and moved it in, or took one out and back, that move is forgotten. The original reproducer passed on the merged code.

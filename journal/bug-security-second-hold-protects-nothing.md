@@ -12,4 +12,4 @@
 
 **Cost** Protocol, and a new field in snapshots; old ones are read as they are. The 65th user to hold one snapshot gets an error.
 
-**Attack** Not yet.
+**Attack** A second reader read the changes of holds in each order, and found no way to take off another's. The 65th user is told so, even if that is root. The test passed with read leases on, and the original reproducer passed.

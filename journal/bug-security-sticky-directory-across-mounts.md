@@ -15,4 +15,5 @@ step also lists the inodes that this very thread was last given for those names,
 **Cost** Protocol. Where the exemption does not apply, a step across shards reads up to two more inodes for each name. A process that is not root but has CAP_FOWNER gets EPERM for another's file in a sticky directory if it is
 outside the mount's pid namespace, or if another thread looks the name up in the same instant.
 
-**Attack** Not yet.
+**Attack** A second reader looked for an order of lookups that leaves a thread's mark on an inode that the kernel has not judged for its call, and found none. An ordinary user in a container with its own
+users and pids can make, rename and remove her files in a sticky directory, and no others; `TestMounts/sticky` now shows that. The tests passed with read leases on and off, and the original reproducer passed.

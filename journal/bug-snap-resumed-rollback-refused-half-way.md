@@ -14,4 +14,5 @@ Both failed without the fix. The original reproducer failed at 34e1abb, and pass
 
 **Cost** Protocol. A restore that is refused after it has begun stays in `status`, as aborted, until every shard has been asked to discard its copies. Meanwhile it counts among the 64 that may run.
 
-**Attack** Not yet.
+**Attack** A second reader looked for a refusal that could recur while switching, and so be retried for good, and found none: the others follow from the two snapshots, or from snapshots that are delayed meanwhile.
+By the code, 64 refusals while some shard is down make further rollbacks wait for that shard; the client's own check makes refusals rare. The test passed 40 times and under the race detector, and the original reproducer passed.

@@ -9,9 +9,10 @@
 **Fix** Deletions, holds and releases carry the expected sequence, and the timeline refuses another. The commands use a message in place of `rmdir`. A rollback is sent only through a descriptor of the directory that was
 shown. A check of frames, which reads through the snapshot's name, fails if that has changed hands meanwhile.
 
-**Test** `TestMounts/answers-to-questions` in `internal/e2e/mounts`, and `TestAChangeToOneSnapshotSparesTheNextOfItsName` in `internal/lab/sim/holds_test.go`. Both failed without the fix. No test forces the race
-with a check of frames. The original reproducer failed at 34e1abb, and passes unchanged.
+**Test** `TestMounts/answers-to-questions` in `internal/e2e/mounts`, and `TestAChangeToOneSnapshotSparesTheNextOfItsName` in `internal/lab/sim/holds_test.go`. Both failed without the fix.
+So did `testSurveyOfAMovingTarget` of `TestMounts`, which renews the snapshot during a check of frames. The original reproducer failed at 34e1abb, and passes unchanged.
 
 **Cost** Protocol. A check of frames makes one more call.
 
-**Attack** Not yet.
+**Attack** A second reader forced a renewal during a check of frames, and the check failed as it should. By the code, a rollback of one name is tied to the parent directory, so it replaces whatever has
+that name after the question; the undo snapshot keeps that. The original reproducer passed.

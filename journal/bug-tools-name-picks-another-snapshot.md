@@ -13,4 +13,4 @@ still wins, so that nobody can block its name. When an ancestor's is used, the c
 
 **Cost** Whoever may write to an ancestor can make a short name ambiguous, and a script that uses it then fails. Finding an inherited name takes two or three more calls for each ancestor.
 
-**Attack** Not yet.
+**Attack** A second reader read the search, also for honest names that it would refuse, and found none but those under Cost. The test passed with read leases on, and the original reproducer passed.

@@ -13,4 +13,5 @@ proof. It holds for one user, one directory and one message. A flag in the mount
 
 **Cost** The version of the commands' messages. Each changing command makes two more lookups and an open. Setting a quota and removing a schedule now need the right to search the directory that is given.
 
-**Attack** Not yet.
+**Attack** A second reader found that a proof named its directory by the inode alone. With a directory bound read-only below a writable one, an open in `.snap/NAME/DIR` of the upper one would have counted for the
+live directory. A proof now names the snapshot too. `TestAWritableWayIntoASnapshotProvesNothingOfTheLiveDirectory` in `internal/mount/proofs_test.go` failed before that. The original reproducer passed.

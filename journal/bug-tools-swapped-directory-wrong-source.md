@@ -14,4 +14,5 @@ move the directory aside and roll the path back.
 
 **Cost** The calls that [the ambiguous names](bug-tools-name-picks-another-snapshot.md) cost.
 
-**Attack** Not yet.
+**Attack** A second reader swapped the directories while `frames` was running. With an ancestor's snapshot it went on in the other directory, and missed a gap. The check now reads through a descriptor of the directory
+for which the snapshot was found. `testSurveyOfAMovingTarget` of `TestMounts` failed before that. The original reproducer passed.

@@ -247,7 +247,9 @@ longest time for its writers, and the independent check caught it. The refresh i
 | `TestEachRoleMayCallTheseMethodsOnly` lets supervisors call `Arrival`. | It is a new call, [for a rollback's rights](bug-security-rollback-destroys-protected-files.md). | The lists are still exact. |
 | The load's `Hold` and `Release` pass a snapshot in place of a name. | The signatures changed. | They give no sequence, and so go by name as before. |
 
-These have had no second reader yet.
+A second reader found all three as strict. The clone's test keeps its load, its fault and its limit, and demands more. The roles gain the one method, which answers only about a top inside the caller's subtrees.
+The load still demands the same of each hold and release, and the mount now passes more of them on to the timeline.
+
 ## A third stamp
 
 In `TestDamagedFilesDoNotKeepAStoreDown`, the case "both stamps" wanted the store to be refilled with three copies, and now wants none: the store
