@@ -18,6 +18,7 @@ var (
 	errFenced  = fmt.Errorf("the file was opened for writing in a session that has ended: %w", syscall.EIO)
 	errUnknown = fmt.Errorf("the session ended before the outcome was known: %w", syscall.EIO)
 	errLocks   = fmt.Errorf("advisory locks were lost with their session: %w", syscall.EIO)
+	errStuck   = fmt.Errorf("changes are refused after a loss, which 'realmfs clients' describes: %w", syscall.EIO)
 	// errAgain never reaches a caller: the session ended with nothing lost, and
 	// before the operation was sent, so it can run in the next.
 	errAgain = errors.New("try again in the next session")
@@ -85,7 +86,7 @@ func (c *Client) receive(ctx context.Context, event <-chan struct{}) error {
 
 // header opens a request to a shard. The session may be nil.
 func (c *Client) header(shard realm.Shard, s *session) *pb.Header {
-	header := &pb.Header{Shard: uint32(shard), Position: c.position.Load()}
+	header := &pb.Header{Shard: uint32(shard), Position: c.position.Load(), Seen: c.witness.seen(shard)}
 	if s != nil {
 		header.Session, header.Pass, header.Era = uint64(s.id), s.pass, c.era.Load()
 	}
@@ -110,6 +111,7 @@ func ask[Q, R any](ctx context.Context, c *Client, method wire.Method[Q, R], gro
 		if positioned, ok := any(reply).(interface{ GetPosition() uint64 }); ok {
 			c.heard(positioned.GetPosition())
 		}
+		c.witness.note(group, request, reply)
 		return reply, nil
 	case c.ctx.Err() != nil:
 		return nil, errClosed

@@ -95,25 +95,6 @@ func TestACommitInFlightAtAFenceIsNeverReportedAsASuccess(t *testing.T) {
 	})
 }
 
-func TestAFenceThatLosesOnlyLocksFailsOnlyTheirHandles(t *testing.T) {
-	run(t, func(w *world) {
-		locked, unlocked := w.open(w.a, "f", os.O_RDONLY|os.O_CREATE), w.open(w.a, "g", os.O_RDONLY|os.O_CREATE)
-		lock := client.Lock{Kind: client.Exclusive, Start: 10, End: 19, Owner: 1}
-		w.ok(locked.SetLock(w.ctx, lock))
-		w.ok(unlocked.SetLock(w.ctx, lock))
-		lock.Kind = client.Unlocked
-		w.ok(unlocked.SetLock(w.ctx, lock))
-		w.fence(w.a)
-		time.Sleep(2 * time.Second)
-		w.save(w.a, "g", []byte("x"))
-		lock.Kind = client.Shared
-		w.ok(unlocked.SetLock(w.ctx, lock))
-		w.ok(unlocked.Close(w.ctx))
-		w.fails(locked.SetLock(w.ctx, lock), syscall.EIO)
-		w.fails(locked.Close(w.ctx), syscall.EIO)
-	})
-}
-
 func TestAnOutageOfTheServersOnlyDelays(t *testing.T) {
 	run(t, func(w *world) {
 		f, frame := w.open(w.a, "f", create), noise(1, mib+5)
@@ -246,6 +227,24 @@ func TestAFullClusterRefusesWritesBeforeAcceptingThem(t *testing.T) {
 		w.write(f, 0, []byte("room"))
 		w.ok(f.Close(w.ctx))
 		w.holds(w.b, "f", []byte("room"))
+	})
+}
+
+func TestAWriteThatHasBegunIsNotCutShortWhenTheClusterFillsUp(t *testing.T) {
+	run(t, func(w *world) {
+		f := w.open(w.a, "f", create)
+		w.ok(second(f.Write(w.ctx, client.Write{Data: []byte("one "), More: true, Patience: 10 * time.Second})))
+		for _, store := range w.Stores {
+			store.Disk().SetCapacity(1)
+		}
+		time.Sleep(5 * time.Second)
+		w.ok(second(f.Write(w.ctx, client.Write{Data: []byte("write"), Offset: 4})))
+		w.fails(second(f.WriteAt(w.ctx, []byte("next"), 9)), syscall.ENOSPC)
+		for _, store := range w.Stores {
+			store.Disk().SetCapacity(sim.DiskCapacity)
+		}
+		w.ok(f.Close(w.ctx))
+		w.holds(w.b, "f", []byte("one write"))
 	})
 }
 

@@ -33,6 +33,9 @@ type Write struct {
 	Patience time.Duration
 	// Caller names the calling thread, for Returned.
 	Caller uint64
+	// Relayed says that the kernel may throw an error away, and give its caller the count
+	// of the earlier pieces. So an error does not count as the report of a loss. See Heard.
+	Relayed bool
 	// WriteBack says that the kernel is writing out a mapping. No program waits
 	// for the answer, so an error does not count as the report of a loss.
 	WriteBack bool
@@ -97,6 +100,9 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	defer c.mu.Unlock()
 	defer c.reviewLocked(n)
 	tell := f.reportLocked
+	if w.Relayed {
+		tell = f.tellKernelLocked
+	}
 	if w.WriteBack {
 		tell = f.refuseWriteBackLocked
 	} else { // A writeback may come between two pieces of a write().
@@ -117,7 +123,8 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		err = errFenced // The page may hold stores that were made through a fenced handle's mapping.
 	case offset+uint64(len(w.Data)) > realm.MaxFileSize:
 		err = syscall.EFBIG
-	case c.stores.Full():
+	case c.stores.Full() && !s.log.InSplitWrite(f):
+		// The rest of a write() that has begun goes into the stores' margin, or snapshots would hold half of it.
 		err = syscall.ENOSPC
 	default:
 		was := n.size()

@@ -239,6 +239,50 @@ is still open. The script runs with its old limit in the ordinary suite.
 `p5-snapshot-waits-for-writers` follows the new signature of the timeline's `flush`. It still makes every snapshot wait the
 longest time for its writers, and the independent check caught it. The refresh itself has had no second reader.
 
+## A listing keeps all of a snapshot's sequence
+
+The load [cut sequences to 32 bits](bug-load-cuts-sequences.md), so the judge could take the newest snapshots for the oldest. It now records 64, and the rule is unchanged.
+One story uses 2^32 in place of 1. A second reader of [the refused work](refused-work.md) found the same change as strict.
+
+## The test of rot raced with the first scrub
+
+In `TestFsckFindsRotInASnapshotAndTheStoreRepairsIt`, the store's first scrub, 5 s after its start, could mend the flipped bit before `fsck` looked. Only if the store's log shows that, the test flips a bit once more.
+`fsck` must still report exactly one damaged copy. A second reader of the refused work found the same change as strict.
+
+## Planted bugs that follow the voiding of leases and the postponing of changes
+
+`r16-leases-survive` follows the code into `internal/shard/void.go`, and still leaves every writer in the tree its lease. `refused-change-recalls` and `no-margin-for-drift` follow the lines around them.
+`change-does-not-wait` now also removes the postponement, which is the other way in which a change waits. `held-change-is-not-postponed` is new.
+## Changes that came with the stricter rule for reports
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| The simulation's renderer judges "a flush counted as the report of a loss" for each handle, and no longer by whether the client is still stuck. | [Another renderer on the same mount](bug-sim-flush-counted-as-report.md) may report the loss at that moment. | A handle that held the client up before its flush must do so afterwards, and the client must be stuck. The old rule missed a flush that freed one handle of two. |
+| `TestAFenceThatLosesOnlyLocksFailsOnlyTheirHandles` is now `TestAFenceThatLosesALockStopsAllChangesUntilItsOwnerLetsGo`. | It demanded [a bug](bug-mount-fenced-lock-holder-writes-on.md): a save under a lost lock. | That save must fail. Every other check is kept, and comes after the owner has let go. |
+| `TestFencedWriters`: "a writer that exits frees the mount" is now "a writer that has had an error may exit". | It demanded [a bug](bug-mount-done-marker-without-frame.md). | The old case must now need a reset, in `TestAnErrorThatNoProgramReceivesReportsNoLoss`. |
+| `TestP5AFencedMappingIsNotWrittenBackThroughANewHandle` expects EIO from a write and an fsync before its write succeeds. | The refused write-back is a loss that no program has heard of. | Two checks were added, and none removed. |
+| `TestAFileIsUnfinishedUntilEachWriterHasClosedOrEnded` lost its last two words, and expects a fenced writer's file to stay unfinished. | It demanded [a bug](bug-tools-fenced-half-frame-counts-as-finished.md). | It checks the same moment, for the opposite answer. |
+| `TestOrphansStayUntilTheHolderHasReported` expects orphans to stay until the session ends, and no longer to go after a time. | It demanded [a bug](bug-leads-open-removed-file-lost-without-a-fence.md). | `TestASessionThatNeverSaysWhatItHasOpenIsFenced` checks that they still go. |
+| `realmfs torture` resets its contained mount when that is stuck on files which are all closed (`resetContainedMount`). | That mount cannot tell the load's `close` from an exit. To carry on by itself it would need [the bug](bug-mount-done-marker-without-frame.md). | The reset comes no earlier than the release that used to free the mount. The judge, its limits and the load are unchanged, and the other mounts must still carry on by themselves. |
+| `TestAReaderCannotKeepOthersRemovedFiles` lets its attacker be fenced, and is no longer expected to fail. | A fence is [the fix](bug-security-reader-stops-all-reaping.md). | It demands the same: after ten minutes the file is gone. |
+| The planted bug `p1-loss-is-silent` was refreshed. | Two lines that it removes have changed. | It plants the same mistake. |
+## What a recovery finds lies one level deeper
+
+`TestShardThatIsForcedBackPastForgottenEventsServesAgain` looked for the found directory in the top one. It now looks in `/lost+found.ERA`, makes
+the same checks there, and also requires that only root may enter. `TestWhatBecomesOfNamesThatDisagree` expects the same edits as before, with that
+directory in place of the top one, after one that names it.
+
+## The planted bug in which a schedule waits for readers
+
+A schedule now takes a snapshot before it expires the old one, in a command of its own. So with the same patch the new snapshot no longer waits, and
+`TestR17AScheduleWaitsForNoReaderOfWhatExpires`, which is unchanged, passes. What the patch still holds up is the rest of the round. It now names a new
+test, `TestR17AnExpiryWaitsForNoReaderInAnotherDirectory`, which fails with it.
+
+## Half of a rollback
+
+`TestNoRecoveryLeavesHalfOfARollback` was expected to fail, and allowed a refusal or any two frames that agree. Its successor,
+`TestARecoveryRepeatsAHalfDoneRollback`, requires the snapshot's contents in both,
+also for a rollback by name, and that the later work is in the undo snapshot which `status` names, or among what the recovery has found.
 ## Changes that came with the fixes to rollbacks
 
 | Change | Why | Why it is as strict |
@@ -261,7 +305,11 @@ The 40 s test demands three rollbacks, and [the load left their number to the ma
 It starts after the old jobs, which keep their random numbers and their steps. Its rollbacks are watched and judged by the same rules. No seed, length, limit or demand has changed.
 One thing is different: the three rollbacks may now be of small stages, so the test no longer fails merely because the large ones were slow to set up.
 
-The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-sequences.md). The rule that uses them is unchanged.
+A second reader judged that **looser**, since a small stage has no rollback of a part, under a rival or of many changes. So the judge counts the rollbacks of full stages apart, and without the race detector
+the test demands three of those, with the old seed and length. Under the race detector it takes any three, and there it remains looser: the old demand measured how fast the detector is on a busy machine.
+CI runs both, so it passes nothing that lacks the three full rollbacks. Every rollback is judged in both.
+
+The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-sequences.md). The rule that uses them is unchanged, and a second reader found it as strict.
 
 ## Two mistakes in the simulation's model
 
@@ -269,6 +317,10 @@ The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-seque
 |---|---|---|
 | `checkDiff` takes a link for one that came with its directory, even if another link of the same file had that path. | It [refused a true diff](bug-diff-lacks-a-removal.md). | The diff must now account for the link that had the path. Before, it could leave that out. |
 | After a lost session, a renderer writes a file once more if no image shows whether its last write survived. | It [guessed, and was wrong](bug-link-count-after-a-second-rollback.md). | What may survive is judged as before, and first. The write keeps the file's bytes, and every later comparison is exact. |
+
+A second reader found both as strict. The first changes the answer only where one file has both paths, and then demands a line for the link that really went. The second replaces a guess, and excuses nothing.
+`checkDiff` has always had [a blind spot](bug-diff-lacks-a-removal.md), which a new test covers.
+
 ## Leases by the operator's word, and no trust in a majority
 
 | Change | Why it is as strict |

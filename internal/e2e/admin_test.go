@@ -61,7 +61,13 @@ func TestFsckFindsRotInASnapshotAndTheStoreRepairsIt(t *testing.T) {
 	}
 
 	rot(t, cluster.DataDir(store0), shot.old[500000:500032])
-	if report := fsck(); report.Clean || report.Damaged != 1 {
+	report := fsck()
+	if report.Clean && strings.Contains(cluster.LogTail(store0, 100), "found damage") {
+		// The store's first scrub has found and mended it. Its next is at least 20 s away.
+		rot(t, cluster.DataDir(store0), shot.old[500000:500032])
+		report = fsck()
+	}
+	if report.Clean || report.Damaged != 1 {
 		t.Fatalf("one copy is damaged, but fsck says %+v", report)
 	}
 	awaitHealth(t, "--dir", cluster.Dir)
@@ -126,6 +132,9 @@ func TestAnOperatorFencesAndResetsAClient(t *testing.T) {
 		}
 		return nil
 	})
+	if text := succeeds(t, clients("list")...); !strings.Contains(text, "is stuck: /frame lost writes") {
+		t.Errorf("the clients are:\n%s", text)
+	}
 	if err := writer.FS().Mkdir(t.Context(), "/done", 0o755); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("a change after a lost write got %v", err)
 	}

@@ -24,6 +24,7 @@
 //	q store releases index     pb.Notices that the store has not yet confirmed
 //	j number                   pb.Restore: a rollback or a clone that is under way
 //	J number                   pb.RestoreTrace: one of the latest
+//	R reign                    the Raft index at which it ended (see wire.Includes)
 //	W                          the cluster's secret (see package warrant)
 //	Q dir                      pb.Quota: its limits
 //	m ...                      the cluster map (see package saved)
@@ -56,6 +57,8 @@ type keys struct {
 	records, totals, sessions, prepared, leases, marks, locks, lockers, orphans, queues, cluster, restores kv.Key
 
 	secret, quotas, traces, cut, ended kv.Key
+
+	reigns kv.Key
 }
 
 // Machine is a shard's replicated state.
@@ -63,7 +66,7 @@ type Machine struct {
 	id   realm.Shard
 	keys keys
 
-	maxHeld, dropsPerCommand int // Only tests change them from the constants.
+	maxHeld, dropsPerCommand, maxStepWeight int // Only tests change them from the constants.
 
 	// The node's other shards read these two, to pace their trimming.
 	commits  atomic.Uint64 // Applied since the process started.
@@ -72,6 +75,7 @@ type Machine struct {
 	// Copies of what the totals say, for callers outside a View.
 	era           atomic.Uint64
 	lost, mending atomic.Bool
+	point         atomic.Pointer[pb.LogPoint] // Of the last command that has been applied in full.
 
 	records  *records.Records
 	totals   *pb.ShardTotals
@@ -104,11 +108,12 @@ func leaseOf(inode *pb.Inode) lease {
 // NewMachine returns the state machine of a shard.
 func NewMachine(id realm.Shard) *Machine {
 	p := kv.Key(replica.Prefix(id))
-	return &Machine{id: id, maxHeld: maxHeld, dropsPerCommand: dropsPerCommand, keys: keys{
+	return &Machine{id: id, maxHeld: maxHeld, dropsPerCommand: dropsPerCommand, maxStepWeight: wire.MaxStepWeight, keys: keys{
 		records: p.Byte('r'), totals: p.Byte('c'), sessions: p.Byte('s'), prepared: p.Byte('p'), leases: p.Byte('l'),
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
 		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'), traces: p.Byte('J'),
-		cut: p.Byte('u'), ended: p.Byte('e'),
+		reigns: p.Byte('R'),
+		cut:    p.Byte('u'), ended: p.Byte('e'),
 	}}
 }
 
@@ -124,6 +129,7 @@ func (m *Machine) load(state pebble.Reader) {
 		m.totals = &pb.ShardTotals{}
 	}
 	m.publishEra()
+	m.publishPoint()
 	m.sessions = loadBySession[pb.ShardSession](state, m.keys.sessions)
 	m.prepared = loadBySession[pb.Prepared](state, m.keys.prepared)
 	m.leases, m.leased = map[realm.Ino]lease{}, map[realm.Session]map[realm.Ino]bool{}
@@ -170,9 +176,7 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	u.watchInodes()
 	command := kv.Decode[pb.ShardCommand](encoded)
 	u.recalled = command.Recalled
-	for _, mark := range command.Finished {
-		u.unmark(realm.Session(mark.Session), realm.Ino(mark.Ino), mark.Number)
-	}
+	u.unmarkSome(command)
 	switch what := command.What.(type) {
 	case *pb.ShardCommand_Advance:
 		if page := what.Advance.Seed; page != nil {
@@ -189,6 +193,12 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 	case *pb.ShardCommand_Forced:
 		u.totals.Forced = what.Forced
 		u.markLost()
+	case *pb.ShardCommand_Reign:
+		u.crown(what.Reign)
+	case *pb.ShardCommand_Witness:
+		if !m.includes(state, what.Witness) {
+			u.markLost()
+		}
 	case *pb.ShardCommand_Diverged:
 		if what.Diverged == u.totals.Position {
 			u.markLost()
@@ -204,6 +214,8 @@ func (m *Machine) Apply(state *kv.State, index uint64, encoded []byte) any {
 			return err
 		}
 		return u.acquire(realm.Session(what.Acquire.Session), realm.Ino(what.Acquire.Ino), what.Acquire.Claim)
+	case *pb.ShardCommand_Void_:
+		return u.voidLeases(what.Void)
 	case *pb.ShardCommand_Edits:
 		return u.applyEdits(what.Edits)
 	case *pb.ShardCommand_Discard:
@@ -231,12 +243,15 @@ func (u *update) finish() {
 	u.trimming.Store(u.NeedsTrim())
 	u.queueNotices()
 	kv.Put(u.state, u.keys.totals, u.totals)
+	u.publishPoint()
 }
 
-// advance skips the events that an earlier leader's command has brought already.
+// advance skips the events that an earlier leader's command has brought already. It has
+// a budget of its own, so that marks never keep it from getting on.
 func (u *update) advance(events []*pb.Event) {
+	limit := u.Work() + maxCommandWeight
 	for _, event := range events {
-		if event.Position != u.totals.Position+1 {
+		if event.Position != u.totals.Position+1 || u.Work() >= limit {
 			continue
 		}
 		if event.Position == 1 && u.id == realm.Root.Shard() {

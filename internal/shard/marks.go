@@ -16,13 +16,21 @@ import (
 
 // A file is unfinished while it has a lease or a mark. The step that ends a lease sets
 // the mark, so no snapshot falls between the two. Marks hold up no other writer.
+// If the session ends first, the file is abandoned, and stays unfinished until it is written again.
 //
 // Taking a mark away has no caller who waits, and costs a save no commit: the leader
 // only notes that the file was closed. It writes that down at its next tick, or with
-// the next snapshot if that comes first.
+// the next snapshot or end of a session if that comes first. Those wait for only so many.
+// If more than that have just been closed, the others count as still being written.
 
-// marksPerCommand is larger than trimBudget, since it must keep up with the saves.
-const marksPerCommand = 128
+const (
+	// marksPerCommand is larger than trimBudget, since it must keep up with the saves.
+	marksPerCommand = 128
+	// snapshotMarksWeight is the most work that a snapshot's command spends on marks,
+	// and marksPerSnapshot is as many as that can ever be.
+	snapshotMarksWeight = 4 * maxCommandWeight
+	marksPerSnapshot    = snapshotMarksWeight / wire.RecordWeight
+)
 
 func (m *Machine) loadMarks(state pebble.Reader) {
 	m.marks = map[realm.Session]map[realm.Ino]uint64{}
@@ -69,8 +77,38 @@ func (u *update) dropMark(session realm.Session, ino realm.Ino, file *pb.Inode) 
 	}
 	kv.Delete(u.state, u.markKey(session, ino))
 	if file != nil {
-		file.OpenIn = slices.DeleteFunc(file.OpenIn, func(other uint64) bool { return other == uint64(session) })
+		file.OpenIn, file.Superseded = without(file.OpenIn, uint64(session)), without(file.Superseded, uint64(session))
 	}
+}
+
+func without(sessions []uint64, session uint64) []uint64 {
+	return slices.DeleteFunc(sessions, func(other uint64) bool { return other == session })
+}
+
+// takeOver notes that the holder of the lease changes a file. Its own lease or mark stands
+// for the file from now on. If it starts afresh, it no longer matters how earlier writers end.
+func takeOver(file *pb.Inode, change *pb.FileChange) {
+	if keptBy(change) == 0 {
+		file.Superseded = slices.Clone(file.OpenIn)
+	}
+	file.Abandoned, file.Superseded = false, without(file.Superseded, file.Writer)
+}
+
+// abandon ends the lease and the mark of a session that has ended.
+func (u *update) abandon(session realm.Session, ino realm.Ino) {
+	file := u.Edit(ino)
+	if file == nil {
+		u.dropMark(session, ino, nil)
+		return
+	}
+	if u.leases[ino].session == session {
+		file.Abandoned = true
+		u.endLease(file, nil)
+	} else {
+		file.Abandoned = file.Abandoned || !slices.Contains(file.Superseded, uint64(session))
+		u.dropMark(session, ino, file)
+	}
+	u.putInode(file)
 }
 
 // unmark spares a later mark, which the file has got by being opened again.
@@ -82,6 +120,29 @@ func (u *update) unmark(session realm.Session, ino realm.Ino, upTo uint64) {
 		}
 	}
 }
+
+// unmarkSome takes away the marks that come with a command, until its budget is spent.
+func (u *update) unmarkSome(command *pb.ShardCommand) {
+	limit := maxCommandWeight
+	if command.GetAdvance() != nil {
+		limit = snapshotMarksWeight
+	}
+	for _, mark := range command.Finished {
+		if u.Work() >= limit {
+			return
+		}
+		u.unmark(realm.Session(mark.Session), realm.Ino(mark.Ino), mark.Number)
+	}
+}
+
+// stands reports whether a mark that has been taken back is still in the state.
+func (m *Machine) stands(mark *pb.Mark) bool {
+	number, marked := m.marks[realm.Session(mark.Session)][realm.Ino(mark.Ino)]
+	return marked && number <= mark.Number
+}
+
+// makesMarksLast reports whether a mark that an event finds would never go away.
+func makesMarksLast(event *pb.Event) bool { return event.GetCreated() != nil || event.GetEnded() != 0 }
 
 type markID struct{ session, ino uint64 }
 
@@ -114,6 +175,20 @@ func sortMarks(marks []*pb.Mark) {
 	slices.SortFunc(marks, func(a, b *pb.Mark) int { return cmp.Or(cmp.Compare(a.Ino, b.Ino), cmp.Compare(a.Session, b.Session)) })
 }
 
+// forSnapshot lets the sessions take turns, each from its latest mark back. So one that has
+// just closed a great many files does not make the others' frames look unfinished.
+func (c *closedFiles) forSnapshot() []*pb.Mark {
+	marks := c.list()
+	slices.SortStableFunc(marks, func(a, b *pb.Mark) int { return cmp.Compare(b.Number, a.Number) })
+	turns, taken := make(map[*pb.Mark]int, len(marks)), map[uint64]int{}
+	for _, mark := range marks {
+		turns[mark] = taken[mark.Session]
+		taken[mark.Session]++
+	}
+	slices.SortStableFunc(marks, func(a, b *pb.Mark) int { return cmp.Compare(turns[a], turns[b]) })
+	return marks[:min(len(marks), marksPerSnapshot)]
+}
+
 // forget comes only after the command, or a snapshot could overtake that.
 func (c *closedFiles) forget(marks []*pb.Mark) {
 	c.mu.Lock()
@@ -137,13 +212,37 @@ func (l *leader) finished(_ context.Context, request *pb.FinishedRequest) (*pb.E
 	return &pb.Empty{}, nil
 }
 
-func (l *leader) removeMarks() {
-	for marks := range slices.Chunk(l.closed.list(), marksPerCommand) {
-		if l.paced(&pb.ShardCommand{Finished: marks}, 1) != nil {
-			return
+// forgetGone follows a command that came with some marks. It returns those that it did not get to.
+func (l *leader) forgetGone(marks []*pb.Mark) (left []*pb.Mark) {
+	var gone []*pb.Mark
+	l.group.View(func(pebble.Reader) {
+		for _, mark := range marks {
+			if l.machine.stands(mark) {
+				left = append(left, mark)
+			} else {
+				gone = append(gone, mark)
+			}
 		}
-		l.closed.forget(marks)
+	})
+	l.closed.forget(gone)
+	return left
+}
+
+// drainMarks takes marks away, in as many commands as that needs.
+func (l *leader) drainMarks(marks []*pb.Mark, run func(*pb.ShardCommand) error) error {
+	for some := range slices.Chunk(marks, marksPerCommand) {
+		for ; len(some) > 0; some = l.forgetGone(some) {
+			if err := run(&pb.ShardCommand{Finished: some}); err != nil {
+				return err
+			}
+		}
 	}
+	return nil
+}
+
+func (l *leader) removeMarks() {
+	// A failure is tried again at the next tick.
+	_ = l.drainMarks(l.closed.list(), func(command *pb.ShardCommand) error { return l.paced(command, 1) })
 }
 
 // checkMarks finds the marks whose end was told to an earlier leader, or to none. A
@@ -160,7 +259,7 @@ func (l *leader) checkMarks(ctx context.Context, request *pb.AttendRequest) erro
 			}
 		}
 	})
-	if sortMarks(stale); request.Leaving && len(stale) > 0 && l.run(ctx, &pb.ShardCommand{Finished: stale}) != nil {
+	if sortMarks(stale); request.Leaving && l.drainMarks(stale, func(command *pb.ShardCommand) error { return l.run(ctx, command) }) != nil {
 		return wire.Unavailable("shard %d could not note that files were closed", l.machine.id)
 	}
 	return nil

@@ -133,21 +133,21 @@ func (u *update) freeFiles(id realm.Session, limit int) bool {
 		if !u.affords(ino, limit) {
 			return false
 		}
-		u.release(id, ino, nil)
+		u.abandon(id, ino)
 	}
 	delete(u.leased, id)
 	for _, ino := range slices.Sorted(maps.Keys(u.marks[id])) {
 		if !u.affords(ino, limit) {
 			return false
 		}
-		u.unmark(id, ino, u.marks[id][ino])
+		u.abandon(id, ino)
 	}
 	return true
 }
 
 // affords reports whether the command may free one more file, and if so counts its weight.
 func (u *update) affords(ino realm.Ino, limit int) bool {
-	if u.freed >= limit {
+	if max(u.freed, u.Work()) >= limit {
 		return false
 	}
 	s := scale{Machine: u.Machine, Reader: u.Reader}

@@ -239,13 +239,15 @@ type verdicts struct {
 // that were given up, it stops wanting what it lacks, and tells the shard of what it has.
 // It keeps a damaged copy of those, which may be all that is left, or not be damaged at all.
 func (s *store) judge(ctx context.Context, ids []engine.ID) (verdicts, error) {
-	position, _ := s.ledger.position()
-	request := &pb.JudgeRequest{Header: &pb.Header{Shard: ids[0].Shard, Position: position}}
+	request := &pb.JudgeRequest{Header: s.header(ids[0].Shard)}
 	for _, id := range ids {
 		request.Versions = append(request.Versions, versionOf(id))
 	}
 	reply, err := askShard(ctx, s, wire.Judge, ids[0].Shard, request)
 	if err != nil {
+		return verdicts{}, err
+	}
+	if err := s.trust(ctx, ids[0].Shard, reply.Point); err != nil {
 		return verdicts{}, err
 	}
 	if len(reply.Verdicts) != len(ids) {

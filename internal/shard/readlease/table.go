@@ -37,8 +37,6 @@ const (
 	promptTime = wire.LeaseTerm / 5
 	slowWindow = time.Minute
 	banTime    = 30 * time.Second
-	// reportTime is how long a paused session has to report the files that it opened under a lease.
-	reportTime = wire.FenceAfter + wire.LongPoll + time.Second
 
 	// maxPerHolder and maxHeld bound the leases of one session and of all. Each takes about 100 bytes.
 	maxPerHolder = 16 << 10
@@ -82,6 +80,9 @@ type holder struct {
 	bannedUntil          time.Time
 }
 
+// hasLeft reports whether the session has said that it has nothing open, and has had no term since.
+func (h *holder) hasLeft() bool { return h.termEnd.IsZero() }
+
 type recall struct {
 	holder *holder
 	lease  wire.ReadLease
@@ -89,6 +90,7 @@ type recall struct {
 	// deadline is the end of the holder's term when the recall was queued. Later terms
 	// begin with an answer that carries the recall.
 	deadline time.Time
+	queued   time.Time
 	heard    chan struct{} // Closed once the holder has stopped using the lease. Nil if the deadline had passed.
 	settled  bool
 	index    uint64 // The Raft index that had been applied.
@@ -102,6 +104,8 @@ type activity struct {
 	// changer only for the change before its own.
 	changer                 realm.Session
 	quietAt, quietToChanger time.Time
+
+	reserved time.Time // A change has been postponed, and is expected back by then.
 
 	burst    int                   // Changes since the last quiet time.
 	refusals map[realm.Session]int // Since the latest change.
@@ -192,6 +196,9 @@ func (a *Answer) add(lease wire.ReadLease) bool {
 		return false
 	}
 	recent := t.changing[lease]
+	if recent.isReserved() {
+		return false
+	}
 	if !recent.isQuietFor(h.session) && !recent.relents(h.session) {
 		return false
 	}
@@ -355,11 +362,13 @@ type Changer struct {
 	// change has been answered. So nobody waits to hear that from it.
 	Surrendered []uint64
 	Tick        uint64
+	// MayPostpone says that the session would rather offer the change again than have it wait for a late holder.
+	MayPostpone bool
 }
 
 // ChangerOf returns the Changer that a request's header describes.
 func ChangerOf(session uint64, header *pb.Header) Changer {
-	return Changer{realm.Session(session), header.Surrendered, header.Leases.GetTick()}
+	return Changer{Session: realm.Session(session), Surrendered: header.Surrendered, Tick: header.Leases.GetTick()}
 }
 
 func (c Changer) surrenders(lease wire.ReadLease) bool {
@@ -402,14 +411,14 @@ func (t *Table) activityLocked(lease wire.ReadLease) *activity {
 func (t *Table) recallLocked(h *holder, lease wire.ReadLease, index uint64, now time.Time) *recall {
 	t.revokeLocked(h, lease)
 	h.latest++
-	r := &recall{holder: h, lease: lease, number: h.latest, deadline: h.termEnd, index: index}
+	r := &recall{holder: h, lease: lease, number: h.latest, deadline: h.termEnd, queued: now, index: index}
 	h.recalls = append(h.recalls, r)
 	if now.Before(r.deadline) {
 		r.heard = make(chan struct{})
 		a := t.activityLocked(lease)
 		a.pending = append(a.pending, r)
 	}
-	if !lease.IsPlace() && now.Before(r.deadline.Add(reportTime)) {
+	if !lease.IsPlace() && !h.hasLeft() {
 		t.unreported = append(t.unreported, r)
 	}
 	return r
@@ -494,7 +503,7 @@ func (t *Table) blame(h *holder, since time.Time) {
 	}
 }
 
-// End must follow Recall, once the command has been applied or can no longer be.
+// End must follow Recall, unless Postpone does, once the command has been applied or can no longer be.
 func (c *Change) End() {
 	c.table.mu.Lock()
 	defer c.table.mu.Unlock()
@@ -508,6 +517,7 @@ func (c *Change) End() {
 		if now.After(a.quietAt) {
 			a.burst = 0
 		}
+		a.reserved = time.Time{}
 		a.quietAt, a.burst, a.refusals = now.Add(quietTime), a.burst+1, nil
 	}
 }
@@ -518,10 +528,7 @@ func (c *Change) End() {
 func (t *Table) OrphansFrom() (index uint64, found bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now := time.Now()
-	t.unreported = slices.DeleteFunc(t.unreported, func(r *recall) bool {
-		return r.number <= r.holder.reported || now.After(r.deadline.Add(reportTime))
-	})
+	t.dropReportedLocked()
 	for _, r := range t.unreported {
 		if !found || r.index < index {
 			index, found = r.index, true
@@ -530,22 +537,38 @@ func (t *Table) OrphansFrom() (index uint64, found bool) {
 	return index, found
 }
 
+// Unreported returns the sessions that OrphansFrom waits for, each with the index of its oldest recall.
+func (t *Table) Unreported() map[realm.Session]uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.dropReportedLocked()
+	oldest := map[realm.Session]uint64{}
+	for _, r := range slices.Backward(t.unreported) {
+		oldest[r.holder.session] = r.index
+	}
+	return oldest
+}
+
+func (t *Table) dropReportedLocked() {
+	t.unreported = slices.DeleteFunc(t.unreported, func(r *recall) bool { return r.number <= r.holder.reported })
+}
+
 // Sweep forgets the changes that are long over, and the sessions that have ended. If the table
-// is nearly full, it also forgets idle sessions, which will then empty their caches.
+// is nearly full, it also forgets those that have left, which will then empty their caches.
 func (t *Table) Sweep(ended func(realm.Session) bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
 	for lease, a := range t.changing {
 		a.pending = slices.DeleteFunc(a.pending, func(r *recall) bool { return r.isOver(now) })
-		if a.changes == 0 && len(a.pending) == 0 && now.After(a.quietAt) {
+		if a.changes == 0 && len(a.pending) == 0 && now.After(a.quietAt) && !a.isReserved() {
 			delete(t.changing, lease)
 		}
 	}
 	for session, h := range t.holders {
 		// A session that has ended may not know it, and so may still use its term.
 		gone := ended(session) && now.After(h.termEnd)
-		if !gone && (t.held < maxHeld*7/8 || now.Before(h.termEnd.Add(reportTime))) {
+		if !gone && (t.held < maxHeld*7/8 || !h.hasLeft()) {
 			continue
 		}
 		for lease := range h.leases {

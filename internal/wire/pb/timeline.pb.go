@@ -69,7 +69,7 @@ func (x ArrangeStoresRequest_What) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ArrangeStoresRequest_What.Descriptor instead.
 func (ArrangeStoresRequest_What) EnumDescriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{21, 0}
+	return file_timeline_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type OpenSessionRequest struct {
@@ -312,12 +312,14 @@ type HeartbeatRequest struct {
 	Session     uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	MapPosition uint64                 `protobuf:"varint,2,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	// Set, with the ended session, by a client that refuses changes until its
-	// lost writes are reported. The answer is then not FENCED.
-	Stuck         bool   `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
-	Client        string `protobuf:"bytes,130,opt,name=client,proto3" json:"client,omitempty"` // With `stuck`: as in OpenSessionRequest, which the timeline has forgotten.
-	Pass          []byte `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
-	Saves         []byte `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"` // Since the last heartbeat, one byte each (see package latency).
-	RosterVersion uint64 `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	// losses are reported. The answer is then not FENCED.
+	Stuck         bool     `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Client        string   `protobuf:"bytes,130,opt,name=client,proto3" json:"client,omitempty"`                  // With `stuck`: as in OpenSessionRequest, which the timeline has forgotten.
+	HoldUps       []string `protobuf:"bytes,270,rep,name=hold_ups,json=holdUps,proto3" json:"hold_ups,omitempty"` // With `stuck`: the files concerned, in words for an operator.
+	Resets        uint64   `protobuf:"varint,271,opt,name=resets,proto3" json:"resets,omitempty"`                 // With `stuck`: how many the client has carried out, so that none counts twice.
+	Pass          []byte   `protobuf:"bytes,4,opt,name=pass,proto3" json:"pass,omitempty"`
+	Saves         []byte   `protobuf:"bytes,50,opt,name=saves,proto3" json:"saves,omitempty"` // Since the last heartbeat, one byte each (see package latency).
+	RosterVersion uint64   `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,20 @@ func (x *HeartbeatRequest) GetClient() string {
 	return ""
 }
 
+func (x *HeartbeatRequest) GetHoldUps() []string {
+	if x != nil {
+		return x.HoldUps
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetResets() uint64 {
+	if x != nil {
+		return x.Resets
+	}
+	return 0
+}
+
 func (x *HeartbeatRequest) GetPass() []byte {
 	if x != nil {
 		return x.Pass
@@ -406,11 +422,12 @@ type HeartbeatReply struct {
 	Map           *MapChange             `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`                               // Always set; without records if nothing is new.
 	FreeBytes     uint64                 `protobuf:"varint,2,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"` // For files, so after replication.
 	CapacityBytes uint64                 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	Reset_        bool                   `protobuf:"varint,4,opt,name=reset,proto3" json:"reset,omitempty"`        // To a stuck client: an operator says to carry on.
-	Roster        *Cluster               `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"`      // If it is newer.
-	Sessions      uint32                 `protobuf:"varint,11,opt,name=sessions,proto3" json:"sessions,omitempty"` // The more there are, the less eagerly each should retry.
-	Limited       bool                   `protobuf:"varint,80,opt,name=limited,proto3" json:"limited,omitempty"`   // The cluster has a quota.
-	Era           uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`          // A map from before it is void, and `map` is then the whole map.
+	Reset_        bool                   `protobuf:"varint,4,opt,name=reset,proto3" json:"reset,omitempty"`                                // To a stuck client: an operator says to carry on.
+	RollCall      []uint32               `protobuf:"varint,270,rep,packed,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"` // These shards wait to hear which files the session has open.
+	Roster        *Cluster               `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"`                              // If it is newer.
+	Sessions      uint32                 `protobuf:"varint,11,opt,name=sessions,proto3" json:"sessions,omitempty"`                         // The more there are, the less eagerly each should retry.
+	Limited       bool                   `protobuf:"varint,80,opt,name=limited,proto3" json:"limited,omitempty"`                           // The cluster has a quota.
+	Era           uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`                                  // A map from before it is void, and `map` is then the whole map.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +488,13 @@ func (x *HeartbeatReply) GetReset_() bool {
 		return x.Reset_
 	}
 	return false
+}
+
+func (x *HeartbeatReply) GetRollCall() []uint32 {
+	if x != nil {
+		return x.RollCall
+	}
+	return nil
 }
 
 func (x *HeartbeatReply) GetRoster() *Cluster {
@@ -883,6 +907,7 @@ type JoinRequest struct {
 	Era           uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`           // In which it last joined.
 	Held          []uint32               `protobuf:"varint,141,rep,packed,name=held,proto3" json:"held,omitempty"`  // The groups of which it has versions.
 	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // About the highest number of a rollback or a clone that it has heard of.
+	Seen          *LogPoint              `protobuf:"bytes,147,opt,name=seen,proto3" json:"seen,omitempty"`          // The latest in the timeline's replies to this store.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +998,13 @@ func (x *JoinRequest) GetRestores() uint64 {
 	return 0
 }
 
+func (x *JoinRequest) GetSeen() *LogPoint {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 type JoinReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -982,6 +1014,7 @@ type JoinReply struct {
 	Secret        []byte                 `protobuf:"bytes,70,opt,name=secret,proto3" json:"secret,omitempty"` // The cluster's: see package warrant.
 	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // The highest number that a rollback or a clone has had.
+	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1065,6 +1098,13 @@ func (x *JoinReply) GetRestores() uint64 {
 	return 0
 }
 
+func (x *JoinReply) GetPoint() *LogPoint {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
 // A store reports every wire.HeartbeatEvery, and at once when it has caught up,
 // has filled up, or wants a newer map. If the map shows an incarnation other
 // than its own, it joins again.
@@ -1074,6 +1114,7 @@ type ReportRequest struct {
 	MapPosition   uint64                 `protobuf:"varint,2,opt,name=map_position,json=mapPosition,proto3" json:"map_position,omitempty"`
 	FencedAfter   uint64                 `protobuf:"varint,3,opt,name=fenced_after,json=fencedAfter,proto3" json:"fenced_after,omitempty"` // The last ReportReply.position.
 	RosterVersion uint64                 `protobuf:"varint,10,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	Seen          *LogPoint              `protobuf:"bytes,147,opt,name=seen,proto3" json:"seen,omitempty"` // As in JoinRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1136,6 +1177,13 @@ func (x *ReportRequest) GetRosterVersion() uint64 {
 	return 0
 }
 
+func (x *ReportRequest) GetSeen() *LogPoint {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 type ReportReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1144,6 +1192,7 @@ type ReportReply struct {
 	Roster        *Cluster               `protobuf:"bytes,10,opt,name=roster,proto3" json:"roster,omitempty"`        // If it is newer. It has every shard that `position` has.
 	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Restores      uint64                 `protobuf:"varint,240,opt,name=restores,proto3" json:"restores,omitempty"` // As in JoinReply.
+	Point         *LogPoint              `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1220,6 +1269,66 @@ func (x *ReportReply) GetRestores() uint64 {
 	return 0
 }
 
+func (x *ReportReply) GetPoint() *LogPoint {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
+// VouchRequest is answered only if the timeline still has all that a store has heard from it.
+type VouchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Seen          *LogPoint              `protobuf:"bytes,2,opt,name=seen,proto3" json:"seen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
+	mi := &file_timeline_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchRequest) ProtoMessage() {}
+
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *VouchRequest) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *VouchRequest) GetSeen() *LogPoint {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 type TimelineStatus struct {
 	state          protoimpl.MessageState    `protogen:"open.v1"`
 	Position       uint64                    `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1237,7 +1346,7 @@ type TimelineStatus struct {
 
 func (x *TimelineStatus) Reset() {
 	*x = TimelineStatus{}
-	mi := &file_timeline_proto_msgTypes[16]
+	mi := &file_timeline_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1358,7 @@ func (x *TimelineStatus) String() string {
 func (*TimelineStatus) ProtoMessage() {}
 
 func (x *TimelineStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[16]
+	mi := &file_timeline_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1371,7 @@ func (x *TimelineStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineStatus.ProtoReflect.Descriptor instead.
 func (*TimelineStatus) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{16}
+	return file_timeline_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TimelineStatus) GetPosition() uint64 {
@@ -1338,7 +1447,7 @@ type AcceptRecoveryRequest struct {
 
 func (x *AcceptRecoveryRequest) Reset() {
 	*x = AcceptRecoveryRequest{}
-	mi := &file_timeline_proto_msgTypes[17]
+	mi := &file_timeline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1459,7 @@ func (x *AcceptRecoveryRequest) String() string {
 func (*AcceptRecoveryRequest) ProtoMessage() {}
 
 func (x *AcceptRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[17]
+	mi := &file_timeline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1472,7 @@ func (x *AcceptRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*AcceptRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{17}
+	return file_timeline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AcceptRecoveryRequest) GetEra() uint64 {
@@ -1391,7 +1500,7 @@ type MetaReport struct {
 
 func (x *MetaReport) Reset() {
 	*x = MetaReport{}
-	mi := &file_timeline_proto_msgTypes[18]
+	mi := &file_timeline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1512,7 @@ func (x *MetaReport) String() string {
 func (*MetaReport) ProtoMessage() {}
 
 func (x *MetaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[18]
+	mi := &file_timeline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1525,7 @@ func (x *MetaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReport.ProtoReflect.Descriptor instead.
 func (*MetaReport) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{18}
+	return file_timeline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MetaReport) GetAddress() string {
@@ -1493,7 +1602,7 @@ type MetaReportReply struct {
 
 func (x *MetaReportReply) Reset() {
 	*x = MetaReportReply{}
-	mi := &file_timeline_proto_msgTypes[19]
+	mi := &file_timeline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1614,7 @@ func (x *MetaReportReply) String() string {
 func (*MetaReportReply) ProtoMessage() {}
 
 func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[19]
+	mi := &file_timeline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1627,7 @@ func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReportReply.ProtoReflect.Descriptor instead.
 func (*MetaReportReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{19}
+	return file_timeline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MetaReportReply) GetRoster() *Cluster {
@@ -1559,7 +1668,7 @@ type ArrangeRequest struct {
 
 func (x *ArrangeRequest) Reset() {
 	*x = ArrangeRequest{}
-	mi := &file_timeline_proto_msgTypes[20]
+	mi := &file_timeline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1680,7 @@ func (x *ArrangeRequest) String() string {
 func (*ArrangeRequest) ProtoMessage() {}
 
 func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[20]
+	mi := &file_timeline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1693,7 @@ func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{20}
+	return file_timeline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArrangeRequest) GetVersion() uint64 {
@@ -1680,7 +1789,7 @@ type ArrangeStoresRequest struct {
 
 func (x *ArrangeStoresRequest) Reset() {
 	*x = ArrangeStoresRequest{}
-	mi := &file_timeline_proto_msgTypes[21]
+	mi := &file_timeline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1801,7 @@ func (x *ArrangeStoresRequest) String() string {
 func (*ArrangeStoresRequest) ProtoMessage() {}
 
 func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[21]
+	mi := &file_timeline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1814,7 @@ func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeStoresRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeStoresRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{21}
+	return file_timeline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ArrangeStoresRequest) GetWhat() ArrangeStoresRequest_What {
@@ -1749,7 +1858,7 @@ type ConfirmSnapshotRequest struct {
 
 func (x *ConfirmSnapshotRequest) Reset() {
 	*x = ConfirmSnapshotRequest{}
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1870,7 @@ func (x *ConfirmSnapshotRequest) String() string {
 func (*ConfirmSnapshotRequest) ProtoMessage() {}
 
 func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1883,7 @@ func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{22}
+	return file_timeline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ConfirmSnapshotRequest) GetSequence() uint64 {
@@ -1814,7 +1923,7 @@ type ConfirmSnapshotReply struct {
 
 func (x *ConfirmSnapshotReply) Reset() {
 	*x = ConfirmSnapshotReply{}
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1935,7 @@ func (x *ConfirmSnapshotReply) String() string {
 func (*ConfirmSnapshotReply) ProtoMessage() {}
 
 func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1948,7 @@ func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotReply.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{23}
+	return file_timeline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConfirmSnapshotReply) GetPromised() bool {
@@ -1853,14 +1962,15 @@ type SessionsReply_State struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
 	SilentSeconds uint32                 `protobuf:"varint,2,opt,name=silent_seconds,json=silentSeconds,proto3" json:"silent_seconds,omitempty"`
-	Stuck         bool                   `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"` // Ended, and its client waits to report lost writes.
+	Stuck         bool                   `protobuf:"varint,3,opt,name=stuck,proto3" json:"stuck,omitempty"`                     // Ended, and its client waits to report its losses.
+	HoldUps       []string               `protobuf:"bytes,270,rep,name=hold_ups,json=holdUps,proto3" json:"hold_ups,omitempty"` // As in HeartbeatRequest.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SessionsReply_State) Reset() {
 	*x = SessionsReply_State{}
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1982,7 @@ func (x *SessionsReply_State) String() string {
 func (*SessionsReply_State) ProtoMessage() {}
 
 func (x *SessionsReply_State) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,6 +2019,13 @@ func (x *SessionsReply_State) GetStuck() bool {
 	return false
 }
 
+func (x *SessionsReply_State) GetHoldUps() []string {
+	if x != nil {
+		return x.HoldUps
+	}
+	return nil
+}
+
 type TimelineStatus_Restore struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -1917,6 +2034,7 @@ type TimelineStatus_Restore struct {
 	Began         int64                  `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
 	Switching     bool                   `protobuf:"varint,5,opt,name=switching,proto3" json:"switching,omitempty"`
 	Aborted       bool                   `protobuf:"varint,6,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	Undo          []byte                 `protobuf:"bytes,147,opt,name=undo,proto3" json:"undo,omitempty"`     // If a recovery has repeated it, the name of the new undo snapshot.
 	Failure       string                 `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"` // Why the last try to finish it failed.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1924,7 +2042,7 @@ type TimelineStatus_Restore struct {
 
 func (x *TimelineStatus_Restore) Reset() {
 	*x = TimelineStatus_Restore{}
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +2054,7 @@ func (x *TimelineStatus_Restore) String() string {
 func (*TimelineStatus_Restore) ProtoMessage() {}
 
 func (x *TimelineStatus_Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +2067,7 @@ func (x *TimelineStatus_Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineStatus_Restore.ProtoReflect.Descriptor instead.
 func (*TimelineStatus_Restore) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{16, 0}
+	return file_timeline_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *TimelineStatus_Restore) GetNumber() uint64 {
@@ -1994,6 +2112,13 @@ func (x *TimelineStatus_Restore) GetAborted() bool {
 	return false
 }
 
+func (x *TimelineStatus_Restore) GetUndo() []byte {
+	if x != nil {
+		return x.Undo
+	}
+	return nil
+}
+
 func (x *TimelineStatus_Restore) GetFailure() string {
 	if x != nil {
 		return x.Failure
@@ -2020,33 +2145,37 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04pass\x18\x03 \x01(\fR\x04pass\x12!\n" +
 	"\fawait_shards\x18x \x01(\bR\vawaitShards\"-\n" +
 	"\x0fEndSessionReply\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\"\xcf\x01\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\x84\x02\n" +
 	"\x10HeartbeatRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12\x14\n" +
 	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12\x17\n" +
-	"\x06client\x18\x82\x01 \x01(\tR\x06client\x12\x12\n" +
+	"\x06client\x18\x82\x01 \x01(\tR\x06client\x12\x1a\n" +
+	"\bhold_ups\x18\x8e\x02 \x03(\tR\aholdUps\x12\x17\n" +
+	"\x06resets\x18\x8f\x02 \x01(\x04R\x06resets\x12\x12\n" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\x12\x14\n" +
 	"\x05saves\x182 \x01(\fR\x05saves\x12%\n" +
 	"\x0eroster_version\x18\n" +
-	" \x01(\x04R\rrosterVersion\"\x85\x02\n" +
+	" \x01(\x04R\rrosterVersion\"\xa3\x02\n" +
 	"\x0eHeartbeatReply\x12$\n" +
 	"\x03map\x18\x01 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x02 \x01(\x04R\tfreeBytes\x12%\n" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x04R\rcapacityBytes\x12\x14\n" +
-	"\x05reset\x18\x04 \x01(\bR\x05reset\x12(\n" +
+	"\x05reset\x18\x04 \x01(\bR\x05reset\x12\x1c\n" +
+	"\troll_call\x18\x8e\x02 \x03(\rR\brollCall\x12(\n" +
 	"\x06roster\x18\n" +
 	" \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x1a\n" +
 	"\bsessions\x18\v \x01(\rR\bsessions\x12\x18\n" +
 	"\alimited\x18P \x01(\bR\alimited\x12\x11\n" +
-	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\"\xbb\x01\n" +
+	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\"\xd8\x01\n" +
 	"\rSessionsReply\x128\n" +
-	"\bsessions\x18\x01 \x03(\v2\x1c.realmfs.SessionsReply.StateR\bsessions\x1ap\n" +
+	"\bsessions\x18\x01 \x03(\v2\x1c.realmfs.SessionsReply.StateR\bsessions\x1a\x8c\x01\n" +
 	"\x05State\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12%\n" +
 	"\x0esilent_seconds\x18\x02 \x01(\rR\rsilentSeconds\x12\x14\n" +
-	"\x05stuck\x18\x03 \x01(\bR\x05stuck\"(\n" +
+	"\x05stuck\x18\x03 \x01(\bR\x05stuck\x12\x1a\n" +
+	"\bhold_ups\x18\x8e\x02 \x03(\tR\aholdUps\"(\n" +
 	"\fResetRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\"\x88\x01\n" +
 	"\x06Ticket\x12\x18\n" +
@@ -2070,7 +2199,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12\x18\n" +
 	"\apending\x18( \x01(\bR\apending\x12\x1a\n" +
-	"\brestored\x18) \x01(\x04R\brestored\"\xc6\x01\n" +
+	"\brestored\x18) \x01(\x04R\brestored\"\xee\x01\n" +
 	"\vJoinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2079,7 +2208,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\bcapacity\x18\x14 \x01(\x04R\bcapacity\x12\x11\n" +
 	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12\x13\n" +
 	"\x04held\x18\x8d\x01 \x03(\rR\x04held\x12\x1b\n" +
-	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\"\xf2\x01\n" +
+	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\x12&\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x9c\x02\n" +
 	"\tJoinReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12$\n" +
@@ -2087,13 +2217,15 @@ const file_timeline_proto_rawDesc = "" +
 	"\x06roster\x18\x04 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
 	"\x06secret\x18F \x01(\fR\x06secret\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x1b\n" +
-	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\"\xaa\x01\n" +
+	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\x12(\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xd2\x01\n" +
 	"\rReportRequest\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.realmfs.StoreStatusR\x06status\x12!\n" +
 	"\fmap_position\x18\x02 \x01(\x04R\vmapPosition\x12!\n" +
 	"\ffenced_after\x18\x03 \x01(\x04R\vfencedAfter\x12%\n" +
 	"\x0eroster_version\x18\n" +
-	" \x01(\x04R\rrosterVersion\"\xde\x01\n" +
+	" \x01(\x04R\rrosterVersion\x12&\n" +
+	"\x04seen\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x88\x02\n" +
 	"\vReportReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x16\n" +
@@ -2101,7 +2233,11 @@ const file_timeline_proto_rawDesc = "" +
 	"\x06roster\x18\n" +
 	" \x01(\v2\x10.realmfs.ClusterR\x06roster\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x1b\n" +
-	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\"\xaf\x04\n" +
+	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\x12(\n" +
+	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"K\n" +
+	"\fVouchRequest\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\rR\x05store\x12%\n" +
+	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xc4\x04\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
@@ -2111,14 +2247,15 @@ const file_timeline_proto_rawDesc = "" +
 	"\brestores\x18x \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\brestores\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12(\n" +
 	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\x12:\n" +
-	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x1a\xb3\x01\n" +
+	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x1a\xc8\x01\n" +
 	"\aRestore\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\fR\x04path\x12\x14\n" +
 	"\x05began\x18\x04 \x01(\x03R\x05began\x12\x1c\n" +
 	"\tswitching\x18\x05 \x01(\bR\tswitching\x12\x18\n" +
-	"\aaborted\x18\x06 \x01(\bR\aaborted\x12\x18\n" +
+	"\aaborted\x18\x06 \x01(\bR\aaborted\x12\x13\n" +
+	"\x04undo\x18\x93\x01 \x01(\fR\x04undo\x12\x18\n" +
 	"\afailure\x18\a \x01(\tR\afailure\")\n" +
 	"\x15AcceptRecoveryRequest\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\"\xf9\x01\n" +
@@ -2177,7 +2314,7 @@ func file_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_timeline_proto_goTypes = []any{
 	(ArrangeStoresRequest_What)(0), // 0: realmfs.ArrangeStoresRequest.What
 	(*OpenSessionRequest)(nil),     // 1: realmfs.OpenSessionRequest
@@ -2196,52 +2333,59 @@ var file_timeline_proto_goTypes = []any{
 	(*JoinReply)(nil),              // 14: realmfs.JoinReply
 	(*ReportRequest)(nil),          // 15: realmfs.ReportRequest
 	(*ReportReply)(nil),            // 16: realmfs.ReportReply
-	(*TimelineStatus)(nil),         // 17: realmfs.TimelineStatus
-	(*AcceptRecoveryRequest)(nil),  // 18: realmfs.AcceptRecoveryRequest
-	(*MetaReport)(nil),             // 19: realmfs.MetaReport
-	(*MetaReportReply)(nil),        // 20: realmfs.MetaReportReply
-	(*ArrangeRequest)(nil),         // 21: realmfs.ArrangeRequest
-	(*ArrangeStoresRequest)(nil),   // 22: realmfs.ArrangeStoresRequest
-	(*ConfirmSnapshotRequest)(nil), // 23: realmfs.ConfirmSnapshotRequest
-	(*ConfirmSnapshotReply)(nil),   // 24: realmfs.ConfirmSnapshotReply
-	(*SessionsReply_State)(nil),    // 25: realmfs.SessionsReply.State
-	(*TimelineStatus_Restore)(nil), // 26: realmfs.TimelineStatus.Restore
-	(*MapChange)(nil),              // 27: realmfs.MapChange
-	(*Cluster)(nil),                // 28: realmfs.Cluster
-	(*Snapshot)(nil),               // 29: realmfs.Snapshot
-	(*Recovery)(nil),               // 30: realmfs.Recovery
-	(*StoreStatus)(nil),            // 31: realmfs.StoreStatus
-	(*Seat)(nil),                   // 32: realmfs.Seat
-	(*Session)(nil),                // 33: realmfs.Session
+	(*VouchRequest)(nil),           // 17: realmfs.VouchRequest
+	(*TimelineStatus)(nil),         // 18: realmfs.TimelineStatus
+	(*AcceptRecoveryRequest)(nil),  // 19: realmfs.AcceptRecoveryRequest
+	(*MetaReport)(nil),             // 20: realmfs.MetaReport
+	(*MetaReportReply)(nil),        // 21: realmfs.MetaReportReply
+	(*ArrangeRequest)(nil),         // 22: realmfs.ArrangeRequest
+	(*ArrangeStoresRequest)(nil),   // 23: realmfs.ArrangeStoresRequest
+	(*ConfirmSnapshotRequest)(nil), // 24: realmfs.ConfirmSnapshotRequest
+	(*ConfirmSnapshotReply)(nil),   // 25: realmfs.ConfirmSnapshotReply
+	(*SessionsReply_State)(nil),    // 26: realmfs.SessionsReply.State
+	(*TimelineStatus_Restore)(nil), // 27: realmfs.TimelineStatus.Restore
+	(*MapChange)(nil),              // 28: realmfs.MapChange
+	(*Cluster)(nil),                // 29: realmfs.Cluster
+	(*Snapshot)(nil),               // 30: realmfs.Snapshot
+	(*LogPoint)(nil),               // 31: realmfs.LogPoint
+	(*Recovery)(nil),               // 32: realmfs.Recovery
+	(*StoreStatus)(nil),            // 33: realmfs.StoreStatus
+	(*Seat)(nil),                   // 34: realmfs.Seat
+	(*Session)(nil),                // 35: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	27, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	28, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	25, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	28, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	29, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	26, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
 	9,  // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	29, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	30, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
 	9,  // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	29, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	27, // 7: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	28, // 8: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	30, // 9: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	31, // 10: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	27, // 11: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	28, // 12: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	30, // 13: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	27, // 14: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	26, // 15: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	30, // 16: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	26, // 17: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	28, // 18: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	32, // 19: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
-	0,  // 20: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	33, // 21: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	30, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	31, // 7: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
+	28, // 8: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	29, // 9: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	32, // 10: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	31, // 11: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	33, // 12: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	31, // 13: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	28, // 14: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	29, // 15: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	32, // 16: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	31, // 17: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	31, // 18: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	28, // 19: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	27, // 20: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	32, // 21: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	27, // 22: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	29, // 23: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	34, // 24: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	0,  // 25: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
+	35, // 26: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_timeline_proto_init() }
@@ -2252,7 +2396,7 @@ func file_timeline_proto_init() {
 	file_store_proto_init()
 	file_types_proto_init()
 	file_timeline_proto_msgTypes[8].OneofWrappers = []any{}
-	file_timeline_proto_msgTypes[20].OneofWrappers = []any{
+	file_timeline_proto_msgTypes[21].OneofWrappers = []any{
 		(*ArrangeRequest_Shard)(nil),
 		(*ArrangeRequest_Drain)(nil),
 		(*ArrangeRequest_Forget)(nil),
@@ -2264,7 +2408,7 @@ func file_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timeline_proto_rawDesc), len(file_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
