@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -185,6 +187,45 @@ func TestCopiesThatCannotBeMendedAreLeftInPeaceOnceGivenUp(t *testing.T) {
 		}
 		if status := r.status(1); status.Damaged != damaged || status.Versions != 1 {
 			r.t.Fatal(status)
+		}
+	})
+}
+
+func TestARebuiltStoreFreesSpaceOnlyOnceItMissesNothing(t *testing.T) {
+	inRig(t, func(r *rig) {
+		versions := r.commit(1, 1)
+		r.stop(1)
+		r.rot(1, "segments", 6, every) // The record's header.
+		r.must(r.disks[1].RemoveAll("/data/store/index"))
+		r.start(1)
+		wantKept := func(kept bool) {
+			time.Sleep(time.Minute)
+			if _, err := r.disks[1].Stat("/data/store/segments/00000001.seg"); (err == nil) != kept {
+				r.t.Fatalf("the segment should be kept: %v, and gives %v", kept, err)
+			}
+		}
+		wantKept(true)
+		r.release(versions, 1, 2, 3)
+		wantKept(false)
+	})
+}
+
+func TestAPeerThatLosesReadsHoldsUpNoOtherRepair(t *testing.T) {
+	inRig(t, func(r *rig) {
+		unreachable := r.commit(1, 1)
+		r.net.SetHook(func(call simnet.Call) (fate simnet.Fate) {
+			fate.DropRequest = call.To == address(1) && call.Request.Method == wire.Read.ID
+			return fate
+		})
+		r.notify(&pb.Notices{Keep: unreachable}, 2)
+		for range 40 {
+			time.Sleep(10 * time.Second)
+			r.changeStore(3, func(store *pb.Store) { store.Capacity++ }) // Any news of a peer starts the tries afresh.
+			time.Sleep(2 * time.Second)
+			fresh := r.commit(1, 1, 3)
+			r.notify(&pb.Notices{Keep: fresh}, 2)
+			time.Sleep(5 * time.Second)
+			r.wantHeld(2, true, fresh...)
 		}
 	})
 }
