@@ -24,5 +24,5 @@ Seeds 880000 to 881499 pass with both.
   and such a file is "renamed" to its own path (`TestDiffOfAFileThatWasMovedBackToItsPath`). The same rule makes a renamed directory one line in the diff of a single name, where each file in it had another.
 - Move a directory into one that the caller may not list, and make a new one in its place. The diff was empty. Now it has a removal and an addition (`TestDiffOfADirectoryThatWasMovedIntoAHiddenOne`).
 
-`checkDiff` accepts a diff that lacks the first line. So `TestADiffLeadsFromTheOldTreeToTheNew` replays diffs with no guesses, after random changes among few names. The old code failed 12 of its first 200 rounds.
+`checkDiff` accepts a diff that lacks the first line. So `TestADiffLeadsFromTheOldTreeToTheNew` replays diffs with no guesses, after random changes among few names. The old code failed 11 of 200 such rounds, one of them among the 50 that the test runs.
 A replaced directory in a renamed one was already right. Both seeds still pass.
