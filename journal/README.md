@@ -20,6 +20,24 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 
 | Lost data | State |
 |---|---|
+| [A file that another mount was saving again was read with zeros that it never had](bug-check-read-beside-overwrite-gives-zeros.md) | Partly fixed |
+| [A read beside a truncation on the same mount gave zeros](bug-check-read-beside-truncate-gives-zeros.md) | Partly fixed |
+| [An open descriptor ended at the file's old length, long after another mount's close](bug-reads-open-file-read-cut-short.md) | Fixed |
+| [A mount read bytes that it had itself truncated away, after another mount had moved the file](bug-reads-own-truncation-unseen-after-a-move.md) | Fixed |
+| [After a mount had been paused, an open descriptor read bytes that were overwritten long before](bug-reads-paused-mount-stretches-the-second.md) | Fixed |
+| [Opening a name that always existed gave ESTALE while another mount moved the file](bug-check-open-of-moved-file-gives-estale.md) | Fixed |
+| [Opening a hard link of a mapped file gave ESTALE](bug-leads-mapped-file-with-many-links-gives-estale.md) | Fixed |
+| [Writes under O_DSYNC were undone by a mapping of other bytes](bug-mount-sync-write-lost-beside-mmap.md) | Fixed |
+| [After a lock the kernel kept the old size, so confirmed stores were lost and mappings got SIGBUS](bug-mount-lock-leaves-old-size.md) | Fixed |
+| [A reader that mapped a growing file got SIGBUS inside the size that fstat gave it](bug-mount-sigbus-within-fstat-size.md) | Fixed |
+| [A mapping undid another mount's confirmed writes to bytes that it never touched](bug-mount-mapping-overwrites-other-mounts-writes.md) | Fixed |
+| [Bytes that read() put into a shared mapping were lost if somebody ran ls -l](bug-mount-read-into-mapping-lost.md) | Partly fixed |
+| [Two mappings on one mount lost each other's stores, after another mount had renamed the file](bug-mount-two-mappings-after-rename.md) | Fixed |
+| [Old contents came back after an open with O_TRUNC](bug-mount-truncated-file-gets-old-bytes-back.md) | Fixed |
+| [cp copied zeros where a mapping on the same mount had stored data](bug-mount-cp-of-mapped-file-gives-zeros.md) | Fixed |
+| [Killing a reader threw away another program's mapped stores, and its fsync then gave EINTR for ever](bug-mount-killed-reader-drops-others-stores.md) | Fixed |
+| [A fenced mapping's store was refused, and later saved through a new mapping](bug-mount-fenced-store-accepted-later.md) | Fixed |
+| [RWF_APPEND overwrote another mount's bytes, RWF_NOAPPEND appended, and O_APPEND gives a false offset](bug-mount-append-goes-to-wrong-place.md) | Partly fixed |
 | [After a fence, a snapshot had the done marker without its frame, and no program saw an error](bug-mount-done-marker-without-frame.md) | Fixed |
 | [A half-written file on a fenced node counted as finished](bug-tools-fenced-half-frame-counts-as-finished.md) | Fixed |
 | [A fenced client went on writing under a lock that it had lost, and replaced the next holder's work](bug-mount-fenced-lock-holder-writes-on.md) | Fixed |
@@ -58,6 +76,12 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [`rollback` and `frames` silently used the newest ancestor's snapshot of a name, which anybody could plant](bug-tools-name-picks-another-snapshot.md) | Fixed |
 | [After a directory was swapped in by renaming, `rollback`, `diff` and `frames` answered for the wrong directory](bug-tools-swapped-directory-wrong-source.md) | Fixed |
 | [One truncation by a render node stopped a shard on all its replicas, and a restart did not help](bug-security-one-truncation-stops-a-shard.md) | Fixed |
+| [A disk that gave wrong bytes for a moment spoilt a sound copy for good](bug-store-compaction-copies-a-wrong-read.md) | Fixed |
+| [A store whose index fell back to an older state lost the versions that had been compacted since](bug-store-index-older-than-a-compaction.md) | Fixed |
+| [A store that rebuilt its index while its disk gave wrong bytes deleted what it had not recognised](bug-store-rebuild-deletes-what-it-misread.md) | Fixed |
+| [`stores remove` let a store go that was down and had the last copy](bug-store-replaced-store-removed-while-down.md) | Fixed |
+| [A store that could not read a segment as it started deleted that segment, and the patches of what it held](bug-store-unreadable-segment-is-deleted.md) | Fixed |
+| [A store whose disk gives wrong bytes just as it starts after a crash deletes its latest writes](bug-store-wrong-read-after-a-crash-discards-records.md) | Open |
 
 | Wrong answers | State |
 |---|---|
@@ -97,6 +121,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A truncated file's count of blocks stayed too high on another mount](bug-blocks-stay-high-under-a-lease.md) | Fixed |
 | [A diff called a file changed, where one was removed and another added](bug-diff-lacks-a-removal.md) | Fixed |
 | [A cluster that filled up cut a `write` in two, and snapshots held its first part](bug-full-cluster-cuts-a-write.md) | Fixed |
+| [An asynchronous read at a file's old end finds nothing, though another mount has lengthened it](bug-mount-asynchronous-read-ends-early.md) | Open |
 | [On a busy mount, a command's proof failed now and then with EIO](bug-proof-fails-on-a-busy-mount.md) | Fixed |
 | [A rollback that had succeeded was repeated, and gave EEXIST or the wrong undo snapshot](bug-rollback-repeated-after-success.md) | Fixed |
 
@@ -128,6 +153,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md) | Fixed |
 | [A rollback of one name could freeze a whole tree above it, and void its writers' leases](bug-rollback-of-a-name-freezes-a-tree.md) | Fixed |
 | [Removing a small tree from a busy mount can take more than 5 s](bug-slow-removal-of-a-tree.md) | Open |
+| [One version that a peer never delivered held up all of a store's repair](bug-store-slow-peer-holds-up-repair.md) | Fixed |
 
 | Security | State |
 |---|---|

@@ -294,12 +294,20 @@ A second reader found it stricter. It takes its snapshot of the top directory, s
 | `TestEachRoleMayCallTheseMethodsOnly` lets supervisors call `Arrival`. | It is a new call, [for a rollback's rights](bug-security-rollback-destroys-protected-files.md). | The lists are still exact. |
 | The load's `Hold` and `Release` pass a snapshot in place of a name. | The signatures changed. | They give no sequence, and so go by name as before. |
 
-These have had no second reader yet.
+A second reader found all three as strict. The clone's test keeps its load, its fault and its limit, and demands more. The roles gain the one method, which answers only about a top inside the caller's subtrees.
+The load still demands the same of each hold and release, and the mount now passes more of them on to the timeline.
+
 ## A third stamp
 
 In `TestDamagedFilesDoNotKeepAStoreDown`, the case "both stamps" wanted the store to be refilled with three copies, and now wants none: the store
 finds its third stamp, and keeps its data. That is stricter. What the case used to check is now `TestAStoreWithoutAnyStampIsRefilled`,
 with the same demands and the same wait.
+
+A second reader compared both with 34e1abb, and agrees: the new test has the old case's three versions, 5 s and three checks, and the old case now also forbids any refill.
+
+In the engine's tests of rebuilds, `loseIndex` and `checkWhole` now call `Reassure`, as a store does that has caught up. Without that the engine would delete nothing after
+a rebuild, and those tests could no longer see it delete too much. Their demands are unchanged. This has had no second reader.
+
 ## The load rehearses rollbacks
 
 The 40 s test demands three rollbacks, and [the load left their number to the machine's speed](bug-too-few-rollbacks.md). Each mount now has one more director, with a small stage.
@@ -337,3 +345,13 @@ A second reader found both as strict. The first changes the answer only where on
 | `TestCopiesAreNumberedAboveThoseOfEveryLostEra` has lost its first sleep. | That kept the dead metas' last messages from their successors, and so hid a bug. |
 | In `TestR15ASeatMovesOnlyWhenTheRestCanMakeUpForIt`, a drained seat no longer moves to a spare that has no copy. Its reports now name a leader, and ten cases are added. | The old case demanded the bug. |
 | `TestAForcedRecoveryWhoseEraIsSlowToReachTheDisk` names the node whose disk is slow, and a twin slows the other. | The first write of an identity used to be the era's. It is now the other node's offer, so both are tested. |
+
+## Mappings in parallel tests
+
+`testTwoMappings` unmapped a mapping, and its cleanup unmapped the same addresses again. By then another test could have them, which once got ENOMEM from `msync`.
+It now lays inaccessible memory over the mapping, which ends it in the same way. The pruner's test gives a node its record of pages directly, since `pagesOf` is gone. Neither demands less.
+
+## The race in frame-ranges.sh
+
+`ln -f` goes by way of a random name. When that had a digit, the check rightly took it for a frame that it cannot read, and refused the snapshot: five of six runs failed.
+The script now links under a hidden name and renames that. The frame is still replaced atomically, as fast as a shell can, and every snapshot must have the good one.

@@ -56,6 +56,10 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 		r.enterFresh(at, attr, linkState{}, out)
 		return nil
 	}
+	if r.table.wasSentBack(r.caller.Pid) { // This walk is for an open, which has no try left.
+		r.enterFile(at, attr, linkState{}, out)
+		return nil
+	}
 	// The kernel keeps a node locked while a write to it waits. Whoever removes or renames
 	// that node then waits too, with the directory locked, and so holds up every snapshot
 	// and every save there (P5). A node of its own keeps this caller out of that queue.
@@ -68,20 +72,29 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	switch {
 	case err != nil:
 		return err
-	case moved && r.table.mayBeMapped(known):
+	case moved && !r.table.retireUnlessOpen(known):
 		r.table.enterStandIn(at, attr, &standIn{known, others}, out)
 		return nil
-	case moved, r.table.isIdleWithOtherOwner(known, attr):
-		r.table.retire(known)
+	case moved, r.table.isIdleWithOtherOwner(known, attr) && r.table.retireUnlessOpen(known):
 		checked = linkState{}
 	}
-	r.enterFresh(at, attr, checked, out)
+	r.enterFile(at, attr, checked, out)
 	return nil
+}
+
+// enterFile gives the kernel a live file's usual node.
+func (r *request) enterFile(at place, attr client.Attr, checked linkState, out *fuse.EntryOut) {
+	// An answer with a new owner must not be discarded (owner.go).
+	if n := r.table.usualNode(attr.Node); n != nil && !r.table.hasOtherOwner(at, attr) {
+		r.prepareAnswer(n, attr, 0)
+		defer n.length.depart(r.caller.Pid, true)
+	}
+	r.enterFresh(at, attr, checked, out)
 }
 
 // standIn marks a node that only one lookup gives. It has pages of its own, and two mappings with
 // different pages would lose each other's stores. So an open that could lead to that is sent
-// back to look the name up again, once the reason for the stand-in has passed.
+// back to look the name up again, and that lookup gives the usual node.
 type standIn struct {
 	// If the file has moved, these are its usual node and that node's former names. Otherwise
 	// a write to the file is waiting for another client.
@@ -103,10 +116,10 @@ func (t *table) forgetFormerNames(s *standIn) {
 	})
 }
 
-func (t *table) mayBeMapped(n *node) bool {
+func (t *table) usualNode(id client.Node) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return n.pages.mayBeMapped()
+	return t.files[id]
 }
 
 // linkState changes whenever a file's names may have changed, in the cluster or in the table.
