@@ -161,7 +161,9 @@ func (c *Client) start(ctx context.Context, node *wire.Node) (err error) {
 	if _, err := c.heartbeat(ctx, &pb.HeartbeatRequest{}); err != nil {
 		return fmt.Errorf("fetching the cluster map: %w", err)
 	}
-	if err := c.openSession(ctx, newNonce()); err != nil {
+	if err := c.openSession(ctx, newNonce()); err != nil && ctx.Err() != nil {
+		return fmt.Errorf("opening a session: %w; 'realmfs status' says what the cluster waits for", err)
+	} else if err != nil {
 		return fmt.Errorf("opening a session: %w", err)
 	}
 	c.tasks.Go(c.keepSession)

@@ -375,6 +375,9 @@ func (s *survey) askTimeline(ctx context.Context) *placement.Map {
 			Advice: "start more with 'realmfs store'",
 		})
 	}
+	if a.reply.Objection != "" {
+		s.Ill(Trouble{What: a.reply.Objection, Response: "no new client is served"})
+	}
 	s.settled = a.reply.Settled
 	s.noteRecovery(a.reply)
 	s.noteRestores(a.reply.Restores)

@@ -204,11 +204,15 @@ func (n *node) report(ctx context.Context) (recovering bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, wire.HeartbeatEvery)
 	defer cancel()
 	reply, err := wire.ReportMeta.AskAfresh(ctx, n.router, realm.Timeline, func() *pb.MetaReport {
+		// The timeline takes the status to be no older than the roster. After a failure there is no status either.
+		known := n.router.Cluster()
+		_ = n.host.Learn(ctx, known)
 		status, err := n.host.Status(ctx, nil)
 		recovering = err != nil || status.Recovering
 		report := &pb.MetaReport{Address: n.Advertise, Tenure: status.GetTenure(), Recovering: recovering, Join: !n.listed}
 		report.Copying, report.Copied = n.host.Copying()
-		if known := n.router.Cluster(); known.Id != 0 {
+		report.Stranded = n.host.Stranded()
+		if known.Id != 0 {
 			report.RosterVersion = known.Version
 		}
 		for _, group := range status.GetGroups() {

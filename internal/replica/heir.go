@@ -26,7 +26,8 @@ import (
 //  3. The heir copies what has changed, and only then sits down. It now has all that
 //     the node ever acknowledged, and to the crew it is a member that has restarted.
 //
-// None of this needs a leader, so it goes on if the crew loses a disk meanwhile.
+// None of this needs a leader, so it goes on if the crew loses a disk meanwhile. The heir of a
+// silent node begins at 3, until the timeline says that the rest of the crew has all (roster.Settle).
 
 const (
 	inheritedDir = "inherited"
@@ -48,6 +49,10 @@ func (h *Host) Copying() (tenure uint64, done bool) {
 	tenure = h.ahead.Load().GetTenure()
 	return tenure, tenure != 0 && h.copied.Load() == tenure
 }
+
+// Stranded reports whether this heir has failed for ReplaceAfter to fetch its seat's data. It tries
+// on all the same, since only the timeline can tell whether the rest of the crew has all of that.
+func (h *Host) Stranded() bool { return h.stranded.Load() }
 
 // inheritance returns the seat that the node has been given and must copy first, or nil.
 func inheritance(id *pb.MetaIdentity) *pb.Seat {
@@ -121,19 +126,17 @@ func (h *Host) fetchLegacy(seat *pb.Seat) (*pb.MetaIdentity, error) {
 		return nil, nil
 	}
 	tenure := seat.Formers[len(seat.Formers)-1]
-	for answered := time.Now(); ; {
+	for began := time.Now(); ; h.stranded.Store(time.Since(began) > h.config.ReplaceAfter) {
 		legacy, err := h.listLegacy(seat.Source, tenure)
-		if err == nil {
-			if answered = time.Now(); legacy.Identity != nil {
-				if err = h.copyLegacy(seat.Source, tenure, legacy); err == nil {
-					return legacy.Identity, nil
-				}
+		if legacy.GetIdentity() != nil {
+			if err = h.copyLegacy(seat.Source, tenure, legacy); err == nil {
+				return legacy.Identity, nil
 			}
 		}
 		switch {
 		case err != nil && !errors.Is(err, errSource):
 			return nil, err
-		case wire.Is(err, pb.Failure_REFUSED), time.Since(answered) > h.config.ReplaceAfter:
+		case wire.Is(err, pb.Failure_REFUSED):
 			h.log.Warn("the seat's former occupant cannot hand over its data, so the rest of the crew must", "reason", err)
 			return nil, nil
 		case wire.Sleep(h.life, pollPause) != nil:
@@ -238,19 +241,12 @@ func (d *disk) takeSeat(log *slog.Logger) error {
 	case !decided && inheritance(d.identity.Load()) != nil:
 		return nil
 	case decided && id.Cluster != 0:
-		id.Roster, err = old.Roster, d.moveParts(d.path(inheritedDir), d.dir)
+		id.Roster, err = old.Roster, d.linkParts(d.path(inheritedDir), d.dir)
 	default:
-		id, err = &pb.MetaIdentity{Roster: old.Roster, Address: old.Address, Tenure: tenure, Blank: true}, d.dropParts()
+		id, err = &pb.MetaIdentity{Roster: old.Roster, Address: old.Address, Tenure: tenure, Blank: true}, d.dropParts(d.dir)
 	}
 	if err != nil {
 		return err
 	}
 	return d.storeIdentity(id)
-}
-
-func (d *disk) dropParts() (err error) {
-	for _, name := range seatParts {
-		err = errors.Join(err, d.fs.RemoveAll(d.path(name)))
-	}
-	return errors.Join(err, durable.SyncDir(d.fs, d.dir))
 }

@@ -87,7 +87,7 @@ type Config struct {
 	// KeepLogBytes is how much applied log a group keeps for members that lag,
 	// to spare them a state transfer. The default is 4 MiB.
 	KeepLogBytes uint64
-	// ReplaceAfter is how long an heir waits for a node that does not answer, before it does without its data.
+	// ReplaceAfter is how long an heir tries to fetch its seat's data, before it asks to do without.
 	ReplaceAfter time.Duration
 	// Restart, if set, is called when a read has met rot and the disk says so. It should
 	// begin the process anew. If it returns, a machine that made the read panics.
@@ -137,6 +137,7 @@ type Host struct {
 	succession chan struct{}           // Wakes tendSuccession.
 	ahead      atomic.Pointer[pb.Seat] // What this spare is to copy.
 	copied     atomic.Uint64           // The tenure that it has copied.
+	stranded   atomic.Bool
 
 	scrubTurn chan struct{} // Holds a token while nobody scrubs.
 	rot       atomic.Pointer[scrub.Rot]

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/realmfs/realmfs/internal/durable"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -19,8 +21,8 @@ import (
 )
 
 // A node that loses its seat closes its log and its state, and keeps them as a
-// legacy until the roster says that the seat's new occupant has caught up. After a
-// drain that occupant, the heir, copies them before it takes part (heir.go).
+// legacy until the roster says that the seat's new occupant has caught up. That
+// occupant, the heir, copies them before it takes part (heir.go).
 
 const (
 	legacyPrefix = "former-"
@@ -32,37 +34,49 @@ var seatParts = []string{"log", "state", markFile}
 
 func legacyDir(tenure uint64) string { return fmt.Sprint(legacyPrefix, tenure) }
 
-// moveParts moves those of a seat's parts that are there, so it can be repeated after a crash.
-func (d *disk) moveParts(from, to string) error {
-	names, err := d.fs.List(from)
-	if err != nil {
+// linkParts gives a directory the seat's parts that another has, in place of its own. A rename
+// between the two might lose them in a power cut, whereas this can be repeated.
+func (d *disk) linkParts(from, to string) error {
+	all := &pb.Legacy{Files: []*pb.Legacy_File{{Name: markFile}}}
+	logDir, stateDir := d.fs.PathJoin(to, "log"), d.fs.PathJoin(to, "state")
+	if err := errors.Join(d.dropParts(to), makeDir(d.fs, logDir), makeDir(d.fs, stateDir),
+		d.listFiles(all, from, "log"), d.listFiles(all, from, "state")); err != nil {
 		return err
 	}
-	for _, name := range names {
-		if !slices.Contains(seatParts, name) {
-			continue
-		}
-		if err := d.fs.RemoveAll(d.fs.PathJoin(to, name)); err != nil {
-			return err
-		}
-		if err := d.fs.Rename(d.fs.PathJoin(from, name), d.fs.PathJoin(to, name)); err != nil {
+	for _, f := range all.Files {
+		// A seat that was never opened has no mark.
+		if err := vfs.LinkOrCopy(d.fs, d.fs.PathJoin(from, f.Name), d.fs.PathJoin(to, f.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	return errors.Join(durable.SyncDir(d.fs, to), durable.SyncDir(d.fs, from))
+	return errors.Join(durable.SyncDir(d.fs, logDir), durable.SyncDir(d.fs, stateDir), durable.SyncDir(d.fs, to))
 }
 
-// leaveSeat makes a legacy of the data, and the node a spare.
+func (d *disk) dropParts(dir string) (err error) {
+	for _, name := range seatParts {
+		err = errors.Join(err, d.fs.RemoveAll(d.fs.PathJoin(dir, name)))
+	}
+	return errors.Join(err, durable.SyncDir(d.fs, dir))
+}
+
+// leaveSeat makes a legacy of the data, and the node a spare. A legacy that has its identity is whole.
 func (d *disk) leaveSeat() error {
 	old := d.identity.Load()
 	legacy := d.path(legacyDir(old.Tenure))
-	if err := makeDir(d.fs, legacy); err != nil {
-		return err
+	_, err := d.fs.Stat(d.fs.PathJoin(legacy, identityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = errors.Join(makeDir(d.fs, legacy), d.linkParts(d.dir, legacy)); err == nil {
+			err = writeIdentity(d.fs, legacy, old)
+		}
 	}
-	if err := writeIdentity(d.fs, legacy, old); err != nil {
-		return err
+	// What is left of an inheritance shares its files with the legacy, so nothing may be copied over it.
+	if err == nil {
+		err = errors.Join(durable.SyncDir(d.fs, legacy), d.fs.RemoveAll(d.path(inheritedDir)))
 	}
-	if err := d.moveParts(d.dir, legacy); err != nil {
+	if err == nil {
+		err = d.dropParts(d.dir)
+	}
+	if err != nil {
 		return err
 	}
 	return d.storeIdentity(&pb.MetaIdentity{Roster: old.Roster, Address: old.Address})

@@ -23,7 +23,8 @@ func (h *Host) Status(ctx context.Context, _ *pb.Empty) (*pb.MetaStatus, error) 
 			status.Rot = rot.Error()
 		}
 		if seat := inheritance(id); seat != nil {
-			status.Recovering, status.Awaits = true, "the last of its seat's data from "+seat.Source
+			status.Recovering, status.Awaits = true, "the last of its seat's data from "+seat.Source+
+				". If that is gone for good and the crew has stopped, start an empty meta node at its address"
 		}
 		for _, g := range h.groups {
 			group := g.status()

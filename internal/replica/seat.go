@@ -13,8 +13,8 @@ import (
 )
 
 // Raft's voters are the seats of a crew, and never change. When the timeline gives
-// a seat to another node, Raft sees a member that has restarted: after a drain on the
-// same data (heir.go), and otherwise with an empty disk.
+// a seat to another node, Raft sees a member that has restarted: on the same data
+// (heir.go), or with an empty disk if that cannot be had.
 // The former occupant may be alive, and unaware. What shuts it out is that polls
 // carry the roster both ways, and that a member stores it before it answers:
 //
@@ -81,6 +81,7 @@ func (h *Host) takeRoster(id *pb.MetaIdentity) error {
 		if seat := crew.Seats[l.peer]; seat.Tenure != l.tenure {
 			h.links[i] = &link{peer: l.peer, address: seat.Address, tenure: seat.Tenure}
 			h.forgetPromises()
+			h.forgetWhoIsAbreast()
 		}
 	}
 	for _, group := range crew.GetGroups() {
@@ -102,6 +103,15 @@ func (h *Host) takeRoster(id *pb.MetaIdentity) error {
 	ring(h.succession)
 	h.reformed.Store(id.Roster.Version)
 	return nil
+}
+
+// forgetWhoIsAbreast makes sure that what leaders report after a seat has moved covers all that its former occupant acknowledged.
+func (h *Host) forgetWhoIsAbreast() {
+	for _, g := range h.groups {
+		if g.reign != nil {
+			g.reign.abreast, g.reign.wasCurrent = 0, false
+		}
+	}
 }
 
 func (h *Host) addGroup(id realm.Shard) (*Group, error) {

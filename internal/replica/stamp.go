@@ -98,10 +98,10 @@ func (d *disk) proveSynced() (stamp, error) {
 			rest = rest[at+1:]
 		}
 	}
-	if mark.number > marked {
-		err = durable.WriteFile(d.fs, d.dir, markFile, mark.encode())
+	if mark.number == marked {
+		return mark, nil
 	}
-	return mark, err
+	return mark, durable.WriteFile(d.fs, d.dir, markFile, mark.encode())
 }
 
 // readStamp returns the open log's last stamp, with the salt for the next.

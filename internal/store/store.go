@@ -125,7 +125,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory) (err err
 		reads: make(slots, maxReads), fetches: make(slots, maxFetches), arrivals: map[engine.ID]*arrival{},
 		proxy: newProxy(),
 	}
-	if s.router, err = discover(ctx, s.node, config, dir.stamp.Cluster); err != nil {
+	if s.router, err = discover(ctx, s.node, config, dir.stamp); err != nil {
 		return err
 	}
 	if err := dir.claim(s.router.Cluster().Id, config.Log); err != nil {
@@ -170,20 +170,21 @@ func runIncarnation(ctx context.Context, config Config, dir *directory) (err err
 			loops.Go(func() error { s.repairLoop(ctx, in); return nil })
 		}
 		loops.Go(func() error { s.probeLoop(ctx, dir); return nil })
-		return s.reportLoop(ctx, dir)
+		return s.reportLoop(ctx, config, dir)
 	})
 	return loops.Wait()
 }
 
 // discover waits for the metas, and makes sure that they are the directory's own.
-func discover(ctx context.Context, node *wire.Node, config Config, cluster uint64) (*wire.Router, error) {
+func discover(ctx context.Context, node *wire.Node, config Config, own stamp) (*wire.Router, error) {
 	slow := time.AfterFunc(5*time.Second, func() { config.Log.Warn("waiting for a meta node to answer", "metas", config.Metas) })
 	defer slow.Stop()
 	router, err := wire.Discover(ctx, node, config.Metas)
-	if err == nil && cluster != 0 && cluster != router.Cluster().Id {
+	if err == nil && own.Cluster != 0 && own.Cluster != router.Cluster().Id {
+		object(ctx, config, own)
 		return nil, fmt.Errorf("%s belongs to another cluster (%016x) than the metas at %v (%016x): give that cluster's metas, "+
 			"or if these are they, put their directories back; only to join a new cluster, give the store an empty directory",
-			config.Dir, cluster, config.Metas, router.Cluster().Id)
+			config.Dir, own.Cluster, config.Metas, router.Cluster().Id)
 	}
 	return router, err
 }
@@ -232,7 +233,7 @@ func (s *store) awaitJoin(ctx context.Context) error {
 // minReportGap keeps a store whose state flaps from flooding the timeline.
 const minReportGap = 20 * time.Millisecond
 
-func (s *store) reportLoop(ctx context.Context, dir *directory) error {
+func (s *store) reportLoop(ctx context.Context, config Config, dir *directory) error {
 	var fencedAfter uint64
 	for {
 		for s.watchdog.hung() > 0 {
@@ -268,6 +269,9 @@ func (s *store) reportLoop(ctx context.Context, dir *directory) error {
 			}
 		} else if ctx.Err() == nil && !wire.Passing(err) {
 			s.log.Warn("could not report", "error", err)
+			if wire.Is(err, pb.Failure_WRONG_CLUSTER) {
+				object(ctx, config, dir.stamp)
+			}
 		}
 		if wire.Sleep(ctx, minReportGap) != nil {
 			return nil

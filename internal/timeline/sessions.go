@@ -37,7 +37,7 @@ func (u update) open(request *pb.OpenSessionRequest) any {
 	if !repeat {
 		id = realm.Session(u.next())
 		u.emit(&pb.Event{What: &pb.Event_Opened{Opened: &pb.Empty{}}})
-		u.nonces[request.Nonce] = id
+		u.nonces[request.Nonce], u.totals.Unused = id, false
 		u.putSession(&pb.TimelineSession{
 			Session: &pb.Session{Id: uint64(id), Client: request.Client, Opened: u.time, Holder: u.caller},
 			Nonce:   request.Nonce,
@@ -104,6 +104,9 @@ func (l *leader) openSession(ctx context.Context, request *pb.OpenSessionRequest
 	// can: one that has data joins no other cluster. Until enough have joined, the empty tree is not shown.
 	if len(l.clusterMap().Groups) == 0 {
 		return nil, wire.Unavailable("the cluster is new, and waits for its first three stores; if it is not, its meta nodes lack their directories")
+	}
+	if objection := l.objection(); objection != "" {
+		return nil, wire.Unavailable("%s", objection)
 	}
 	request.Client = shorten(request.Client, maxClientName)
 	reply, err := propose[pb.OpenSessionReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Open{Open: request}})

@@ -63,6 +63,9 @@ func (u update) changeMap(change *pb.MapChange) {
 	if placement.Stamp(change, u.next()) {
 		u.totals.Reshuffled = u.next()
 	}
+	if len(u.cluster.Groups) == 0 && len(change.Groups) > 0 {
+		u.totals.Unused = true
+	}
 	u.cluster = u.cluster.With(change)
 	saved.Change(u.state, mapKeys, change)
 	u.emit(&pb.Event{What: &pb.Event_Map{Map: change}})

@@ -1553,6 +1553,7 @@ type TimelineTotals struct {
 	Quotas        uint64                 `protobuf:"varint,80,opt,name=quotas,proto3" json:"quotas,omitempty"`
 	Recovery      *Recovery              `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Forced        uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"` // The crew's Era.number, as of the last recovery.
+	Unused        bool                   `protobuf:"varint,160,opt,name=unused,proto3" json:"unused,omitempty"` // It has replica groups, and has never opened a session.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1669,6 +1670,13 @@ func (x *TimelineTotals) GetForced() uint64 {
 		return x.Forced
 	}
 	return 0
+}
+
+func (x *TimelineTotals) GetUnused() bool {
+	if x != nil {
+		return x.Unused
+	}
+	return false
 }
 
 type TimelineSession struct {
@@ -4293,7 +4301,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x06Replan\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12*\n" +
 	"\x06change\x18\x02 \x01(\v2\x12.realmfs.MapChangeR\x06changeB\x06\n" +
-	"\x04what\"\xe9\x02\n" +
+	"\x04what\"\x82\x03\n" +
 	"\x0eTimelineTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
@@ -4308,7 +4316,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06frozen\x18) \x01(\x04R\x06frozen\x12\x16\n" +
 	"\x06quotas\x18P \x01(\x04R\x06quotas\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x17\n" +
-	"\x06forced\x18\x8d\x01 \x01(\x04R\x06forced\"\xa4\x01\n" +
+	"\x06forced\x18\x8d\x01 \x01(\x04R\x06forced\x12\x17\n" +
+	"\x06unused\x18\xa0\x01 \x01(\bR\x06unused\"\xa4\x01\n" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +

@@ -69,7 +69,7 @@ func (x ArrangeStoresRequest_What) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ArrangeStoresRequest_What.Descriptor instead.
 func (ArrangeStoresRequest_What) EnumDescriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{21, 0}
+	return file_timeline_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type OpenSessionRequest struct {
@@ -1223,6 +1223,7 @@ type TimelineStatus struct {
 	Recovery       *Recovery                 `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	RecoveryAwaits string                    `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"` // While one is under way.
 	Stopped        []*TimelineStatus_Restore `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                     // Those of the recovery, which comes without them.
+	Objection      string                    `protobuf:"bytes,160,opt,name=objection,proto3" json:"objection,omitempty"`                                 // Why stores of another cluster keep new sessions from being opened, if they do.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1320,6 +1321,13 @@ func (x *TimelineStatus) GetStopped() []*TimelineStatus_Restore {
 	return nil
 }
 
+func (x *TimelineStatus) GetObjection() string {
+	if x != nil {
+		return x.Objection
+	}
+	return ""
+}
+
 // AcceptRecoveryRequest lets the stores delete again, and is answered with the Recovery.
 type AcceptRecoveryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1365,6 +1373,59 @@ func (x *AcceptRecoveryRequest) GetEra() uint64 {
 	return 0
 }
 
+// Objection says that a store was told to join this cluster, and belongs to another.
+type Objection struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Cluster       uint64                 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Objection) Reset() {
+	*x = Objection{}
+	mi := &file_timeline_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Objection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Objection) ProtoMessage() {}
+
+func (x *Objection) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Objection.ProtoReflect.Descriptor instead.
+func (*Objection) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Objection) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Objection) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
 // A meta node reports every wire.HeartbeatEvery.
 type MetaReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1373,17 +1434,18 @@ type MetaReport struct {
 	Tenure        uint64                 `protobuf:"varint,3,opt,name=tenure,proto3" json:"tenure,omitempty"` // 0 for a spare.
 	Recovering    bool                   `protobuf:"varint,4,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	Leads         []uint32               `protobuf:"varint,5,rep,packed,name=leads,proto3" json:"leads,omitempty"`
-	Join          bool                   `protobuf:"varint,6,opt,name=join,proto3" json:"join,omitempty"`       // Put it on the roster, if it is not.
-	Copying       uint64                 `protobuf:"varint,7,opt,name=copying,proto3" json:"copying,omitempty"` // The tenure whose data this spare copies,
-	Copied        bool                   `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"`   // and whether it has most of that.
-	Behind        uint64                 `protobuf:"varint,9,opt,name=behind,proto3" json:"behind,omitempty"`   // A bit for each seat of its crew that is not abreast in some group that it leads.
+	Join          bool                   `protobuf:"varint,6,opt,name=join,proto3" json:"join,omitempty"`          // Put it on the roster, if it is not.
+	Copying       uint64                 `protobuf:"varint,7,opt,name=copying,proto3" json:"copying,omitempty"`    // The tenure whose data this spare copies,
+	Copied        bool                   `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"`      // and whether it has most of that.
+	Behind        uint64                 `protobuf:"varint,9,opt,name=behind,proto3" json:"behind,omitempty"`      // A bit for each seat of its crew that is not abreast in some group that it leads.
+	Stranded      bool                   `protobuf:"varint,10,opt,name=stranded,proto3" json:"stranded,omitempty"` // It is an heir, and has long failed to fetch its seat's data.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetaReport) Reset() {
 	*x = MetaReport{}
-	mi := &file_timeline_proto_msgTypes[18]
+	mi := &file_timeline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1457,7 @@ func (x *MetaReport) String() string {
 func (*MetaReport) ProtoMessage() {}
 
 func (x *MetaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[18]
+	mi := &file_timeline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1470,7 @@ func (x *MetaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReport.ProtoReflect.Descriptor instead.
 func (*MetaReport) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{18}
+	return file_timeline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MetaReport) GetAddress() string {
@@ -1474,6 +1536,13 @@ func (x *MetaReport) GetBehind() uint64 {
 	return 0
 }
 
+func (x *MetaReport) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
+	}
+	return false
+}
+
 type MetaReportReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Roster        *Cluster               `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`  // If it is newer.
@@ -1485,7 +1554,7 @@ type MetaReportReply struct {
 
 func (x *MetaReportReply) Reset() {
 	*x = MetaReportReply{}
-	mi := &file_timeline_proto_msgTypes[19]
+	mi := &file_timeline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1566,7 @@ func (x *MetaReportReply) String() string {
 func (*MetaReportReply) ProtoMessage() {}
 
 func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[19]
+	mi := &file_timeline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1579,7 @@ func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReportReply.ProtoReflect.Descriptor instead.
 func (*MetaReportReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{19}
+	return file_timeline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MetaReportReply) GetRoster() *Cluster {
@@ -1551,7 +1620,7 @@ type ArrangeRequest struct {
 
 func (x *ArrangeRequest) Reset() {
 	*x = ArrangeRequest{}
-	mi := &file_timeline_proto_msgTypes[20]
+	mi := &file_timeline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1632,7 @@ func (x *ArrangeRequest) String() string {
 func (*ArrangeRequest) ProtoMessage() {}
 
 func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[20]
+	mi := &file_timeline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1645,7 @@ func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{20}
+	return file_timeline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ArrangeRequest) GetVersion() uint64 {
@@ -1672,7 +1741,7 @@ type ArrangeStoresRequest struct {
 
 func (x *ArrangeStoresRequest) Reset() {
 	*x = ArrangeStoresRequest{}
-	mi := &file_timeline_proto_msgTypes[21]
+	mi := &file_timeline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1753,7 @@ func (x *ArrangeStoresRequest) String() string {
 func (*ArrangeStoresRequest) ProtoMessage() {}
 
 func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[21]
+	mi := &file_timeline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1766,7 @@ func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeStoresRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeStoresRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{21}
+	return file_timeline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ArrangeStoresRequest) GetWhat() ArrangeStoresRequest_What {
@@ -1741,7 +1810,7 @@ type ConfirmSnapshotRequest struct {
 
 func (x *ConfirmSnapshotRequest) Reset() {
 	*x = ConfirmSnapshotRequest{}
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1822,7 @@ func (x *ConfirmSnapshotRequest) String() string {
 func (*ConfirmSnapshotRequest) ProtoMessage() {}
 
 func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1835,7 @@ func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{22}
+	return file_timeline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ConfirmSnapshotRequest) GetSequence() uint64 {
@@ -1806,7 +1875,7 @@ type ConfirmSnapshotReply struct {
 
 func (x *ConfirmSnapshotReply) Reset() {
 	*x = ConfirmSnapshotReply{}
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1887,7 @@ func (x *ConfirmSnapshotReply) String() string {
 func (*ConfirmSnapshotReply) ProtoMessage() {}
 
 func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1900,7 @@ func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotReply.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{23}
+	return file_timeline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConfirmSnapshotReply) GetPromised() bool {
@@ -1852,7 +1921,7 @@ type SessionsReply_State struct {
 
 func (x *SessionsReply_State) Reset() {
 	*x = SessionsReply_State{}
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1933,7 @@ func (x *SessionsReply_State) String() string {
 func (*SessionsReply_State) ProtoMessage() {}
 
 func (x *SessionsReply_State) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1985,7 @@ type TimelineStatus_Restore struct {
 
 func (x *TimelineStatus_Restore) Reset() {
 	*x = TimelineStatus_Restore{}
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +1997,7 @@ func (x *TimelineStatus_Restore) String() string {
 func (*TimelineStatus_Restore) ProtoMessage() {}
 
 func (x *TimelineStatus_Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2161,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x06roster\x18\n" +
 	" \x01(\v2\x10.realmfs.ClusterR\x06roster\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12\x1b\n" +
-	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\"\xaf\x04\n" +
+	"\brestores\x18\xf0\x01 \x01(\x04R\brestores\"\xce\x04\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
@@ -2102,7 +2171,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\brestores\x18x \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\brestores\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12(\n" +
 	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\x12:\n" +
-	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x1a\xb3\x01\n" +
+	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x12\x1d\n" +
+	"\tobjection\x18\xa0\x01 \x01(\tR\tobjection\x1a\xb3\x01\n" +
 	"\aRestore\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12\x12\n" +
@@ -2112,7 +2182,10 @@ const file_timeline_proto_rawDesc = "" +
 	"\aaborted\x18\x06 \x01(\bR\aaborted\x12\x18\n" +
 	"\afailure\x18\a \x01(\tR\afailure\")\n" +
 	"\x15AcceptRecoveryRequest\x12\x10\n" +
-	"\x03era\x18\x01 \x01(\x04R\x03era\"\xf9\x01\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\"?\n" +
+	"\tObjection\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
+	"\acluster\x18\x02 \x01(\x06R\acluster\"\x95\x02\n" +
 	"\n" +
 	"MetaReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -2125,7 +2198,9 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04join\x18\x06 \x01(\bR\x04join\x12\x18\n" +
 	"\acopying\x18\a \x01(\x04R\acopying\x12\x16\n" +
 	"\x06copied\x18\b \x01(\bR\x06copied\x12\x16\n" +
-	"\x06behind\x18\t \x01(\x04R\x06behind\"v\n" +
+	"\x06behind\x18\t \x01(\x04R\x06behind\x12\x1a\n" +
+	"\bstranded\x18\n" +
+	" \x01(\bR\bstranded\"v\n" +
 	"\x0fMetaReportReply\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
 	"\x06outage\x18\x02 \x01(\bR\x06outage\x12!\n" +
@@ -2168,7 +2243,7 @@ func file_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_timeline_proto_goTypes = []any{
 	(ArrangeStoresRequest_What)(0), // 0: realmfs.ArrangeStoresRequest.What
 	(*OpenSessionRequest)(nil),     // 1: realmfs.OpenSessionRequest
@@ -2189,45 +2264,46 @@ var file_timeline_proto_goTypes = []any{
 	(*ReportReply)(nil),            // 16: realmfs.ReportReply
 	(*TimelineStatus)(nil),         // 17: realmfs.TimelineStatus
 	(*AcceptRecoveryRequest)(nil),  // 18: realmfs.AcceptRecoveryRequest
-	(*MetaReport)(nil),             // 19: realmfs.MetaReport
-	(*MetaReportReply)(nil),        // 20: realmfs.MetaReportReply
-	(*ArrangeRequest)(nil),         // 21: realmfs.ArrangeRequest
-	(*ArrangeStoresRequest)(nil),   // 22: realmfs.ArrangeStoresRequest
-	(*ConfirmSnapshotRequest)(nil), // 23: realmfs.ConfirmSnapshotRequest
-	(*ConfirmSnapshotReply)(nil),   // 24: realmfs.ConfirmSnapshotReply
-	(*SessionsReply_State)(nil),    // 25: realmfs.SessionsReply.State
-	(*TimelineStatus_Restore)(nil), // 26: realmfs.TimelineStatus.Restore
-	(*MapChange)(nil),              // 27: realmfs.MapChange
-	(*Cluster)(nil),                // 28: realmfs.Cluster
-	(*Snapshot)(nil),               // 29: realmfs.Snapshot
-	(*Recovery)(nil),               // 30: realmfs.Recovery
-	(*StoreStatus)(nil),            // 31: realmfs.StoreStatus
-	(*Seat)(nil),                   // 32: realmfs.Seat
-	(*Session)(nil),                // 33: realmfs.Session
+	(*Objection)(nil),              // 19: realmfs.Objection
+	(*MetaReport)(nil),             // 20: realmfs.MetaReport
+	(*MetaReportReply)(nil),        // 21: realmfs.MetaReportReply
+	(*ArrangeRequest)(nil),         // 22: realmfs.ArrangeRequest
+	(*ArrangeStoresRequest)(nil),   // 23: realmfs.ArrangeStoresRequest
+	(*ConfirmSnapshotRequest)(nil), // 24: realmfs.ConfirmSnapshotRequest
+	(*ConfirmSnapshotReply)(nil),   // 25: realmfs.ConfirmSnapshotReply
+	(*SessionsReply_State)(nil),    // 26: realmfs.SessionsReply.State
+	(*TimelineStatus_Restore)(nil), // 27: realmfs.TimelineStatus.Restore
+	(*MapChange)(nil),              // 28: realmfs.MapChange
+	(*Cluster)(nil),                // 29: realmfs.Cluster
+	(*Snapshot)(nil),               // 30: realmfs.Snapshot
+	(*Recovery)(nil),               // 31: realmfs.Recovery
+	(*StoreStatus)(nil),            // 32: realmfs.StoreStatus
+	(*Seat)(nil),                   // 33: realmfs.Seat
+	(*Session)(nil),                // 34: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	27, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	28, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	25, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	28, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	29, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	26, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
 	9,  // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	29, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	30, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
 	9,  // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	29, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	27, // 7: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	28, // 8: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	30, // 9: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	31, // 10: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	27, // 11: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	28, // 12: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	30, // 13: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	27, // 14: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	26, // 15: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	30, // 16: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	26, // 17: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	28, // 18: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	32, // 19: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	30, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	28, // 7: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	29, // 8: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	31, // 9: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	32, // 10: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	28, // 11: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	29, // 12: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	31, // 13: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	28, // 14: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	27, // 15: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	31, // 16: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	27, // 17: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	29, // 18: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	33, // 19: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
 	0,  // 20: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	33, // 21: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	34, // 21: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
 	22, // [22:22] is the sub-list for method output_type
 	22, // [22:22] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
@@ -2243,7 +2319,7 @@ func file_timeline_proto_init() {
 	file_store_proto_init()
 	file_types_proto_init()
 	file_timeline_proto_msgTypes[8].OneofWrappers = []any{}
-	file_timeline_proto_msgTypes[20].OneofWrappers = []any{
+	file_timeline_proto_msgTypes[21].OneofWrappers = []any{
 		(*ArrangeRequest_Shard)(nil),
 		(*ArrangeRequest_Drain)(nil),
 		(*ArrangeRequest_Forget)(nil),
@@ -2255,7 +2331,7 @@ func file_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timeline_proto_rawDesc), len(file_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

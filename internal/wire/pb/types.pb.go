@@ -1718,7 +1718,7 @@ type Seat struct {
 	Tenure  uint64                 `protobuf:"varint,2,opt,name=tenure,proto3" json:"tenure,omitempty"` // Names this node's stay in this seat, and is never reused.
 	// Until the occupant has caught up: the tenures whose data is kept meanwhile, the latest last,
 	Formers       []uint64 `protobuf:"varint,3,rep,packed,name=formers,proto3" json:"formers,omitempty"`
-	Source        string   `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"` // and after a drain, the node from which it must first copy the latest.
+	Source        string   `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"` // and the node from which it must first copy the latest, unless the rest of the crew has all.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

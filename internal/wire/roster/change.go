@@ -15,7 +15,7 @@ import (
 // liveFor is how long a report counts: until the next, due in a second, is late.
 const liveFor = 1500 * time.Millisecond
 
-// goneAfter is how long a drain waits for a silent node, before it does without that node's data.
+// goneAfter is how long a drain waits for a silent node, before it tries to do without that node's data.
 const goneAfter = 10 * time.Second
 
 // Health is what the timeline's leader has heard of each meta node, by address.
@@ -185,9 +185,9 @@ func (h Health) ToCopy(c *pb.Cluster, spare string) *pb.Seat {
 }
 
 // Replace gives a spare the seat of one node that is draining, or has been silent for too long.
-// After a drain the spare has a copy of the seat's data, and gets the rest from that node. Otherwise
-// it starts empty, so the others must have all that the node had. Either way the seat is out of action for
-// a while, so it waits until the rest of the crew can make up for that (R15).
+// The spare is to get the seat's data from that node, even from a silent one: that may be at work, or wake,
+// and acknowledge more than any report has told of. Only Settle lets it start empty. The seat is out of
+// action for a while, so it waits until the rest of the crew can make up for that (R15).
 func Replace(c *pb.Cluster, health Health, patience time.Duration) (changed *pb.Cluster, from, to string) {
 	spares := health.spares(c)
 	if len(spares) == 0 {
@@ -199,11 +199,11 @@ func Replace(c *pb.Cluster, health Health, patience time.Duration) (changed *pb.
 			ready := slices.IndexFunc(spares, func(spare string) bool {
 				return health[spare].Report.Copied && health[spare].Report.Copying == seat.Tenure
 			})
-			heir := &pb.Seat{Address: spares[0], Tenure: c.Tenures + 1, Formers: append(slices.Clone(seat.Formers), seat.Tenure)}
+			heir := &pb.Seat{Address: spares[0], Tenure: c.Tenures + 1, Source: seat.Address, Formers: append(slices.Clone(seat.Formers), seat.Tenure)}
 			switch {
 			case (heard.Silent > patience || draining && heard.Silent > goneAfter) && health.restHasAll(crew, place):
 			case draining && ready >= 0 && len(seat.Formers) == 0 && health.hasHandedOver(c, crew, heard):
-				heir.Address, heir.Source = spares[ready], seat.Address
+				heir.Address = spares[ready]
 			default:
 				continue
 			}
@@ -225,14 +225,16 @@ func (h Health) hasHandedOver(c *pb.Cluster, crew *pb.Crew, member Heard) bool {
 }
 
 // Settle notes that a seat's new occupant has caught up, so that the former ones may drop
-// their data, or else that it must do without a source that has died.
+// their data, or else that it must do without a source that has died or that it cannot reach.
 func Settle(c *pb.Cluster, health Health) *pb.Cluster {
 	for i, crew := range c.Crews {
 		for place, seat := range crew.Seats {
 			settled := &pb.Seat{Address: seat.Address, Tenure: seat.Tenure}
-			switch heard := health[seat.Address]; {
+			heard := health[seat.Address]
+			outOfReach := seat.Source != "" && (health[seat.Source].Silent > goneAfter || heard.Report.GetStranded())
+			switch {
 			case len(seat.Formers) > 0 && heard.live() && heard.Report.Tenure == seat.Tenure && !heard.Report.Recovering:
-			case seat.Source != "" && health[seat.Source].Silent > goneAfter && health.canSpare(crew, place) && health.restHasAll(crew, place):
+			case outOfReach && health.restKnows(c, crew, place) && health.canSpare(crew, place) && health.restHasAll(crew, place):
 				settled.Formers = seat.Formers
 			default:
 				continue
@@ -261,8 +263,16 @@ func (h Health) canSpare(crew *pb.Crew, place int) bool {
 	return whole > len(crew.Seats)/2
 }
 
+// restKnows reports whether the live members of a crew, but for one seat, made their reports under this
+// roster. That seat's former occupants counted for nothing by then.
+func (h Health) restKnows(c *pb.Cluster, crew *pb.Crew, place int) bool {
+	return !slices.ContainsFunc(crew.Seats, func(seat *pb.Seat) bool {
+		return seat != crew.Seats[place] && h[seat.Address].live() && h[seat.Address].Report.RosterVersion < c.Version
+	})
+}
+
 // restHasAll reports whether a majority of a crew has, without one seat, all that its groups have
-// committed. For a seat that has long been silent, that includes all that it ever acknowledged.
+// committed as of the reports.
 func (h Health) restHasAll(crew *pb.Crew, place int) bool {
 	var led []uint32
 	abreast := (uint64(1)<<len(crew.Seats) - 1) &^ (1 << place)
