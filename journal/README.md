@@ -36,6 +36,14 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A running store had the last copy, but reads hung, fsck called the copy needless, and `stores remove` let it go](bug-store-last-copy-on-a-replaced-store.md) | Fixed |
 | [After one replica was lost, a confirmed file was unreadable for good if its other holder was slow](bug-store-slow-last-copy-is-never-read.md) | Fixed |
 | [A frame was declared lost although each of its blocks was sound on two disks](bug-leads-copies-damaged-in-different-blocks.md) | Fixed |
+| [A rollback that was resumed while it switched names ended half done, said ENOENT, and deleted its undo snapshot](bug-snap-resumed-rollback-refused-half-way.md) | Fixed |
+| [An ordinary user destroyed files in a directory that she could not even enter, by rolling back her own](bug-security-rollback-destroys-protected-files.md) | Fixed |
+| [Root held a snapshot and was told "Held", but an artist could still release and delete it](bug-security-second-hold-protects-nothing.md) | Fixed |
+| [In a sticky directory, a user on another mount replaced somebody's saved file](bug-security-sticky-directory-across-mounts.md) | Fixed |
+| [Through a read-only mount, a user could roll a shot back, clone, release holds and add schedules](bug-tools-read-only-mount-rolls-back.md) | Fixed |
+| [`snapshot delete` asked about one snapshot and deleted another of the same name](bug-tools-delete-destroys-a-newer-snapshot.md) | Fixed |
+| [`rollback` and `frames` silently used the newest ancestor's snapshot of a name, which anybody could plant](bug-tools-name-picks-another-snapshot.md) | Fixed |
+| [After a directory was swapped in by renaming, `rollback`, `diff` and `frames` answered for the wrong directory](bug-tools-swapped-directory-wrong-source.md) | Fixed |
 
 | Wrong answers | State |
 |---|---|
@@ -62,7 +70,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A snapshot is "Safe to review" although the middle of a frame has been given up as lost](bug-leads-given-up-frame-is-safe-to-review.md) | Open |
 | [After a forced recovery, half of a rollback is served as the live tree](bug-raft-half-done-rollback-is-served.md) | Open |
 | [The undo that a rollback prints is refused, if the rollback brought back a removed file or directory](bug-tools-undo-of-a-restore-is-refused.md) | Open |
-| [A clone that is refused when it is resumed leaves its hidden copies for good, and the shard's audit fails](bug-leads-refused-clone-leaves-its-copies.md) | Open |
+| [A clone that was refused when it was resumed left its hidden copies for good, and the shard's audit failed](bug-leads-refused-clone-leaves-its-copies.md) | Fixed |
 | [After `shards add`, a supervisor with a subtree can no longer diff or roll back from older snapshots](bug-snap-diff-stale-after-shard-added.md) | Open |
 | [`snapshot diff` of a mistyped path says "No changes." and exits 0](bug-leads-diff-of-a-typo-says-no-changes.md) | Open |
 | [A schedule's pattern is accepted without a warning, and then snapshots other directories than the shell would](bug-tools-schedule-pattern-skips-shots.md) | Fixed |
@@ -73,6 +81,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [fsck says "No problems" with two disks, because it counts one of them twice](bug-store-fsck-counts-one-disk-twice.md) | Open |
 | [The console goes on showing "Healthy" when its server and the whole cluster have fallen silent](bug-tools-console-stays-healthy.md) | Fixed |
 | [A diff called a file changed, where one was removed and another added](bug-diff-lacks-a-removal.md) | Fixed |
+| [A rollback that had succeeded was repeated, and gave EEXIST or the wrong undo snapshot](bug-rollback-repeated-after-success.md) | Fixed |
 
 | Hangs and crashes | State |
 |---|---|
@@ -129,6 +138,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [`FuzzConnection` hung about once in 300 runs](bug-fuzz-connection-hangs.md) | Fixed |
 | [The simulation expected another link count after a file's second rollback](bug-link-count-after-a-second-rollback.md) | No bug |
 | [The judge said that a schedule had let go one of its newest snapshots](bug-load-cuts-sequences.md) | Fixed |
+| [On a busy mount, a command's proof failed now and then with EIO](bug-proof-fails-on-a-busy-mount.md) | Fixed |
 | [A test script sometimes exited with 141](bug-scripts-die-of-sigpipe.md) | Fixed |
 | [The fault test's final reading ran out of its two minutes](bug-slow-final-reading.md) | No bug |
 | [CI refused a sound tree, because the fault test saw fewer than three rollbacks](bug-too-few-rollbacks.md) | Fixed |
