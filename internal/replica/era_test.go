@@ -101,3 +101,51 @@ func TestNothingIsFoundedBesideDataThatWasSetAside(t *testing.T) {
 		c.expectWaiting(a, "damaged-N")
 	})
 }
+
+func TestTwoMembersThatAreForcedAtOnceEndInOneEra(t *testing.T) {
+	for apart := time.Duration(0); apart < 2*time.Millisecond; apart += 250 * time.Microsecond {
+		bubble(t, 3, 1, func(c *cluster) {
+			c.up()
+			c.commit(0, "x")
+			c.awaitEqualLogs()
+			c.crash(c.all()...)
+			c.replaceDisk(a, nil)
+			c.start(cc)
+			c.expectWaiting(a, "force")
+			c.expectWaiting(cc, "force")
+			c.net.SetConditions(simnet.Conditions{Delay: 200 * time.Microsecond})
+			second := make(chan error)
+			time.AfterFunc(apart, func() { _, err := c.force(cc, true); second <- err })
+			_, err := c.force(a, true)
+			if other := <-second; err != nil && other != nil {
+				c.t.Fatal(err, other)
+			}
+			c.verify(a, cc)
+		})
+	}
+}
+
+// The first force has given the stand-in the cluster's id, but it has yet to get any data.
+func TestEmptyStandInsCannotBeForcedToAbandonTheOnlyData(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.up()
+		c.commit(0, "x")
+		c.awaitEqualLogs()
+		c.crash(c.all()...)
+		c.replaceDisk(a, nil)
+		c.replaceDisk(b, nil)
+		c.start(cc)
+		forcer := c.node(a)
+		c.net.SetHook(func(call simnet.Call) simnet.Fate {
+			cut := (call.From == "C" || call.To == "C") && forcer.identity().Era != nil
+			return simnet.Fate{DropRequest: cut, DropReply: cut}
+		})
+		c.mustForce(a)
+		c.expectWaiting(a, "an answer from C")
+		if _, err := c.force(a, true); err == nil {
+			c.t.Fatal("the empty members were forced to do without C")
+		}
+		c.net.SetHook(nil)
+		c.verify(c.all()...)
+	})
+}

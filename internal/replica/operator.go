@@ -89,7 +89,7 @@ func (h *Host) forceRecovery(ctx context.Context, request *pb.ForceRecoveryReque
 	case len(p.replies)+1 < h.majority():
 		return nil, refusal("the crew needs %d meta nodes, and only %d answer: start empty ones at the lost addresses first",
 			h.majority(), len(p.replies)+1)
-	case p.cluster == 0:
+	case p.cluster == 0, len(p.silent) > 0 && !h.findsEntries(ctx, p):
 		return nil, refusal("none of the meta nodes that answer holds any data: start them all")
 	}
 	reply := &pb.ForceRecoveryReply{Warning: "Changes that none of the kept nodes holds are lost for good, even confirmed ones. " +
@@ -110,6 +110,17 @@ func (h *Host) forceRecovery(ctx context.Context, request *pb.ForceRecoveryReque
 	}
 	h.log.Warn("an operator has forced recovery", "kept", reply.Kept, "abandoned", reply.Abandoned)
 	return reply, h.beginEra(offers)
+}
+
+// findsEntries reports whether this member or any that replied has a log. Having the cluster's id does
+// not show that: a stand-in gets it when it is forced, or joins, before it has any data.
+func (h *Host) findsEntries(ctx context.Context, p *poll) bool {
+	own, _ := inLoop(ctx, h, func() bool { // After a failure, nothing is forced.
+		return slices.ContainsFunc(h.groups, func(g *Group) bool { return g.log.last().index > 0 })
+	})
+	return own || slices.ContainsFunc(p.replies, func(reply *pb.PollReply) bool {
+		return slices.ContainsFunc(reply.Groups, func(g *pb.PollReply_Group) bool { return g.LastIndex > 0 })
+	})
 }
 
 // beginEra stores an era of the disks that a poll was offered, and of this one.

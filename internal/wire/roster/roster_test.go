@@ -41,6 +41,33 @@ func TestFound(t *testing.T) {
 	}
 }
 
+func TestAnHeirDoesWithoutItsSourceOnlyOnReportsMadeAfterTheMove(t *testing.T) {
+	cluster := &pb.Cluster{Version: 5, Crews: []*pb.Crew{{Groups: []uint32{0}, Seats: []*pb.Seat{
+		{Address: "a", Tenure: 1}, {Address: "b", Tenure: 2}, {Address: "d", Tenure: 4, Formers: []uint64{3}, Source: "c"},
+	}}}}
+	for _, c := range []struct {
+		version, behind uint64
+		silent          time.Duration
+		stranded, want  bool
+	}{
+		{version: 5, silent: time.Hour, want: true},
+		{version: 5, stranded: true, want: true},
+		{version: 5},
+		{version: 4, silent: time.Hour},
+		{version: 5, behind: 2, silent: time.Hour, stranded: true},
+	} {
+		health := Health{
+			"a": {Report: &pb.MetaReport{Tenure: 1, RosterVersion: 5, Leads: []uint32{0}, Behind: c.behind}},
+			"b": {Report: &pb.MetaReport{Tenure: 2, RosterVersion: c.version}},
+			"c": {Silent: c.silent},
+			"d": {Report: &pb.MetaReport{Recovering: true, Stranded: c.stranded}},
+		}
+		if changed := Settle(cluster, health); (changed != nil) != c.want {
+			t.Errorf("%+v gave %v", c, changed)
+		}
+	}
+}
+
 // Each letter is one node: up, leading, recovering, with an earlier tenure, silent or dead,
 // or a spare that has begun to copy the third seat, or has done so. The first that is up leads
 // all groups. To it a node that is given as "t" trails.
