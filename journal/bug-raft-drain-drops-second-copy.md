@@ -13,9 +13,9 @@ leader, so it goes on through the loss of another disk. A node that loses its se
 A Raft learner was the other way. It always lags the node that it is to replace, so the leader would have had to count the two as one voter during the move.
 Comparing log positions in reports only narrows the race.
 
-`metas remove` must also work on a dead node. The seat of one that is silent for 10 s, or of any after `--replace-after`, goes to an empty spare, but only once
-the leaders report that a majority has all that was committed without it. Reports are a second old, which is harmless there, unless the node is at work and only its
-own reports are lost. An heir whose source dies does without it on the same terms, or after `--replace-after` if the timeline cannot say.
+`metas remove` must also work on a dead node. The seat of one that is silent for 10 s, or of any after `--replace-after`, moves without a copy, and the heir
+asks that node for its data all the same. It does without only when the timeline says so: the node is silent, or the heir has failed for `--replace-after`, and reports
+made after the move show that a majority has all that was committed.
 
 **Test** `TestADrainSurvivesTheLossOfOneDisk`, `TestADrainKeepsTheSeatOfASilentNodeWhileThatHasASecondCopy` and
 `TestADrainCopiesBeforeItMovesTheSeatAndDropsTheDataLast` in `internal/lab/sim/drain_test.go`; all fail without the fix.
@@ -23,5 +23,16 @@ The reproducer says "right".
 
 **Cost** The protocol is version 4. The disk's format stays. A drain takes a second or two longer, and that of a node that has just died up to 10 s. During the last pass,
 in which both nodes read the whole state once, the crew has one member less. A drain needs a working link between the two nodes.
+The heir of a dead node starts about a second later. If another member restarts just then, the crew waits for the dead node or an empty one at its address, as it would have before the move.
 
-**Attack**
+**Attack** A second reader broke the first fix in four ways. Each is mended, and has a test that failed before.
+
+- An heir gave up on a silent source after `--replace-after`, also when no timeline could say that the rest had all. With one old disk, confirmed frames were lost
+  (`TestAnHeirWaitsForItsSourceUntilTheTimelineSaysThatTheRestHasAll`).
+- A node whose reports alone were lost had its seat given to an empty spare, on reports a second old. With one old disk, that second's frames were lost
+  (`TestASeatThatMovesOnOldReportsKeepsItsData`).
+- A source that listed its files and sent none kept its heir waiting for good (`TestAnHeirThatCannotFetchItsDataIsFilledByTheRest`).
+- The data was renamed between directories, which a power cut of the simulated disk can tear. It is now linked, and only then removed
+  (`TestAPowerCutAtAnyStepOfAHandOverLosesNothing`, which also found [an older bug](bug-meta-stopped-in-its-first-start.md)).
+
+Rot in `former-N`, and three drains in a crew of five with a dead member, did no harm. A state of a farm's size was not tried.

@@ -12,4 +12,5 @@
 
 **Cost** The first of three such drains may cost an election.
 
-**Attack**
+**Attack** A second reader read the change, and drained three members of a crew of five at once, one of them dead (`TestSeatsOfACrewOfFiveMoveWhileAMemberIsDead`).
+Nothing broke.

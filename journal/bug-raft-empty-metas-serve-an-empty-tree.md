@@ -10,15 +10,20 @@
 still draw an id, but nothing is served or confirmed under it. They found nothing at all if one of them has a `damaged-N` directory of an earlier cluster. A store
 that is refused now says to put the metas' directories back.
 
-Three stores that are empty too make the very picture of a first start. Listening for other clusters' stores would only narrow that, since they may be down or slow.
-The cure is a founding that an operator asks for, once. That changes how every cluster is installed, and was not built.
+Three stores that are empty too complete the new cluster. So a store that finds its metas in another cluster now tells them, whether it is running or starting
+(`internal/timeline/objections.go`). They open no session, and `status` says why. One such store is enough for a cluster that has never opened a session. One that has
+needs more of them than it has stores, so a stray disk stops nothing. An operator overrules them by emptying them, or by stopping them and restarting the metas.
+
+If no store that has data is heard before the first mount, all that runs is just as at a first start, which must be served. No fix is possible for that
+but a founding that an operator asks for, once. That changes how every cluster is installed, and was not built.
 
 **Test** `TestEmptyMetasServeNothingBesideStoresThatHaveData` in `internal/lab/sim/founding_test.go`, and `TestNothingIsFoundedBesideDataThatWasSetAside` in
-`internal/replica/era_test.go`; both fail without the fix. The reproducer says "right". `TestEmptyMetasAndThreeEmptyStoresServeNothingBesideStoresThatHaveData` is expected to fail.
+`internal/replica/era_test.go`; both fail without the fix. `TestAnOperatorOverrulesAStoreThatObjectsToANewCluster` and `TestStrayStoresStopAClusterInUseOnlyIfTheyOutnumberItsOwn`
+test the limits. The reproducer says "right". `TestEmptyMetasServeNothingWhileAllStoresThatHaveDataAreDown` is expected to fail.
 
-**Cost** A mount of a new cluster waits for its first three stores.
+**Cost** A mount of a new cluster waits for its first three stores, and for an operator if a store of another cluster has called in. One new call in protocol 4.
 
-**Known issue** If all metas of the first crew and three stores start on empty directories together, they found a new cluster, and mounts that start then see an empty tree.
+**Known issue** If all metas of the first crew and three stores start on empty directories, and a mount starts before any store that has data calls in, a new cluster is founded and that mount sees an empty tree.
 Have the services require their volumes, as with systemd's `RequiresMountsFor=`.
 
-**Attack**
+**Attack** A second reader added the stores' objections, which have had no second reader of their own. Sessions that are open when an objection comes go on.

@@ -15,4 +15,6 @@ that hid this. Both fail without the fix. `TestAKeptMemberThatRestartsBeforeItHe
 
 **Cost** One more poll in `force-recovery`, and protocol version 4. A kept member that had not yet heard of an era when the cluster was upgraded sets its data aside.
 
-**Attack**
+**Attack** A second reader forced two members at once, at eight offsets, and they ended in one era (`TestTwoMembersThatAreForcedAtOnceEndInOneEra`).
+One hole was found beside the fix. A stand-in that had been forced had the cluster's id and no data, so a second force could abandon the only disk that had any.
+That is now refused; `TestEmptyStandInsCannotBeForcedToAbandonTheOnlyData` failed before.

@@ -13,4 +13,5 @@ whatever becomes of the history, in every cache and store.
 
 **Cost** Nine more bytes in each record and message that names a version, without TLS. No format changes. Versions that earlier releases wrote keep their names.
 
-**Attack**
+**Attack** A second reader followed a version's name through forwarding, the stores' index, the shards' records and both caches. Each either has the random bits, or
+leaves them out on both sides. Nothing was found.

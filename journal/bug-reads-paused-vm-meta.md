@@ -12,4 +12,5 @@
 
 **Cost** A read that no lease answers takes one more round trip, between metas. [The other half](bug-reads-paused-vm-mount.md) has figures.
 
-**Attack**
+**Attack** A second reader read the change: no live read or renewal of a shard is left without the barrier, and a new leader's hold on changes did not rely on the wait that
+was deleted. Nothing was found.

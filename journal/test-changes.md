@@ -275,6 +275,9 @@ The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-seque
 | `TestR17ACutOffLeaderAnswersNoRead` replaces `TestR17ACutOffLeaderSoonStopsAnsweringReads` and `TestR17ANewLeaderServesNothingWhileTheOldOneMay`. | The first allowed a cut-off leader 0.1 s of answers, and the second demanded that its successor wait those out. The new test allows none. |
 | The planted bugs `quorum-is-trusted-for-ever` and `new-leader-serves-at-once` are gone, and three others follow the code. | The lines that the two changed no longer exist. |
 
+A second reader found these as strict. The new test waits twice as long for an answer that must not come, and from the moment of the cut. `TestR17ADeposedLeaderRenewsNothing`
+keeps a planted bug of its own, and the three refreshed ones were run and caught.
+
 ## Drains that copy first, and eras that name their disks
 
 | Change | Why it is as strict |
@@ -282,3 +285,6 @@ The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-seque
 | `TestCopiesAreNumberedAboveThoseOfEveryLostEra` has lost its first sleep. | That kept the dead metas' last messages from their successors, and so hid a bug. |
 | In `TestR15ASeatMovesOnlyWhenTheRestCanMakeUpForIt`, a drained seat no longer moves to a spare that has no copy. Its reports now name a leader, and ten cases are added. | The old case demanded the bug. |
 | `TestAForcedRecoveryWhoseEraIsSlowToReachTheDisk` names the node whose disk is slow, and a twin slows the other. | The first write of an identity used to be the era's. It is now the other node's offer, so both are tested. |
+
+A second reader found these as strict. The old case of a spare without a copy now demands that nothing moves, and the slow write still falls on the forced node's era.
+That reader also changed the founding tests: the case that was expected to fail must now pass, and a narrower one is expected to fail.
