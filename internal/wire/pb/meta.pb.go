@@ -708,6 +708,7 @@ type PrepareRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Prepared      *Prepared              `protobuf:"bytes,2,opt,name=prepared,proto3" json:"prepared,omitempty"`
+	MayPostpone   bool                   `protobuf:"varint,195,opt,name=may_postpone,json=mayPostpone,proto3" json:"may_postpone,omitempty"` // As in Step.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +755,13 @@ func (x *PrepareRequest) GetPrepared() *Prepared {
 		return x.Prepared
 	}
 	return nil
+}
+
+func (x *PrepareRequest) GetMayPostpone() bool {
+	if x != nil {
+		return x.MayPostpone
+	}
+	return false
 }
 
 type PrepareReply struct {
@@ -2067,12 +2075,13 @@ type ShardCommand struct {
 	//	*ShardCommand_Reign
 	//	*ShardCommand_Witness
 	//	*ShardCommand_Discard
+	//	*ShardCommand_Void_
 	//	*ShardCommand_GiveUp
 	//	*ShardCommand_Found
 	//	*ShardCommand_SweepFile
 	//	*ShardCommand_SweepSession
 	What          isShardCommand_What `protobuf_oneof:"what"`
-	Finished      []*Mark             `protobuf:"bytes,70,rep,name=finished,proto3" json:"finished,omitempty"`        // These go first.
+	Finished      []*Mark             `protobuf:"bytes,70,rep,name=finished,proto3" json:"finished,omitempty"`        // These go first, as far as the budget allows.
 	Recalled      []uint64            `protobuf:"varint,8,rep,packed,name=recalled,proto3" json:"recalled,omitempty"` // The read leases that the command may break.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2239,6 +2248,15 @@ func (x *ShardCommand) GetDiscard() *DiscardRequest {
 	return nil
 }
 
+func (x *ShardCommand) GetVoid() *ShardCommand_Void {
+	if x != nil {
+		if x, ok := x.What.(*ShardCommand_Void_); ok {
+			return x.Void
+		}
+	}
+	return nil
+}
+
 func (x *ShardCommand) GetGiveUp() *LossRequest {
 	if x != nil {
 		if x, ok := x.What.(*ShardCommand_GiveUp); ok {
@@ -2345,6 +2363,10 @@ type ShardCommand_Discard struct {
 	Discard *DiscardRequest `protobuf:"bytes,120,opt,name=discard,proto3,oneof"`
 }
 
+type ShardCommand_Void_ struct {
+	Void *ShardCommand_Void `protobuf:"bytes,121,opt,name=void,proto3,oneof"`
+}
+
 type ShardCommand_GiveUp struct {
 	GiveUp *LossRequest `protobuf:"bytes,150,opt,name=give_up,json=giveUp,proto3,oneof"`
 }
@@ -2387,6 +2409,8 @@ func (*ShardCommand_Witness) isShardCommand_What() {}
 
 func (*ShardCommand_Discard) isShardCommand_What() {}
 
+func (*ShardCommand_Void_) isShardCommand_What() {}
+
 func (*ShardCommand_GiveUp) isShardCommand_What() {}
 
 func (*ShardCommand_Found) isShardCommand_What() {}
@@ -2406,7 +2430,7 @@ type ShardTotals struct {
 	NeedlessClones uint64                 `protobuf:"varint,160,opt,name=needless_clones,json=needlessClones,proto3" json:"needless_clones,omitempty"`
 	ExpiredClones  uint64                 `protobuf:"varint,161,opt,name=expired_clones,json=expiredClones,proto3" json:"expired_clones,omitempty"`
 	Index          uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`                                           // In the Raft log, of the last command applied.
-	Voided         uint64                 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`                                        // When a rollback last voided a lease.
+	Voided         uint64                 `protobuf:"varint,40,opt,name=voided,proto3" json:"voided,omitempty"`                                        // It rises whenever a rollback voids a lease.
 	Seeded         *Seed_Mark             `protobuf:"bytes,20,opt,name=seeded,proto3" json:"seeded,omitempty"`                                         // While a new shard takes in its starting state.
 	Era            uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`                                             // See Recovery.
 	Forced         uint64                 `protobuf:"varint,141,opt,name=forced,proto3" json:"forced,omitempty"`                                       // The crew's Era.number, when a leader last looked.
@@ -4332,6 +4356,58 @@ func (x *ShardCommand_Delivered) GetStretches() []*ShardCommand_Delivered_Stretc
 	return nil
 }
 
+type ShardCommand_Void struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Restore       uint64                 `protobuf:"varint,1,opt,name=restore,proto3" json:"restore,omitempty"`
+	Files         []uint64               `protobuf:"varint,2,rep,packed,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardCommand_Void) Reset() {
+	*x = ShardCommand_Void{}
+	mi := &file_meta_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardCommand_Void) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardCommand_Void) ProtoMessage() {}
+
+func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardCommand_Void.ProtoReflect.Descriptor instead.
+func (*ShardCommand_Void) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{19, 4}
+}
+
+func (x *ShardCommand_Void) GetRestore() uint64 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
+}
+
+func (x *ShardCommand_Void) GetFiles() []uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 type ShardCommand_Delivered_Stretch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -4344,7 +4420,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4356,7 +4432,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4489,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4425,7 +4501,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4541,10 +4617,11 @@ const file_meta_proto_rawDesc = "" +
 	"\bPrepared\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.realmfs.AttemptR\aattempt\x12!\n" +
 	"\x04part\x18\x02 \x01(\v2\r.realmfs.PartR\x04part\x12\x1a\n" +
-	"\brecalled\x18\x03 \x03(\x04R\brecalled\"h\n" +
+	"\brecalled\x18\x03 \x03(\x04R\brecalled\"\x8c\x01\n" +
 	"\x0ePrepareRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12-\n" +
-	"\bprepared\x18\x02 \x01(\v2\x11.realmfs.PreparedR\bprepared\"t\n" +
+	"\bprepared\x18\x02 \x01(\v2\x11.realmfs.PreparedR\bprepared\x12\"\n" +
+	"\fmay_postpone\x18\xc3\x01 \x01(\bR\vmayPostpone\"t\n" +
 	"\fPrepareReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05retry\x18\x02 \x01(\bR\x05retry\x12\x14\n" +
@@ -4661,7 +4738,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
 	"\tmilestone\x18\x03 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\x12-\n" +
-	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\x87\n" +
+	"\bschedule\x182 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"\xf1\n" +
 	"\n" +
 	"\fShardCommand\x12'\n" +
 	"\x06limits\x18K \x01(\v2\x0f.realmfs.HolderR\x06limits\x12+\n" +
@@ -4678,6 +4755,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05reign\x18\x93\x01 \x01(\x06H\x00R\x05reign\x12.\n" +
 	"\awitness\x18\x94\x01 \x01(\v2\x11.realmfs.LogPointH\x00R\awitness\x123\n" +
 	"\adiscard\x18x \x01(\v2\x17.realmfs.DiscardRequestH\x00R\adiscard\x120\n" +
+	"\x04void\x18y \x01(\v2\x1a.realmfs.ShardCommand.VoidH\x00R\x04void\x120\n" +
 	"\agive_up\x18\x96\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x06giveUp\x12-\n" +
 	"\x05found\x18\x97\x01 \x01(\v2\x14.realmfs.LossRequestH\x00R\x05found\x12 \n" +
 	"\n" +
@@ -4701,7 +4779,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x1a\n" +
 	"\breleases\x18\x02 \x01(\bR\breleases\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x18\n" +
-	"\athrough\x18\x04 \x01(\x04R\athroughB\x06\n" +
+	"\athrough\x18\x04 \x01(\x04R\athrough\x1a6\n" +
+	"\x04Void\x12\x18\n" +
+	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x14\n" +
+	"\x05files\x18\x02 \x03(\x04R\x05filesB\x06\n" +
 	"\x04what\"\xf1\x04\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
@@ -4828,7 +4909,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -4878,163 +4959,165 @@ var file_meta_proto_goTypes = []any{
 	(*ShardCommand_Orphan)(nil),            // 45: realmfs.ShardCommand.Orphan
 	(*ShardCommand_Reap)(nil),              // 46: realmfs.ShardCommand.Reap
 	(*ShardCommand_Delivered)(nil),         // 47: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Delivered_Stretch)(nil), // 48: realmfs.ShardCommand.Delivered.Stretch
-	(*RecoveryStep_Begin)(nil),             // 49: realmfs.RecoveryStep.Begin
-	(*Snapshot)(nil),                       // 50: realmfs.Snapshot
-	(*Empty)(nil),                          // 51: realmfs.Empty
-	(*MapChange)(nil),                      // 52: realmfs.MapChange
-	(*Quota)(nil),                          // 53: realmfs.Quota
-	(*Restore)(nil),                        // 54: realmfs.Restore
-	(*Inode)(nil),                          // 55: realmfs.Inode
-	(*Changes)(nil),                        // 56: realmfs.Changes
-	(*Header)(nil),                         // 57: realmfs.Header
-	(*LogPoint)(nil),                       // 58: realmfs.LogPoint
-	(*Holder)(nil),                         // 59: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 60: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 61: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 62: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 63: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 64: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 65: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 66: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 67: realmfs.KeepRequest
-	(*Chore)(nil),                          // 68: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 69: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 70: realmfs.Cluster
-	(*Recovery)(nil),                       // 71: realmfs.Recovery
-	(*Session)(nil),                        // 72: realmfs.Session
-	(*Schedule)(nil),                       // 73: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 74: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 75: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 76: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 77: realmfs.LossRequest
-	(*Mark)(nil),                           // 78: realmfs.Mark
-	(*Outcome)(nil),                        // 79: realmfs.Outcome
-	(*Claims)(nil),                         // 80: realmfs.Claims
-	(*TreeEdit)(nil),                       // 81: realmfs.TreeEdit
-	(*RestoreTrace)(nil),                   // 82: realmfs.RestoreTrace
-	(*Lock)(nil),                           // 83: realmfs.Lock
-	(*Entry)(nil),                          // 84: realmfs.Entry
+	(*ShardCommand_Void)(nil),              // 48: realmfs.ShardCommand.Void
+	(*ShardCommand_Delivered_Stretch)(nil), // 49: realmfs.ShardCommand.Delivered.Stretch
+	(*RecoveryStep_Begin)(nil),             // 50: realmfs.RecoveryStep.Begin
+	(*Snapshot)(nil),                       // 51: realmfs.Snapshot
+	(*Empty)(nil),                          // 52: realmfs.Empty
+	(*MapChange)(nil),                      // 53: realmfs.MapChange
+	(*Quota)(nil),                          // 54: realmfs.Quota
+	(*Restore)(nil),                        // 55: realmfs.Restore
+	(*Inode)(nil),                          // 56: realmfs.Inode
+	(*Changes)(nil),                        // 57: realmfs.Changes
+	(*Header)(nil),                         // 58: realmfs.Header
+	(*LogPoint)(nil),                       // 59: realmfs.LogPoint
+	(*Holder)(nil),                         // 60: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 61: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 62: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 63: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 64: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 65: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 66: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 67: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 68: realmfs.KeepRequest
+	(*Chore)(nil),                          // 69: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 70: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 71: realmfs.Cluster
+	(*Recovery)(nil),                       // 72: realmfs.Recovery
+	(*Session)(nil),                        // 73: realmfs.Session
+	(*Schedule)(nil),                       // 74: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 75: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 76: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 77: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 78: realmfs.LossRequest
+	(*Mark)(nil),                           // 79: realmfs.Mark
+	(*Outcome)(nil),                        // 80: realmfs.Outcome
+	(*Claims)(nil),                         // 81: realmfs.Claims
+	(*TreeEdit)(nil),                       // 82: realmfs.TreeEdit
+	(*RestoreTrace)(nil),                   // 83: realmfs.RestoreTrace
+	(*Lock)(nil),                           // 84: realmfs.Lock
+	(*Entry)(nil),                          // 85: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	50,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	51,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	51,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	52,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
 	4,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	52,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	53,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	2,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	53,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	54,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
 	26,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
-	51,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
-	50,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	54,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	52,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
+	51,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	55,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	35,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
 	3,   // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
 	35,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	55,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
+	56,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
 	36,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
 	37,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
 	38,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	56,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
+	57,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
 	3,   // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	5,   // 19: realmfs.Prepared.part:type_name -> realmfs.Part
-	57,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	58,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	6,   // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
 	39,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	58,  // 23: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	58,  // 24: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	59,  // 23: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	59,  // 24: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 25: realmfs.Events.events:type_name -> realmfs.Event
 	11,  // 26: realmfs.Events.seed:type_name -> realmfs.Seed
 	24,  // 27: realmfs.Events.era:type_name -> realmfs.EraStart
-	58,  // 28: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	59,  // 28: realmfs.Events.seen:type_name -> realmfs.LogPoint
 	39,  // 29: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
 	39,  // 30: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
 	35,  // 31: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	50,  // 32: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	51,  // 32: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
 	40,  // 33: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	52,  // 34: realmfs.Seed.map:type_name -> realmfs.MapChange
-	53,  // 35: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	57,  // 36: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	59,  // 37: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	60,  // 38: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	61,  // 39: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	62,  // 40: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	63,  // 41: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	53,  // 34: realmfs.Seed.map:type_name -> realmfs.MapChange
+	54,  // 35: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	58,  // 36: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	60,  // 37: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	61,  // 38: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	62,  // 39: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	63,  // 40: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	64,  // 41: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	4,   // 42: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	64,  // 43: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	65,  // 43: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
 	41,  // 44: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	65,  // 45: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	66,  // 46: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	67,  // 47: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	66,  // 45: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	67,  // 46: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	68,  // 47: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
 	15,  // 48: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	68,  // 49: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	69,  // 50: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	69,  // 49: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	70,  // 50: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
 	23,  // 51: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	70,  // 52: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	58,  // 53: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	71,  // 54: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	72,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	71,  // 52: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	59,  // 53: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	72,  // 54: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	73,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	3,   // 56: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
 	42,  // 57: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
 	43,  // 58: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	50,  // 59: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	51,  // 59: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	12,  // 60: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	73,  // 61: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	59,  // 62: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	74,  // 61: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	60,  // 62: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
 	10,  // 63: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	74,  // 64: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	75,  // 64: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	6,   // 65: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
 	44,  // 66: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
 	46,  // 67: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
 	47,  // 68: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	75,  // 69: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	58,  // 70: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	76,  // 71: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	77,  // 72: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	77,  // 73: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	78,  // 74: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	39,  // 75: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	79,  // 76: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	12,  // 77: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	3,   // 78: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	80,  // 79: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	49,  // 80: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	25,  // 81: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	51,  // 82: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	54,  // 83: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	58,  // 84: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	52,  // 85: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	53,  // 86: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	81,  // 87: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	50,  // 88: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	26,  // 89: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	35,  // 90: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	5,   // 91: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	50,  // 92: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	55,  // 93: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	57,  // 94: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	52,  // 95: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	82,  // 96: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	57,  // 97: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 98: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	37,  // 99: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	55,  // 100: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	35,  // 101: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	50,  // 102: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	83,  // 103: realmfs.Locks.locks:type_name -> realmfs.Lock
-	55,  // 104: realmfs.Remains.inode:type_name -> realmfs.Inode
-	59,  // 105: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	84,  // 106: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	3,   // 107: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	52,  // 108: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	45,  // 109: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	48,  // 110: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	52,  // 111: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	82,  // 112: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
-	113, // [113:113] is the sub-list for method output_type
-	113, // [113:113] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	76,  // 69: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	59,  // 70: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	77,  // 71: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	48,  // 72: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	78,  // 73: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	78,  // 74: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	79,  // 75: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	39,  // 76: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	80,  // 77: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	12,  // 78: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	3,   // 79: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	81,  // 80: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	50,  // 81: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	25,  // 82: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	52,  // 83: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	55,  // 84: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	59,  // 85: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	53,  // 86: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	54,  // 87: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	82,  // 88: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	51,  // 89: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	26,  // 90: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	35,  // 91: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	5,   // 92: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	51,  // 93: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	56,  // 94: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	58,  // 95: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	53,  // 96: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	83,  // 97: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	58,  // 98: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 99: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	37,  // 100: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	56,  // 101: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	35,  // 102: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	51,  // 103: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	84,  // 104: realmfs.Locks.locks:type_name -> realmfs.Lock
+	56,  // 105: realmfs.Remains.inode:type_name -> realmfs.Inode
+	60,  // 106: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	85,  // 107: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	3,   // 108: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	53,  // 109: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	45,  // 110: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	49,  // 111: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	53,  // 112: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	83,  // 113: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	114, // [114:114] is the sub-list for method output_type
+	114, // [114:114] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5097,6 +5180,7 @@ func file_meta_proto_init() {
 		(*ShardCommand_Reign)(nil),
 		(*ShardCommand_Witness)(nil),
 		(*ShardCommand_Discard)(nil),
+		(*ShardCommand_Void_)(nil),
 		(*ShardCommand_GiveUp)(nil),
 		(*ShardCommand_Found)(nil),
 		(*ShardCommand_SweepFile)(nil),
@@ -5120,7 +5204,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
