@@ -161,7 +161,6 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [The simulation expected another link count after a file's second rollback](bug-link-count-after-a-second-rollback.md) | No bug |
 | [The judge said that a schedule had let go one of its newest snapshots](bug-load-cuts-sequences.md) | Fixed |
 | [A meta that lost power during its first start never started again](bug-meta-stopped-in-its-first-start.md) | Fixed |
-| [On a busy mount, a command's proof failed now and then with EIO](bug-proof-fails-on-a-busy-mount.md) | Fixed |
 | [A test script sometimes exited with 141](bug-scripts-die-of-sigpipe.md) | Fixed |
 | [Ten seeds of the simulation failed with "a flush counted as the report of a loss"](bug-sim-flush-counted-as-report.md) | No bug |
 | [The fault test's final reading ran out of its two minutes](bug-slow-final-reading.md) | No bug |
