@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"syscall"
 	"time"
@@ -25,6 +26,8 @@ type Write struct {
 	Offset int64
 	// Append puts the data at the file's true end, whoever else writes it.
 	Append bool
+	// Appends, if set, has the last word on Append. It is asked only if Offset is not that end.
+	Appends func() bool
 	// More says that the same write() may continue in the handle's next request.
 	// Until it has, or clearly won't, nothing is committed and the lease stays. Any
 	// other write to the file, a truncation or a Sync of it shows that it won't.
@@ -39,9 +42,17 @@ type Write struct {
 	// WriteBack says that the kernel is writing out a mapping. No program waits
 	// for the answer, so an error does not count as the report of a loss.
 	WriteBack bool
+	// Within drops whatever lies beyond the file's true end.
+	Within bool
+	// Basis, unless it is 0, must be the file's. If not, nothing is written or lost, and
+	// the error is ErrOtherBasis.
+	Basis Basis
 }
 
 func (w *Write) sizeAfter(size uint64) uint64 {
+	if w.Within {
+		return size
+	}
 	if w.Append || len(w.Data) == 0 {
 		return size + uint64(len(w.Data))
 	}
@@ -109,13 +120,20 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		c.session.log.PieceArrived(piece)
 		defer func() { c.session.log.PieceAnswered(piece, err != nil) }()
 	}
-	defer func() { err = tell(err) }()
+	defer func() {
+		if !errors.Is(err, ErrOtherBasis) {
+			err = tell(err)
+		}
+	}()
 	if err := f.yieldLocked(ctx, len(w.Data)); err != nil {
 		return 0, err
 	}
-	s, err := f.prepareToGrowLocked(ctx, w.More, w.sizeAfter)
+	s, err := f.placeLocked(ctx, &w)
 	if offset = uint64(w.Offset); w.Append {
 		offset = n.size()
+	}
+	if err == nil && w.Within && offset+uint64(len(w.Data)) > n.size() {
+		w.Data, copies = w.Data[:max(offset, n.size())-offset], nil
 	}
 	switch {
 	case err != nil || len(w.Data) == 0:
@@ -126,6 +144,8 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	case c.stores.Full() && !s.log.InSplitWrite(f):
 		// The rest of a write() that has begun goes into the stores' margin, or snapshots would hold half of it.
 		err = syscall.ENOSPC
+	case w.Basis != 0 && w.Basis != f.basisLocked():
+		err = ErrOtherBasis
 	default:
 		was := n.size()
 		ch := s.log.Write(n, f, offset, w.Data, copies)
@@ -137,6 +157,18 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		s.log.CutIfLong()
 	}
 	return offset, err
+}
+
+// placeLocked prepares for a write, and settles whether it appends.
+func (f *File) placeLocked(ctx context.Context, w *Write) (*session, error) {
+	s, err := f.prepareToGrowLocked(ctx, w.More, w.sizeAfter)
+	if err != nil || w.Appends == nil || uint64(w.Offset) == f.inode.size() {
+		return s, err
+	}
+	f.client.mu.Unlock()
+	w.Append = w.Appends()
+	f.client.mu.Lock()
+	return f.prepareToGrowLocked(ctx, w.More, w.sizeAfter)
 }
 
 // noteChangeLocked follows the handle's logging of a change to a file that had the given size.

@@ -297,6 +297,12 @@ These have had no second reader yet.
 In `TestDamagedFilesDoNotKeepAStoreDown`, the case "both stamps" wanted the store to be refilled with three copies, and now wants none: the store
 finds its third stamp, and keeps its data. That is stricter. What the case used to check is now `TestAStoreWithoutAnyStampIsRefilled`,
 with the same demands and the same wait.
+
+A second reader compared both with 34e1abb, and agrees: the new test has the old case's three versions, 5 s and three checks, and the old case now also forbids any refill.
+
+In the engine's tests of rebuilds, `loseIndex` and `checkWhole` now call `Reassure`, as a store does that has caught up. Without that the engine would delete nothing after
+a rebuild, and those tests could no longer see it delete too much. Their demands are unchanged. This has had no second reader.
+
 ## The load rehearses rollbacks
 
 The 40 s test demands three rollbacks, and [the load left their number to the machine's speed](bug-too-few-rollbacks.md). Each mount now has one more director, with a small stage.
@@ -340,3 +346,12 @@ keeps a planted bug of its own, and the three refreshed ones were run and caught
 
 A second reader found these as strict. The old case of a spare without a copy now demands that nothing moves, and the slow write still falls on the forced node's era.
 That reader also changed the founding tests: the case that was expected to fail must now pass, and a narrower one is expected to fail.
+## Mappings in parallel tests
+
+`testTwoMappings` unmapped a mapping, and its cleanup unmapped the same addresses again. By then another test could have them, which once got ENOMEM from `msync`.
+It now lays inaccessible memory over the mapping, which ends it in the same way. The pruner's test gives a node its record of pages directly, since `pagesOf` is gone. Neither demands less.
+
+## The race in frame-ranges.sh
+
+`ln -f` goes by way of a random name. When that had a digit, the check rightly took it for a frame that it cannot read, and refused the snapshot: five of six runs failed.
+The script now links under a hidden name and renames that. The frame is still replaced atomically, as fast as a shell can, and every snapshot must have the good one.
