@@ -24,7 +24,7 @@ joined by then, so only the era's own gap keeps the numbers of its copies apart 
 
 - **The repeat could lose confirmed saves.** It moves later saves into its snapshot. If the old disks were a mistake, the right ones know nothing of that snapshot, so the
   next recovery deleted it. Such a snapshot is now marked, and no recovery deletes one that any shard still has. If a part is lost it is renamed
-  `before-recovery-ERA-remains-N`, since it no longer shows the same. It may have names without files, and one that was deleted on purpose returns if a shard goes back to before that.
+  `before-recovery-ERA-remains-N`, since it no longer shows the same. It may have names without files.
   (`TestOldDisksByMistakeCostNoSaveThatFollowedARollback`)
 - If the timeline's crew started on old disks unforced, its own shards did not know that they had gone back. The rollback counted as whole, and
   `status` did not name it. The timeline's own position now counts too. (`TestARollbackIsRepeatedThoughNobodyForcedTheCrew`)
@@ -33,3 +33,6 @@ joined by then, so only the era's own gap keeps the numbers of its copies apart 
 
 Three torn rollbacks at once under dying leaders (`TestSeveralRepeatsOutlastTheTimelinesLeaders`), a rollback with limited rights, and disks swapped again at 31 moments of a
 recovery left nothing half done. The repeat stays where the lost shard had nothing to change: that held when the rollback ran, and need not hold for its older disks.
+
+A third reader broke two of those fixes: [a deleted snapshot returned](bug-deleted-rescue-snapshot-returns.md), and the traces that now stay made a later recovery
+[repeat a rollback that was whole](bug-recovery-repeats-a-whole-rollback.md). Both are fixed.

@@ -34,3 +34,6 @@ simulation cannot put memory back. It costs a number in each of the timeline's p
 The attempt does not close the case. It is no help if the leader changes before any store has spoken, nor to a crew without the timeline, whose shards tell points to callers
 that they do not know. A digest of the log in each point would cover those only if the group kept a digest for every command, for good, since a witness may have been
 silent for any time. No point from a client could halt a shard without its seal.
+
+A third reader read that attempt for ways to a false recovery, and found none. A point names the store that was told of it, so a new id or a copied disk changes nothing.
+A repeated `Join` is a command of its own, and its point is told like any other. A leader that proposes its reign again draws a new number, before it serves anybody.

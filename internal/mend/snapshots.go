@@ -54,12 +54,13 @@ func (j *Job) mendSnapshots(ctx context.Context, plan *plan, held []map[uint64]*
 
 // sortSnapshots decides what becomes of each snapshot. A rescue may have the only copy of saves
 // that were live until an earlier recovery, which may have been begun by mistake. So whatever is
-// left of one stays. It no longer shows what it did, and therefore gets a new name.
+// left of one stays. It no longer shows what it did, and therefore gets a new name. Only if
+// some group knows that it was deleted on purpose does it go like any other.
 func (j *Job) sortSnapshots(plan *plan, held []map[uint64]*pb.Snapshot) (kept, remains, deleted []*pb.Snapshot) {
 	rescues := map[uint64]*pb.Snapshot{}
 	for _, snapshots := range held {
 		for sequence, snapshot := range snapshots {
-			if snapshot.Rescue && plan.hasDir(snapshot.Dir) {
+			if snapshot.Rescue && plan.hasDir(snapshot.Dir) && !j.isDismissed(sequence) {
 				rescues[sequence] = snapshot
 			}
 		}
@@ -79,6 +80,11 @@ func (j *Job) sortSnapshots(plan *plan, held []map[uint64]*pb.Snapshot) (kept, r
 		remains = append(remains, rest)
 	}
 	return kept, remains, deleted
+}
+
+func (j *Job) isDismissed(sequence uint64) bool {
+	knows := func(shard *pb.ShardStanding) bool { return slices.Contains(shard.Dismissed, sequence) }
+	return slices.Contains(j.Timeline.Dismissed, sequence) || slices.ContainsFunc(j.Standings, knows)
 }
 
 // isWhole reports whether one of the timeline's snapshots still shows what it always did (P3).

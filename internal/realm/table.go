@@ -39,13 +39,18 @@ type Table struct {
 	byDir map[Ino][]Position
 }
 
-// Add records a snapshot, which must be newer than all others.
+// Add records a snapshot. Only a recovery adds one that is not the newest.
 func (t *Table) Add(sequence Position, dir Ino) {
 	if t.byDir == nil {
 		t.byDir = map[Ino][]Position{}
 	}
-	t.all = append(t.all, sequence)
-	t.byDir[dir] = append(t.byDir[dir], sequence)
+	t.all = with(t.all, sequence)
+	t.byDir[dir] = with(t.byDir[dir], sequence)
+}
+
+func with(ascending []Position, sequence Position) []Position {
+	i, _ := slices.BinarySearch(ascending, sequence)
+	return slices.Insert(ascending, i, sequence)
 }
 
 // Remove forgets a snapshot.

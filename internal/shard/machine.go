@@ -24,6 +24,7 @@
 //	q store releases index     pb.Notices that the store has not yet confirmed
 //	j number                   pb.Restore: a rollback or a clone that is under way
 //	J number                   pb.RestoreTrace: one of the latest
+//	D sequence                 empty: a rescue (see pb.Snapshot) that somebody has deleted
 //	R reign                    the Raft index at which it ended (see wire.Includes)
 //	W                          the cluster's secret (see package warrant)
 //	Q dir                      pb.Quota: its limits
@@ -58,7 +59,7 @@ type keys struct {
 
 	secret, quotas, traces, cut, ended kv.Key
 
-	reigns kv.Key
+	reigns, dismissed kv.Key
 }
 
 // Machine is a shard's replicated state.
@@ -112,8 +113,8 @@ func NewMachine(id realm.Shard) *Machine {
 		records: p.Byte('r'), totals: p.Byte('c'), sessions: p.Byte('s'), prepared: p.Byte('p'), leases: p.Byte('l'),
 		locks: p.Byte('k'), lockers: p.Byte('K'), orphans: p.Byte('x'), queues: p.Byte('q'), cluster: p.Byte('m'),
 		restores: p.Byte('j'), marks: p.Byte('w'), secret: p.Byte('W'), quotas: p.Byte('Q'), traces: p.Byte('J'),
-		reigns: p.Byte('R'),
-		cut:    p.Byte('u'), ended: p.Byte('e'),
+		reigns: p.Byte('R'), dismissed: p.Byte('D'),
+		cut: p.Byte('u'), ended: p.Byte('e'),
 	}}
 }
 
@@ -263,11 +264,11 @@ func (u *update) advance(events []*pb.Event) {
 		case *pb.Event_Mend:
 			u.mend(what.Mend, event.Time)
 		case *pb.Event_Recovered:
-			u.recovered()
+			u.recovered(what.Recovered.Tried)
 		case *pb.Event_Created:
 			u.CreateSnapshot(what.Created)
 		case *pb.Event_Deleted:
-			u.DeleteSnapshot(realm.Position(what.Deleted))
+			u.dismiss(realm.Position(what.Deleted))
 		case *pb.Event_Quota:
 			u.setQuota(what.Quota)
 		case *pb.Event_Held:

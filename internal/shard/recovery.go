@@ -113,6 +113,15 @@ func (u *update) forgetOldTraces() {
 	}
 }
 
+// dismiss deletes a snapshot at somebody's wish. Its data will be released, so no recovery may
+// take a rescue on another crew's old disks for one that this shard has merely missed.
+func (u *update) dismiss(sequence realm.Position) {
+	if u.Snapshot(sequence).GetRescue() {
+		kv.Set(u.state, u.keys.dismissed.Uint(uint64(sequence)), nil)
+	}
+	u.DeleteSnapshot(sequence)
+}
+
 func (u *update) markLost() {
 	if u.totals.Intact == nil {
 		u.totals.Intact = new(u.totals.Position)
@@ -198,14 +207,15 @@ func (u *update) hasInodesOf(part *pb.Part) bool {
 
 // recovered applies the event that ends a recovery. A shard that has been lost again
 // since it entered the era waits for the next. The traces of restores that have ended stay,
-// since another shard may yet go back to before them.
-func (u *update) recovered() {
+// since another shard may yet go back to before them. That of a torn rollback gives way to
+// its repeat's: some shard will always lack it, so it would look torn to the next recovery.
+func (u *update) recovered(tried []uint64) {
 	if u.totals.Lost {
 		return
 	}
 	u.totals.Mending, u.totals.Intact, u.totals.StoppedRestore = false, nil, false
 	for key, value := range kv.Under(u.state, u.keys.traces) {
-		if kv.Decode[pb.RestoreTrace](value).Ended == 0 {
+		if trace := kv.Decode[pb.RestoreTrace](value); trace.Ended == 0 || slices.Contains(tried, trace.Number) {
 			kv.Delete(u.state, key)
 		}
 	}
@@ -224,6 +234,9 @@ func (l *leader) standing(ctx context.Context, _ *pb.StandingRequest) (standing 
 		}
 		for _, value := range kv.Under(state, l.machine.keys.traces) {
 			standing.Traces = append(standing.Traces, kv.Decode[pb.RestoreTrace](value))
+		}
+		for key := range kv.Under(state, l.machine.keys.dismissed) {
+			standing.Dismissed = append(standing.Dismissed, key.LastUint())
 		}
 	})
 	return standing, nil

@@ -28,6 +28,7 @@
 //	Q dir                pb.Quota
 //	r reign              the Raft index at which it ended (see wire.Includes)
 //	v shard              pb.ShardSighting
+//	D sequence           a rescue (see pb.Snapshot) that somebody has deleted
 //	R                    pb.Cluster: the roster of meta nodes
 package timeline
 
@@ -63,7 +64,9 @@ var (
 	quotaKeys    = prefix.Byte('Q')
 	reignKeys    = prefix.Byte('r')
 	sightingKeys = prefix.Byte('v')
-	rosterKey    = prefix.Byte('R')
+
+	dismissedKeys = prefix.Byte('D')
+	rosterKey     = prefix.Byte('R')
 )
 
 // maxFenced bounds the list of fenced sessions that stores are told of. It only

@@ -116,7 +116,7 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 		u.mend(what.Mend)
 	case *pb.RecoveryStep_Finish:
 		recovery.Stage = pb.Recovery_OVER
-		u.emit(&pb.Event{What: &pb.Event_Recovered{Recovered: &pb.Empty{}}})
+		u.emit(&pb.Event{What: &pb.Event_Recovered{Recovered: &pb.Recovered{Tried: triedIn(recovery)}}})
 	case *pb.RecoveryStep_Accept:
 		if u.recovering() || what.Accept != recovery.Era {
 			return wire.Denied(syscall.EINVAL, "another recovery has begun meanwhile: look at its outcome first")
@@ -438,6 +438,9 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 		}
 		for _, value := range kv.Under(state, snapshotKeys) {
 			job.Timeline.Snapshots = append(job.Timeline.Snapshots, kv.Decode[pb.Snapshot](value))
+		}
+		for key := range kv.Under(state, dismissedKeys) {
+			job.Timeline.Dismissed = append(job.Timeline.Dismissed, key.LastUint())
 		}
 	})
 	if err := job.Run(l.ctx); err != nil {

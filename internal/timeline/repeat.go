@@ -110,3 +110,13 @@ func (u update) repeat(recovery *pb.Recovery, job *pb.Restore) {
 		recovery.Stopped[i].Undo = job.Undo
 	}
 }
+
+// triedIn returns the numbers of the rollbacks that a recovery has repeated, or has given up.
+func triedIn(recovery *pb.Recovery) (numbers []uint64) {
+	for _, trace := range recovery.Stopped {
+		if trace.Tried {
+			numbers = append(numbers, trace.Number)
+		}
+	}
+	return numbers
+}

@@ -101,6 +101,9 @@ func (u update) deleteSnapshot(request *pb.DeleteSnapshotRequest) *pb.SnapshotOu
 	}
 	kv.Delete(u.state, key)
 	u.totals.Snapshots--
+	if snapshot.Rescue {
+		kv.Set(u.state, dismissedKeys.Uint(snapshot.Sequence), nil)
+	}
 	u.emit(&pb.Event{What: &pb.Event_Deleted{Deleted: snapshot.Sequence}})
 	return &pb.SnapshotOutcome{Snapshot: snapshot, Milestone: u.milestone(u.state, request.Dir)}
 }

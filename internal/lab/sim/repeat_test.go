@@ -11,6 +11,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
@@ -185,5 +186,60 @@ func TestARepeatThatAnotherLossCutsShortIsMadeAgain(t *testing.T) {
 		_, err = c.awaitRecovery(ctx)
 		must(errors.Join(err, shot.isGood(ctx, c.Connect("viewer").FS()), c.acceptRecovery(ctx)))
 		must(Await(ctx, c.Tidy))
+	})
+}
+
+// Its data has been released, so it would return with files that nobody can read.
+func TestARecoverysSnapshotThatWasDeletedOnPurposeStaysDeleted(t *testing.T) {
+	onEitherCrew(t, func(t *testing.T, ctx context.Context, c *Cluster, must func(error), crew int) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		must(err)
+		old := c.backUp(1)
+		must(errors.Join(shot.rollBack(ctx, client.RestoreOptions{}), shot.write(ctx, "frame", "later"), old.restore(ctx)))
+		recovery, err := c.awaitRecovery(ctx)
+		must(errors.Join(err, c.acceptRecovery(ctx)))
+
+		old = c.backUp(crew)
+		fs := c.Connect("operator's mount").FS()
+		must(fs.Rmdir(ctx, "/shot/.snap/"+recovery.Stopped[0].Undo))
+		for range 600 { // The timeline forgets the event.
+			must(errors.Join(fs.Mkdir(ctx, "/scratch", 0o755), fs.Rmdir(ctx, "/scratch")))
+		}
+		must(Await(ctx, c.Tidy))
+		must(old.restore(ctx))
+		_, err = c.awaitRecovery(ctx)
+		must(errors.Join(err, c.acceptRecovery(ctx)))
+
+		viewer := c.Connect("viewer").FS()
+		snapshots, err := viewer.ReadDir(ctx, "/shot/.snap")
+		must(err)
+		for _, snapshot := range snapshots {
+			if snapshot.Name != "good" {
+				at := "/shot/.snap/" + snapshot.Name
+				t.Errorf("%s is there, and its frames give %v and %v", at, holds(ctx, viewer, at+"/frame", "later"), holds(ctx, viewer, at+"/take/frame", "later"))
+			}
+		}
+		must(Await(ctx, c.Tidy))
+	})
+}
+
+// The shard that lost the rollback never gets its trace back, which is no sign of a second tear.
+func TestARollbackThatWasRepeatedIsLeftAloneWhenAnotherCrewGoesBack(t *testing.T) {
+	directed(t, Options{Metas: 9, Shards: 3}, func(ctx context.Context, c *Cluster, must func(error)) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		must(err)
+		take, err := shot.render.FS().Resolve(ctx, "/shot/take")
+		must(err)
+		upper, lower := int(realm.Ino(shot.dir.Ino).Shard())%3, int(realm.Ino(take.Ino).Shard())%3 // Their crews.
+		torn, bystander := c.backUp(lower), c.backUp(3-upper-lower)
+		must(errors.Join(shot.rollBack(ctx, client.RestoreOptions{}), torn.restore(ctx)))
+		_, err = c.awaitRecovery(ctx)
+		must(errors.Join(err, c.acceptRecovery(ctx)))
+
+		shot.render = c.Connect("painter")
+		must(errors.Join(shot.write(ctx, "frame", "later"), bystander.restore(ctx)))
+		_, err = c.awaitRecovery(ctx)
+		fs := c.Connect("viewer").FS()
+		must(errors.Join(err, holds(ctx, fs, "/shot/frame", "later"), holds(ctx, fs, "/shot/take/frame", "later")))
 	})
 }

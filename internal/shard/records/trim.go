@@ -17,6 +17,11 @@ const ordinaryTrim = 16 << 10
 func (w *Writer) CreateSnapshot(snapshot *pb.Snapshot) {
 	w.remember(snapshot)
 	w.StoreSnapshot(snapshot)
+	// A recovery can bring back one that has yet to be trimmed.
+	if i, found := slices.BinarySearch(w.deleted, realm.Position(snapshot.Sequence)); found {
+		w.deleted = slices.Delete(w.deleted, i, i+1)
+		kv.Delete(w.batch, w.prefix.Byte(deletedKeys).Uint(snapshot.Sequence))
+	}
 }
 
 // StoreSnapshot leaves a snapshot for the next Load to find.

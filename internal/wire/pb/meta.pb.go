@@ -73,7 +73,7 @@ func (x SurveyRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SurveyRequest_Kind.Descriptor instead.
 func (SurveyRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28, 0}
+	return file_meta_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // Event is one entry of the timeline, which every shard applies in order.
@@ -231,7 +231,7 @@ func (x *Event) GetMend() *ShardMend {
 	return nil
 }
 
-func (x *Event) GetRecovered() *Empty {
+func (x *Event) GetRecovered() *Recovered {
 	if x != nil {
 		if x, ok := x.What.(*Event_Recovered); ok {
 			return x.Recovered
@@ -290,7 +290,7 @@ type Event_Mend struct {
 }
 
 type Event_Recovered struct {
-	Recovered *Empty `protobuf:"bytes,141,opt,name=recovered,proto3,oneof"` // The groups agree again, so the shards serve.
+	Recovered *Recovered `protobuf:"bytes,141,opt,name=recovered,proto3,oneof"`
 }
 
 type Event_Held struct {
@@ -319,6 +319,51 @@ func (*Event_Recovered) isEvent_What() {}
 
 func (*Event_Held) isEvent_What() {}
 
+// Recovered says that the groups agree again, so the shards serve.
+type Recovered struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tried         []uint64               `protobuf:"varint,1,rep,packed,name=tried,proto3" json:"tried,omitempty"` // The rollbacks that the recovery has repeated, or has given up.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovered) Reset() {
+	*x = Recovered{}
+	mi := &file_meta_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovered) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovered) ProtoMessage() {}
+
+func (x *Recovered) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovered.ProtoReflect.Descriptor instead.
+func (*Recovered) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Recovered) GetTried() []uint64 {
+	if x != nil {
+		return x.Tried
+	}
+	return nil
+}
+
 // Restoring is news of a rollback or a clone.
 type Restoring struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -330,7 +375,7 @@ type Restoring struct {
 
 func (x *Restoring) Reset() {
 	*x = Restoring{}
-	mi := &file_meta_proto_msgTypes[1]
+	mi := &file_meta_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +387,7 @@ func (x *Restoring) String() string {
 func (*Restoring) ProtoMessage() {}
 
 func (x *Restoring) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[1]
+	mi := &file_meta_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +400,7 @@ func (x *Restoring) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restoring.ProtoReflect.Descriptor instead.
 func (*Restoring) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{1}
+	return file_meta_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Restoring) GetRestore() *Restore {
@@ -389,7 +434,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_meta_proto_msgTypes[2]
+	mi := &file_meta_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +446,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[2]
+	mi := &file_meta_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +459,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{2}
+	return file_meta_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Attempt) GetSession() uint64 {
@@ -476,7 +521,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_meta_proto_msgTypes[3]
+	mi := &file_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +533,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[3]
+	mi := &file_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +546,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{3}
+	return file_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Decision) GetAttempt() *Attempt {
@@ -588,7 +633,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +645,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[4]
+	mi := &file_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +658,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4}
+	return file_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Part) GetTime() int64 {
@@ -655,7 +700,7 @@ type Prepared struct {
 
 func (x *Prepared) Reset() {
 	*x = Prepared{}
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +712,7 @@ func (x *Prepared) String() string {
 func (*Prepared) ProtoMessage() {}
 
 func (x *Prepared) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +725,7 @@ func (x *Prepared) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepared.ProtoReflect.Descriptor instead.
 func (*Prepared) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{5}
+	return file_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Prepared) GetAttempt() *Attempt {
@@ -715,7 +760,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +772,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +785,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{6}
+	return file_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PrepareRequest) GetHeader() *Header {
@@ -776,7 +821,7 @@ type PrepareReply struct {
 
 func (x *PrepareReply) Reset() {
 	*x = PrepareReply{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +833,7 @@ func (x *PrepareReply) String() string {
 func (*PrepareReply) ProtoMessage() {}
 
 func (x *PrepareReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +846,7 @@ func (x *PrepareReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareReply.ProtoReflect.Descriptor instead.
 func (*PrepareReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PrepareReply) GetPosition() uint64 {
@@ -849,7 +894,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +906,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +919,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FollowRequest) GetShard() uint32 {
@@ -947,7 +992,7 @@ type Events struct {
 
 func (x *Events) Reset() {
 	*x = Events{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1004,7 @@ func (x *Events) String() string {
 func (*Events) ProtoMessage() {}
 
 func (x *Events) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1017,7 @@ func (x *Events) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Events.ProtoReflect.Descriptor instead.
 func (*Events) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Events) GetEvents() []*Event {
@@ -1035,7 +1080,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1092,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1105,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Seed) GetFrom() *Seed_Mark {
@@ -1130,7 +1175,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1187,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1200,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Milestone) GetPosition() uint64 {
@@ -1183,7 +1228,7 @@ type FlushRequest struct {
 
 func (x *FlushRequest) Reset() {
 	*x = FlushRequest{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1240,7 @@ func (x *FlushRequest) String() string {
 func (*FlushRequest) ProtoMessage() {}
 
 func (x *FlushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1253,7 @@ func (x *FlushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlushRequest.ProtoReflect.Descriptor instead.
 func (*FlushRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FlushRequest) GetHeader() *Header {
@@ -1258,7 +1303,7 @@ type TimelineCommand struct {
 
 func (x *TimelineCommand) Reset() {
 	*x = TimelineCommand{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1315,7 @@ func (x *TimelineCommand) String() string {
 func (*TimelineCommand) ProtoMessage() {}
 
 func (x *TimelineCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1328,7 @@ func (x *TimelineCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineCommand.ProtoReflect.Descriptor instead.
 func (*TimelineCommand) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TimelineCommand) GetTime() int64 {
@@ -1623,7 +1668,7 @@ type ShardSighting struct {
 
 func (x *ShardSighting) Reset() {
 	*x = ShardSighting{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1680,7 @@ func (x *ShardSighting) String() string {
 func (*ShardSighting) ProtoMessage() {}
 
 func (x *ShardSighting) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1693,7 @@ func (x *ShardSighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSighting.ProtoReflect.Descriptor instead.
 func (*ShardSighting) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardSighting) GetShard() uint32 {
@@ -1697,7 +1742,7 @@ type TimelineTotals struct {
 
 func (x *TimelineTotals) Reset() {
 	*x = TimelineTotals{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1754,7 @@ func (x *TimelineTotals) String() string {
 func (*TimelineTotals) ProtoMessage() {}
 
 func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1767,7 @@ func (x *TimelineTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineTotals.ProtoReflect.Descriptor instead.
 func (*TimelineTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TimelineTotals) GetPosition() uint64 {
@@ -1856,7 +1901,7 @@ type TimelineSession struct {
 
 func (x *TimelineSession) Reset() {
 	*x = TimelineSession{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1913,7 @@ func (x *TimelineSession) String() string {
 func (*TimelineSession) ProtoMessage() {}
 
 func (x *TimelineSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1926,7 @@ func (x *TimelineSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineSession.ProtoReflect.Descriptor instead.
 func (*TimelineSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TimelineSession) GetSession() *Session {
@@ -1925,7 +1970,7 @@ type TimelineDir struct {
 
 func (x *TimelineDir) Reset() {
 	*x = TimelineDir{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +1982,7 @@ func (x *TimelineDir) String() string {
 func (*TimelineDir) ProtoMessage() {}
 
 func (x *TimelineDir) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +1995,7 @@ func (x *TimelineDir) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir.ProtoReflect.Descriptor instead.
 func (*TimelineDir) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TimelineDir) GetParent() uint64 {
@@ -2001,7 +2046,7 @@ type SnapshotOutcome struct {
 
 func (x *SnapshotOutcome) Reset() {
 	*x = SnapshotOutcome{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2058,7 @@ func (x *SnapshotOutcome) String() string {
 func (*SnapshotOutcome) ProtoMessage() {}
 
 func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2071,7 @@ func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOutcome.ProtoReflect.Descriptor instead.
 func (*SnapshotOutcome) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotOutcome) GetErrno() uint32 {
@@ -2089,7 +2134,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2146,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2159,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardCommand) GetLimits() *Holder {
@@ -2447,7 +2492,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2504,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2517,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardTotals) GetPosition() uint64 {
@@ -2630,7 +2675,7 @@ type ShardSession struct {
 
 func (x *ShardSession) Reset() {
 	*x = ShardSession{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2687,7 @@ func (x *ShardSession) String() string {
 func (*ShardSession) ProtoMessage() {}
 
 func (x *ShardSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2700,7 @@ func (x *ShardSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession.ProtoReflect.Descriptor instead.
 func (*ShardSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardSession) GetNumber() uint64 {
@@ -2728,7 +2773,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2785,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2798,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoveryStep) GetWhat() isRecoveryStep_What {
@@ -2916,7 +2961,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2928,7 +2973,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2941,7 +2986,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EraStart) GetEra() uint64 {
@@ -2994,7 +3039,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3051,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3064,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Mend) GetTree() []*TreeEdit {
@@ -3079,7 +3124,7 @@ type ShardMend struct {
 
 func (x *ShardMend) Reset() {
 	*x = ShardMend{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3136,7 @@ func (x *ShardMend) String() string {
 func (*ShardMend) ProtoMessage() {}
 
 func (x *ShardMend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3149,7 @@ func (x *ShardMend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMend.ProtoReflect.Descriptor instead.
 func (*ShardMend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardMend) GetShard() uint32 {
@@ -3158,7 +3203,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3215,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3228,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StandingRequest) GetHeader() *Header {
@@ -3207,13 +3252,14 @@ type ShardStanding struct {
 	LastRestore   uint64          `protobuf:"varint,6,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`
 	Map           *MapChange      `protobuf:"bytes,7,opt,name=map,proto3" json:"map,omitempty"` // The whole map.
 	Traces        []*RestoreTrace `protobuf:"bytes,240,rep,name=traces,proto3" json:"traces,omitempty"`
+	Dismissed     []uint64        `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"` // The rescues (see Snapshot) that somebody has deleted.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStanding) Reset() {
 	*x = ShardStanding{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3271,7 @@ func (x *ShardStanding) String() string {
 func (*ShardStanding) ProtoMessage() {}
 
 func (x *ShardStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3284,7 @@ func (x *ShardStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStanding.ProtoReflect.Descriptor instead.
 func (*ShardStanding) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardStanding) GetPosition() uint64 {
@@ -3297,6 +3343,13 @@ func (x *ShardStanding) GetTraces() []*RestoreTrace {
 	return nil
 }
 
+func (x *ShardStanding) GetDismissed() []uint64 {
+	if x != nil {
+		return x.Dismissed
+	}
+	return nil
+}
+
 // Survey lists, a page at a time, the live records of a shard that other groups must agree with.
 type SurveyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3309,7 +3362,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3374,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3387,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SurveyRequest) GetHeader() *Header {
@@ -3371,7 +3424,7 @@ type SurveyReply struct {
 
 func (x *SurveyReply) Reset() {
 	*x = SurveyReply{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3436,7 @@ func (x *SurveyReply) String() string {
 func (*SurveyReply) ProtoMessage() {}
 
 func (x *SurveyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3449,7 @@ func (x *SurveyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyReply.ProtoReflect.Descriptor instead.
 func (*SurveyReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SurveyReply) GetEntries() []*Part_EntryEdit {
@@ -3446,7 +3499,7 @@ type TreeLink struct {
 
 func (x *TreeLink) Reset() {
 	*x = TreeLink{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3458,7 +3511,7 @@ func (x *TreeLink) String() string {
 func (*TreeLink) ProtoMessage() {}
 
 func (x *TreeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3471,7 +3524,7 @@ func (x *TreeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeLink.ProtoReflect.Descriptor instead.
 func (*TreeLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TreeLink) GetParent() uint64 {
@@ -3504,7 +3557,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3569,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3582,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -3550,7 +3603,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +3615,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +3628,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Remains) GetInode() *Inode {
@@ -3605,7 +3658,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3617,7 +3670,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3630,7 +3683,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Relayed) GetAddress() string {
@@ -3672,7 +3725,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3684,7 +3737,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3750,7 @@ func (x *Decision_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision_Move.ProtoReflect.Descriptor instead.
 func (*Decision_Move) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{3, 0}
+	return file_meta_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *Decision_Move) GetDir() uint64 {
@@ -3731,7 +3784,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3743,7 +3796,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3756,7 +3809,7 @@ func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision_Reach.ProtoReflect.Descriptor instead.
 func (*Decision_Reach) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{3, 1}
+	return file_meta_proto_rawDescGZIP(), []int{4, 1}
 }
 
 func (x *Decision_Reach) GetDir() uint64 {
@@ -3784,7 +3837,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3796,7 +3849,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3809,7 +3862,7 @@ func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part_EntryEdit.ProtoReflect.Descriptor instead.
 func (*Part_EntryEdit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4, 0}
+	return file_meta_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *Part_EntryEdit) GetDir() uint64 {
@@ -3845,7 +3898,7 @@ type Part_LinkEdit struct {
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3857,7 +3910,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3870,7 +3923,7 @@ func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part_LinkEdit.ProtoReflect.Descriptor instead.
 func (*Part_LinkEdit) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4, 1}
+	return file_meta_proto_rawDescGZIP(), []int{5, 1}
 }
 
 func (x *Part_LinkEdit) GetIno() uint64 {
@@ -3911,7 +3964,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3923,7 +3976,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3936,7 +3989,7 @@ func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed_Mark.ProtoReflect.Descriptor instead.
 func (*Seed_Mark) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10, 0}
+	return file_meta_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Seed_Mark) GetPosition() uint64 {
@@ -3963,7 +4016,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3975,7 +4028,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3988,7 +4041,7 @@ func (x *Seed_Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed_Session.ProtoReflect.Descriptor instead.
 func (*Seed_Session) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10, 1}
+	return file_meta_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *Seed_Session) GetId() uint64 {
@@ -4015,7 +4068,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4027,7 +4080,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4040,7 +4093,7 @@ func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineCommand_Replan.ProtoReflect.Descriptor instead.
 func (*TimelineCommand_Replan) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13, 0}
+	return file_meta_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *TimelineCommand_Replan) GetBase() uint64 {
@@ -4069,7 +4122,7 @@ type TimelineDir_Branches struct {
 
 func (x *TimelineDir_Branches) Reset() {
 	*x = TimelineDir_Branches{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4081,7 +4134,7 @@ func (x *TimelineDir_Branches) String() string {
 func (*TimelineDir_Branches) ProtoMessage() {}
 
 func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4094,7 +4147,7 @@ func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir_Branches.ProtoReflect.Descriptor instead.
 func (*TimelineDir_Branches) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17, 0}
+	return file_meta_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *TimelineDir_Branches) GetHeight() uint32 {
@@ -4122,7 +4175,7 @@ type TimelineDir_Move struct {
 
 func (x *TimelineDir_Move) Reset() {
 	*x = TimelineDir_Move{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4134,7 +4187,7 @@ func (x *TimelineDir_Move) String() string {
 func (*TimelineDir_Move) ProtoMessage() {}
 
 func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4147,7 +4200,7 @@ func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir_Move.ProtoReflect.Descriptor instead.
 func (*TimelineDir_Move) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17, 1}
+	return file_meta_proto_rawDescGZIP(), []int{18, 1}
 }
 
 func (x *TimelineDir_Move) GetPosition() uint64 {
@@ -4175,7 +4228,7 @@ type TimelineDir_Move_Stay struct {
 
 func (x *TimelineDir_Move_Stay) Reset() {
 	*x = TimelineDir_Move_Stay{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4187,7 +4240,7 @@ func (x *TimelineDir_Move_Stay) String() string {
 func (*TimelineDir_Move_Stay) ProtoMessage() {}
 
 func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4200,7 +4253,7 @@ func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineDir_Move_Stay.ProtoReflect.Descriptor instead.
 func (*TimelineDir_Move_Stay) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17, 1, 0}
+	return file_meta_proto_rawDescGZIP(), []int{18, 1, 0}
 }
 
 func (x *TimelineDir_Move_Stay) GetWithin() uint64 {
@@ -4229,7 +4282,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4241,7 +4294,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4254,7 +4307,7 @@ func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Acquire.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Acquire) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19, 0}
+	return file_meta_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *ShardCommand_Acquire) GetSession() uint64 {
@@ -4295,7 +4348,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4307,7 +4360,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4320,7 +4373,7 @@ func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Orphan.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Orphan) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19, 1}
+	return file_meta_proto_rawDescGZIP(), []int{20, 1}
 }
 
 func (x *ShardCommand_Orphan) GetSince() uint64 {
@@ -4346,7 +4399,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4358,7 +4411,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4371,7 +4424,7 @@ func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reap.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reap) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19, 2}
+	return file_meta_proto_rawDescGZIP(), []int{20, 2}
 }
 
 func (x *ShardCommand_Reap) GetOrphans() []*ShardCommand_Orphan {
@@ -4390,7 +4443,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4402,7 +4455,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4415,7 +4468,7 @@ func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19, 3}
+	return file_meta_proto_rawDescGZIP(), []int{20, 3}
 }
 
 func (x *ShardCommand_Delivered) GetStretches() []*ShardCommand_Delivered_Stretch {
@@ -4435,7 +4488,7 @@ type ShardCommand_Void struct {
 
 func (x *ShardCommand_Void) Reset() {
 	*x = ShardCommand_Void{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4447,7 +4500,7 @@ func (x *ShardCommand_Void) String() string {
 func (*ShardCommand_Void) ProtoMessage() {}
 
 func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4460,7 +4513,7 @@ func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Void.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Void) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19, 4}
+	return file_meta_proto_rawDescGZIP(), []int{20, 4}
 }
 
 func (x *ShardCommand_Void) GetRestore() uint64 {
@@ -4489,7 +4542,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4501,7 +4554,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4514,7 +4567,7 @@ func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered_Stretch.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered_Stretch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19, 3, 0}
+	return file_meta_proto_rawDescGZIP(), []int{20, 3, 0}
 }
 
 func (x *ShardCommand_Delivered_Stretch) GetStore() uint32 {
@@ -4558,7 +4611,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4570,7 +4623,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4583,7 +4636,7 @@ func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Begin.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Begin) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22, 0}
+	return file_meta_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *RecoveryStep_Begin) GetEra() uint64 {
@@ -4626,7 +4679,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\arealmfs\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\x86\x04\n" +
+	"meta.proto\x12\arealmfs\x1a\rkeeping.proto\x1a\vquota.proto\x1a\rrestore.proto\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"\x8a\x04\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12-\n" +
@@ -4638,10 +4691,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x03map\x18\b \x01(\v2\x12.realmfs.MapChangeH\x00R\x03map\x122\n" +
 	"\trestoring\x18( \x01(\v2\x12.realmfs.RestoringH\x00R\trestoring\x12&\n" +
 	"\x05quota\x18P \x01(\v2\x0e.realmfs.QuotaH\x00R\x05quota\x12)\n" +
-	"\x04mend\x18\x8c\x01 \x01(\v2\x12.realmfs.ShardMendH\x00R\x04mend\x12/\n" +
-	"\trecovered\x18\x8d\x01 \x01(\v2\x0e.realmfs.EmptyH\x00R\trecovered\x12'\n" +
+	"\x04mend\x18\x8c\x01 \x01(\v2\x12.realmfs.ShardMendH\x00R\x04mend\x123\n" +
+	"\trecovered\x18\x8d\x01 \x01(\v2\x12.realmfs.RecoveredH\x00R\trecovered\x12'\n" +
 	"\x04held\x182 \x01(\v2\x11.realmfs.SnapshotH\x00R\x04heldB\x06\n" +
-	"\x04what\"e\n" +
+	"\x04what\"!\n" +
+	"\tRecovered\x12\x14\n" +
+	"\x05tried\x18\x01 \x03(\x04R\x05tried\"e\n" +
 	"\tRestoring\x12*\n" +
 	"\arestore\x18\x01 \x01(\v2\x10.realmfs.RestoreR\arestore\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\"u\n" +
@@ -4925,7 +4980,7 @@ const file_meta_proto_rawDesc = "" +
 	"\tsnapshots\x18\x05 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\"\n" +
 	"\x04made\x18\x06 \x01(\v2\x0e.realmfs.InodeR\x04made\":\n" +
 	"\x0fStandingRequest\x12'\n" +
-	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\x97\x02\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\xb6\x02\n" +
 	"\rShardStanding\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
@@ -4935,7 +4990,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06serial\x18\x05 \x01(\x04R\x06serial\x12!\n" +
 	"\flast_restore\x18\x06 \x01(\x04R\vlastRestore\x12$\n" +
 	"\x03map\x18\a \x01(\v2\x12.realmfs.MapChangeR\x03map\x12.\n" +
-	"\x06traces\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06tracesB\t\n" +
+	"\x06traces\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06traces\x12\x1d\n" +
+	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissedB\t\n" +
 	"\a_intact\"\xbb\x01\n" +
 	"\rSurveyRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12/\n" +
@@ -4982,214 +5038,215 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
-	(*Restoring)(nil),                      // 2: realmfs.Restoring
-	(*Attempt)(nil),                        // 3: realmfs.Attempt
-	(*Decision)(nil),                       // 4: realmfs.Decision
-	(*Part)(nil),                           // 5: realmfs.Part
-	(*Prepared)(nil),                       // 6: realmfs.Prepared
-	(*PrepareRequest)(nil),                 // 7: realmfs.PrepareRequest
-	(*PrepareReply)(nil),                   // 8: realmfs.PrepareReply
-	(*FollowRequest)(nil),                  // 9: realmfs.FollowRequest
-	(*Events)(nil),                         // 10: realmfs.Events
-	(*Seed)(nil),                           // 11: realmfs.Seed
-	(*Milestone)(nil),                      // 12: realmfs.Milestone
-	(*FlushRequest)(nil),                   // 13: realmfs.FlushRequest
-	(*TimelineCommand)(nil),                // 14: realmfs.TimelineCommand
-	(*ShardSighting)(nil),                  // 15: realmfs.ShardSighting
-	(*TimelineTotals)(nil),                 // 16: realmfs.TimelineTotals
-	(*TimelineSession)(nil),                // 17: realmfs.TimelineSession
-	(*TimelineDir)(nil),                    // 18: realmfs.TimelineDir
-	(*SnapshotOutcome)(nil),                // 19: realmfs.SnapshotOutcome
-	(*ShardCommand)(nil),                   // 20: realmfs.ShardCommand
-	(*ShardTotals)(nil),                    // 21: realmfs.ShardTotals
-	(*ShardSession)(nil),                   // 22: realmfs.ShardSession
-	(*RecoveryStep)(nil),                   // 23: realmfs.RecoveryStep
-	(*EraStart)(nil),                       // 24: realmfs.EraStart
-	(*Mend)(nil),                           // 25: realmfs.Mend
-	(*ShardMend)(nil),                      // 26: realmfs.ShardMend
-	(*StandingRequest)(nil),                // 27: realmfs.StandingRequest
-	(*ShardStanding)(nil),                  // 28: realmfs.ShardStanding
-	(*SurveyRequest)(nil),                  // 29: realmfs.SurveyRequest
-	(*SurveyReply)(nil),                    // 30: realmfs.SurveyReply
-	(*TreeLink)(nil),                       // 31: realmfs.TreeLink
-	(*Locks)(nil),                          // 32: realmfs.Locks
-	(*Remains)(nil),                        // 33: realmfs.Remains
-	(*Relayed)(nil),                        // 34: realmfs.Relayed
-	(*Decision_Move)(nil),                  // 35: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 36: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 37: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 38: realmfs.Part.LinkEdit
-	(*Seed_Mark)(nil),                      // 39: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 40: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 41: realmfs.TimelineCommand.Replan
-	(*TimelineDir_Branches)(nil),           // 42: realmfs.TimelineDir.Branches
-	(*TimelineDir_Move)(nil),               // 43: realmfs.TimelineDir.Move
-	(*TimelineDir_Move_Stay)(nil),          // 44: realmfs.TimelineDir.Move.Stay
-	(*ShardCommand_Acquire)(nil),           // 45: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 46: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 47: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 48: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Void)(nil),              // 49: realmfs.ShardCommand.Void
-	(*ShardCommand_Delivered_Stretch)(nil), // 50: realmfs.ShardCommand.Delivered.Stretch
-	(*RecoveryStep_Begin)(nil),             // 51: realmfs.RecoveryStep.Begin
-	(*Snapshot)(nil),                       // 52: realmfs.Snapshot
-	(*Empty)(nil),                          // 53: realmfs.Empty
-	(*MapChange)(nil),                      // 54: realmfs.MapChange
-	(*Quota)(nil),                          // 55: realmfs.Quota
-	(*Restore)(nil),                        // 56: realmfs.Restore
-	(*Inode)(nil),                          // 57: realmfs.Inode
-	(*Changes)(nil),                        // 58: realmfs.Changes
-	(*Header)(nil),                         // 59: realmfs.Header
-	(*LogPoint)(nil),                       // 60: realmfs.LogPoint
-	(*Holder)(nil),                         // 61: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 62: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 63: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 64: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 65: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 66: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 67: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 68: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 69: realmfs.KeepRequest
-	(*Chore)(nil),                          // 70: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 71: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 72: realmfs.Cluster
-	(*Recovery)(nil),                       // 73: realmfs.Recovery
-	(*Session)(nil),                        // 74: realmfs.Session
-	(*Schedule)(nil),                       // 75: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 76: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 77: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 78: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 79: realmfs.LossRequest
-	(*Mark)(nil),                           // 80: realmfs.Mark
-	(*Outcome)(nil),                        // 81: realmfs.Outcome
-	(*Claims)(nil),                         // 82: realmfs.Claims
-	(*TreeEdit)(nil),                       // 83: realmfs.TreeEdit
-	(*RestoreTrace)(nil),                   // 84: realmfs.RestoreTrace
-	(*Lock)(nil),                           // 85: realmfs.Lock
-	(*Entry)(nil),                          // 86: realmfs.Entry
+	(*Recovered)(nil),                      // 2: realmfs.Recovered
+	(*Restoring)(nil),                      // 3: realmfs.Restoring
+	(*Attempt)(nil),                        // 4: realmfs.Attempt
+	(*Decision)(nil),                       // 5: realmfs.Decision
+	(*Part)(nil),                           // 6: realmfs.Part
+	(*Prepared)(nil),                       // 7: realmfs.Prepared
+	(*PrepareRequest)(nil),                 // 8: realmfs.PrepareRequest
+	(*PrepareReply)(nil),                   // 9: realmfs.PrepareReply
+	(*FollowRequest)(nil),                  // 10: realmfs.FollowRequest
+	(*Events)(nil),                         // 11: realmfs.Events
+	(*Seed)(nil),                           // 12: realmfs.Seed
+	(*Milestone)(nil),                      // 13: realmfs.Milestone
+	(*FlushRequest)(nil),                   // 14: realmfs.FlushRequest
+	(*TimelineCommand)(nil),                // 15: realmfs.TimelineCommand
+	(*ShardSighting)(nil),                  // 16: realmfs.ShardSighting
+	(*TimelineTotals)(nil),                 // 17: realmfs.TimelineTotals
+	(*TimelineSession)(nil),                // 18: realmfs.TimelineSession
+	(*TimelineDir)(nil),                    // 19: realmfs.TimelineDir
+	(*SnapshotOutcome)(nil),                // 20: realmfs.SnapshotOutcome
+	(*ShardCommand)(nil),                   // 21: realmfs.ShardCommand
+	(*ShardTotals)(nil),                    // 22: realmfs.ShardTotals
+	(*ShardSession)(nil),                   // 23: realmfs.ShardSession
+	(*RecoveryStep)(nil),                   // 24: realmfs.RecoveryStep
+	(*EraStart)(nil),                       // 25: realmfs.EraStart
+	(*Mend)(nil),                           // 26: realmfs.Mend
+	(*ShardMend)(nil),                      // 27: realmfs.ShardMend
+	(*StandingRequest)(nil),                // 28: realmfs.StandingRequest
+	(*ShardStanding)(nil),                  // 29: realmfs.ShardStanding
+	(*SurveyRequest)(nil),                  // 30: realmfs.SurveyRequest
+	(*SurveyReply)(nil),                    // 31: realmfs.SurveyReply
+	(*TreeLink)(nil),                       // 32: realmfs.TreeLink
+	(*Locks)(nil),                          // 33: realmfs.Locks
+	(*Remains)(nil),                        // 34: realmfs.Remains
+	(*Relayed)(nil),                        // 35: realmfs.Relayed
+	(*Decision_Move)(nil),                  // 36: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 37: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 38: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 39: realmfs.Part.LinkEdit
+	(*Seed_Mark)(nil),                      // 40: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 41: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 42: realmfs.TimelineCommand.Replan
+	(*TimelineDir_Branches)(nil),           // 43: realmfs.TimelineDir.Branches
+	(*TimelineDir_Move)(nil),               // 44: realmfs.TimelineDir.Move
+	(*TimelineDir_Move_Stay)(nil),          // 45: realmfs.TimelineDir.Move.Stay
+	(*ShardCommand_Acquire)(nil),           // 46: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 47: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 48: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 49: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Void)(nil),              // 50: realmfs.ShardCommand.Void
+	(*ShardCommand_Delivered_Stretch)(nil), // 51: realmfs.ShardCommand.Delivered.Stretch
+	(*RecoveryStep_Begin)(nil),             // 52: realmfs.RecoveryStep.Begin
+	(*Snapshot)(nil),                       // 53: realmfs.Snapshot
+	(*Empty)(nil),                          // 54: realmfs.Empty
+	(*MapChange)(nil),                      // 55: realmfs.MapChange
+	(*Quota)(nil),                          // 56: realmfs.Quota
+	(*Restore)(nil),                        // 57: realmfs.Restore
+	(*Inode)(nil),                          // 58: realmfs.Inode
+	(*Changes)(nil),                        // 59: realmfs.Changes
+	(*Header)(nil),                         // 60: realmfs.Header
+	(*LogPoint)(nil),                       // 61: realmfs.LogPoint
+	(*Holder)(nil),                         // 62: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 63: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 64: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 65: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 66: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 67: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 68: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 69: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 70: realmfs.KeepRequest
+	(*Chore)(nil),                          // 71: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 72: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 73: realmfs.Cluster
+	(*Recovery)(nil),                       // 74: realmfs.Recovery
+	(*Session)(nil),                        // 75: realmfs.Session
+	(*Schedule)(nil),                       // 76: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 77: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 78: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 79: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 80: realmfs.LossRequest
+	(*Mark)(nil),                           // 81: realmfs.Mark
+	(*Outcome)(nil),                        // 82: realmfs.Outcome
+	(*Claims)(nil),                         // 83: realmfs.Claims
+	(*TreeEdit)(nil),                       // 84: realmfs.TreeEdit
+	(*RestoreTrace)(nil),                   // 85: realmfs.RestoreTrace
+	(*Lock)(nil),                           // 86: realmfs.Lock
+	(*Entry)(nil),                          // 87: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	52,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	53,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
-	4,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	54,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
-	2,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	55,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
-	26,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
-	53,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
-	52,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	56,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	35,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
-	3,   // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	35,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	57,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
-	36,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	37,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	38,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	58,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
-	3,   // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
-	5,   // 19: realmfs.Prepared.part:type_name -> realmfs.Part
-	59,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
-	6,   // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	39,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	60,  // 23: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	60,  // 24: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	53,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	54,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	5,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
+	55,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	3,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
+	56,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	27,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
+	2,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
+	53,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	57,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	36,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	4,   // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
+	36,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	58,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
+	37,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	38,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	39,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	59,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
+	4,   // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
+	6,   // 19: realmfs.Prepared.part:type_name -> realmfs.Part
+	60,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	7,   // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
+	40,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	61,  // 23: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	61,  // 24: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 25: realmfs.Events.events:type_name -> realmfs.Event
-	11,  // 26: realmfs.Events.seed:type_name -> realmfs.Seed
-	24,  // 27: realmfs.Events.era:type_name -> realmfs.EraStart
-	60,  // 28: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	39,  // 29: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	39,  // 30: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	35,  // 31: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	52,  // 32: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	40,  // 33: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	54,  // 34: realmfs.Seed.map:type_name -> realmfs.MapChange
-	55,  // 35: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	59,  // 36: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	61,  // 37: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	62,  // 38: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	63,  // 39: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	64,  // 40: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	65,  // 41: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
-	4,   // 42: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	66,  // 43: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	41,  // 44: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	67,  // 45: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	68,  // 46: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	69,  // 47: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
-	15,  // 48: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	70,  // 49: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	71,  // 50: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	23,  // 51: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	72,  // 52: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	60,  // 53: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	73,  // 54: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	74,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
-	3,   // 56: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	42,  // 57: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	43,  // 58: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	52,  // 59: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	12,  // 60: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	75,  // 61: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	61,  // 62: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	10,  // 63: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	76,  // 64: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	6,   // 65: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	45,  // 66: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	47,  // 67: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	48,  // 68: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	77,  // 69: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	60,  // 70: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	78,  // 71: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	49,  // 72: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	79,  // 73: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	79,  // 74: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	80,  // 75: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	39,  // 76: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	81,  // 77: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	12,  // 78: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	3,   // 79: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	82,  // 80: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	51,  // 81: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	25,  // 82: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	53,  // 83: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	56,  // 84: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	60,  // 85: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	60,  // 86: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	54,  // 87: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	55,  // 88: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	83,  // 89: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	52,  // 90: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	52,  // 91: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	26,  // 92: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	35,  // 93: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	5,   // 94: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	52,  // 95: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	57,  // 96: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	59,  // 97: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	54,  // 98: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	84,  // 99: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	59,  // 100: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	12,  // 26: realmfs.Events.seed:type_name -> realmfs.Seed
+	25,  // 27: realmfs.Events.era:type_name -> realmfs.EraStart
+	61,  // 28: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	40,  // 29: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	40,  // 30: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	36,  // 31: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	53,  // 32: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	41,  // 33: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	55,  // 34: realmfs.Seed.map:type_name -> realmfs.MapChange
+	56,  // 35: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	60,  // 36: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	62,  // 37: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	63,  // 38: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	64,  // 39: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	65,  // 40: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	66,  // 41: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	5,   // 42: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
+	67,  // 43: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	42,  // 44: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	68,  // 45: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	69,  // 46: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	70,  // 47: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	16,  // 48: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
+	71,  // 49: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	72,  // 50: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	24,  // 51: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	73,  // 52: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	61,  // 53: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	74,  // 54: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	75,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	4,   // 56: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
+	43,  // 57: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	44,  // 58: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	53,  // 59: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	13,  // 60: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	76,  // 61: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	62,  // 62: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	11,  // 63: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	77,  // 64: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	7,   // 65: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	46,  // 66: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	48,  // 67: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	49,  // 68: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	78,  // 69: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	61,  // 70: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	79,  // 71: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	50,  // 72: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	80,  // 73: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	80,  // 74: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	81,  // 75: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	40,  // 76: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	82,  // 77: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	13,  // 78: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	4,   // 79: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	83,  // 80: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	52,  // 81: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	26,  // 82: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	54,  // 83: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	57,  // 84: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	61,  // 85: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	61,  // 86: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	55,  // 87: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	56,  // 88: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	84,  // 89: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	53,  // 90: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	53,  // 91: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	27,  // 92: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	36,  // 93: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	6,   // 94: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	53,  // 95: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	58,  // 96: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	60,  // 97: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	55,  // 98: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	85,  // 99: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	60,  // 100: realmfs.SurveyRequest.header:type_name -> realmfs.Header
 	0,   // 101: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	37,  // 102: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	57,  // 103: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	35,  // 104: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	52,  // 105: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	85,  // 106: realmfs.Locks.locks:type_name -> realmfs.Lock
-	57,  // 107: realmfs.Remains.inode:type_name -> realmfs.Inode
-	61,  // 108: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	86,  // 109: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	3,   // 110: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	54,  // 111: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	44,  // 112: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	46,  // 113: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	50,  // 114: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	54,  // 115: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	84,  // 116: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	38,  // 102: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	58,  // 103: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	36,  // 104: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	53,  // 105: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	86,  // 106: realmfs.Locks.locks:type_name -> realmfs.Lock
+	58,  // 107: realmfs.Remains.inode:type_name -> realmfs.Inode
+	62,  // 108: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	87,  // 109: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	4,   // 110: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	55,  // 111: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	45,  // 112: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	47,  // 113: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	51,  // 114: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	55,  // 115: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	85,  // 116: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
 	117, // [117:117] is the sub-list for method output_type
 	117, // [117:117] is the sub-list for method input_type
 	117, // [117:117] is the sub-list for extension type_name
@@ -5221,7 +5278,7 @@ func file_meta_proto_init() {
 		(*Event_Recovered)(nil),
 		(*Event_Held)(nil),
 	}
-	file_meta_proto_msgTypes[13].OneofWrappers = []any{
+	file_meta_proto_msgTypes[14].OneofWrappers = []any{
 		(*TimelineCommand_Open)(nil),
 		(*TimelineCommand_End)(nil),
 		(*TimelineCommand_Create)(nil),
@@ -5243,7 +5300,7 @@ func file_meta_proto_init() {
 		(*TimelineCommand_DiscardRestore)(nil),
 		(*TimelineCommand_Roster)(nil),
 	}
-	file_meta_proto_msgTypes[19].OneofWrappers = []any{
+	file_meta_proto_msgTypes[20].OneofWrappers = []any{
 		(*ShardCommand_Advance)(nil),
 		(*ShardCommand_Commit)(nil),
 		(*ShardCommand_Prepare)(nil),
@@ -5263,8 +5320,8 @@ func file_meta_proto_init() {
 		(*ShardCommand_SweepFile)(nil),
 		(*ShardCommand_SweepSession)(nil),
 	}
-	file_meta_proto_msgTypes[20].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[22].OneofWrappers = []any{
+	file_meta_proto_msgTypes[21].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[23].OneofWrappers = []any{
 		(*RecoveryStep_Halt)(nil),
 		(*RecoveryStep_Begin_)(nil),
 		(*RecoveryStep_Mend)(nil),
@@ -5275,14 +5332,14 @@ func file_meta_proto_init() {
 		(*RecoveryStep_Witness)(nil),
 		(*RecoveryStep_Untold)(nil),
 	}
-	file_meta_proto_msgTypes[27].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
