@@ -164,8 +164,9 @@ type update struct {
 	notices  map[queueID]*pb.Notices
 
 	overwrites []overwrite
-	drops      int // How many objects truncations have looked at.
-	freed      int // The weight of the records that ended sessions have had rewritten.
+	drops      int  // How many objects truncations have looked at.
+	freed      int  // The weight of the records that ended sessions have had rewritten.
+	moreClosed bool // The leader may know of closed files whose marks the command has not taken away.
 }
 
 // Apply implements replica.Machine. It returns a reply or an error.

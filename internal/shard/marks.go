@@ -21,7 +21,8 @@ import (
 // Taking a mark away has no caller who waits, and costs a save no commit: the leader
 // only notes that the file was closed. It writes that down at its next tick, or with
 // the next snapshot or end of a session if that comes first. Those wait for only so many.
-// If more than that have just been closed, the others count as still being written.
+// If more than that have just been closed, a snapshot has the others as still being written,
+// and the end of a session leaves its marks to the sweep, which takes those of closed files first.
 
 const (
 	// marksPerCommand is larger than trimBudget, since it must keep up with the saves.
@@ -127,8 +128,10 @@ func (u *update) unmarkSome(command *pb.ShardCommand) {
 	if command.GetAdvance() != nil {
 		limit = snapshotMarksWeight
 	}
+	u.moreClosed = len(command.Finished) >= marksPerSnapshot
 	for _, mark := range command.Finished {
 		if u.Work() >= limit {
+			u.moreClosed = true
 			return
 		}
 		u.unmark(realm.Session(mark.Session), realm.Ino(mark.Ino), mark.Number)
@@ -166,6 +169,19 @@ func (c *closedFiles) list() (marks []*pb.Mark) {
 	defer c.mu.Unlock()
 	for id, number := range c.numbers {
 		marks = append(marks, &pb.Mark{Session: id.session, Ino: id.ino, Number: number})
+	}
+	sortMarks(marks)
+	return marks
+}
+
+// someOf returns as many of a session's marks as one command takes.
+func (c *closedFiles) someOf(session uint64) (marks []*pb.Mark) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, number := range c.numbers {
+		if id.session == session && len(marks) < marksPerCommand {
+			marks = append(marks, &pb.Mark{Session: session, Ino: id.ino, Number: number})
+		}
 	}
 	sortMarks(marks)
 	return marks

@@ -189,7 +189,8 @@ func (u *update) applyEdits(request *pb.EditsRequest) any {
 }
 
 // copyInode names the original's data versions again, so many at most, and returns
-// how many. The snapshot cannot be deleted meanwhile, so none has been released.
+// how many, plus as many as a large inode is worth. The snapshot cannot be deleted meanwhile,
+// so none has been released.
 func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (copied int) {
 	from, at, first := realm.Ino(edit.From), realm.Position(job.Snapshot.Sequence), job.NextObject
 	original := u.Inode(from, at)
@@ -217,7 +218,7 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (cop
 		copied++
 	}
 	u.Put(inode)
-	return copied
+	return copied + wire.InodeWeight(original)/(maxCommandWeight/editBudget)
 }
 
 func (u *update) restoreName(job *pb.Restore, edit *pb.Edit_Name) {

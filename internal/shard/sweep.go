@@ -137,7 +137,7 @@ func (u *update) freeFiles(id realm.Session, limit int) bool {
 	}
 	delete(u.leased, id)
 	for _, ino := range slices.Sorted(maps.Keys(u.marks[id])) {
-		if !u.affords(ino, limit) {
+		if u.moreClosed || !u.affords(ino, limit) {
 			return false
 		}
 		u.abandon(id, ino)
@@ -172,8 +172,15 @@ func (l *leader) sweep() {
 	for {
 		var command *pb.ShardCommand
 		l.group.View(func(pebble.Reader) { command = l.machine.nextSweep() })
+		if session := command.GetSweepSession(); session != 0 {
+			// The sweep would take these for abandoned.
+			if closed := l.closed.someOf(session); len(closed) > 0 {
+				command = &pb.ShardCommand{Finished: closed}
+			}
+		}
 		if command == nil || l.paced(command, 2) != nil {
 			return
 		}
+		l.forgetGone(command.Finished)
 	}
 }

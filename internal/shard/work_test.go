@@ -12,6 +12,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/shard/records"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -116,6 +117,50 @@ func TestAStepOfManyCostlyFilesIsSettledInSeveralCommands(t *testing.T) {
 		t.Errorf("the step took %d commands, and left %v", tries, file)
 	}
 	b.allHeldBy(b.newer)
+}
+
+func TestSnapshotsBetweenTheTriesOfAStepHoldNoneOfIt(t *testing.T) {
+	b := bury(t, 40, takeLease)
+	b.shard().maxStepWeight = 1 << 20
+	b.mkdir("/other")
+	step, number := b.overwriteAll(), b.next()
+	for range 2 {
+		if err, _ := b.offer(number, step).(error); !errors.Is(err, errSettling) {
+			t.Fatalf("the step needs no settling: %v", err)
+		}
+		b.snapshot("/other")
+		b.advance()
+	}
+	between := b.snapshot("/top/shot")
+	if done, _ := b.offer(number, step).(*answer); done == nil || done.outcomes[0].Errno != 0 {
+		t.Fatalf("the third try gives %v", done)
+	}
+	b.allHeldBy(b.newer)
+	b.delete(b.newer)
+	b.trimAll()
+	for i, version := range b.versions {
+		b.holds(between, fmt.Sprint(i), version)
+	}
+	b.delete(between)
+	b.trimAll()
+	b.allHeldBy(b.older)
+}
+
+func TestObjectsThatAreFiledUnderAHalfTrimmedSnapshotAreNotPassedOver(t *testing.T) {
+	b := bury(t, 150, nil)
+	step := b.overwriteAll()
+	b.delete(b.newer)
+	for _, untrimmed := b.shard().records.Old(); untrimmed > 5; _, untrimmed = b.shard().records.Old() {
+		b.apply(b.shard(), &pb.ShardCommand{What: &pb.ShardCommand_Trim{Trim: 2}})
+	}
+	b.do(step)
+	b.trimAll()
+	b.allHeldBy(b.older)
+	b.delete(b.older)
+	b.trimAll()
+	for _, version := range b.versions {
+		b.judges(version, pb.JudgeReply_RELEASED)
+	}
 }
 
 func TestASaveLeavesSearchesBeyondItsBudgetToTrimming(t *testing.T) {
@@ -255,15 +300,66 @@ func TestABatchOfEventsEndsWhenItsSearchesHaveSpentItsBudget(t *testing.T) {
 	}
 }
 
+// beginRollback freezes a directory, for the restore with the number 1.
+func (w *world) beginRollback(path string, to *pb.Snapshot) {
+	place := &pb.Place{Dir: uint64(w.ino(path))}
+	job := &pb.Restore{Snapshot: to, Source: place, Target: place, Occupant: place.Dir, Undo: &pb.Snapshot{Name: []byte("undo")}}
+	request := &pb.RestoreRequest{Ticket: &pb.Ticket{Session: w.session, Number: w.next()}, Restore: job}
+	w.onTimeline(&pb.TimelineCommand{What: &pb.TimelineCommand_Restore{Restore: request}})
+	w.advance()
+}
+
+// allEdits returns how many commands some edits of restore 1 took.
+func (w *world) allEdits(m *Machine, edits []*pb.Edit) (commands int) {
+	request := &pb.EditsRequest{Restore: 1, First: m.restores[1].Applied, Edits: edits}
+	for end := request.First + uint64(len(edits)); m.restores[1].Applied < end; commands++ {
+		if commands > len(edits) {
+			w.Fatal("the edits get no further")
+		}
+		w.apply(m, &pb.ShardCommand{What: &pb.ShardCommand_Edits{Edits: request}})
+	}
+	return commands
+}
+
+func TestEditsAndDiscardsOfLargeInodesEndAtTheirBudget(t *testing.T) {
+	w := newWorld(t)
+	w.mkdir("/shot")
+	w.write("/shot/f")
+	shot, file := w.ino("/shot"), w.ino("/shot/f")
+	for i := range 2 * maxCommandWeight / trimBudget / wire.ElementWeight {
+		w.do(&pb.Step{Op: &pb.Step_SetXattr{SetXattr: &pb.SetXattr{Ino: uint64(file), Xattr: &pb.Xattr{Name: fmt.Append(nil, "user.", i)}}}})
+	}
+	w.beginRollback("/shot", w.snapshot("/shot"))
+	m := w.shards[file.Shard()]
+	var copies, links []*pb.Edit
+	for i := range uint64(trimBudget) { // By their number, one command would take them all.
+		to := uint64(realm.CopyIno(file, 1, i))
+		copies = append(copies, &pb.Edit{What: &pb.Edit_Copy_{Copy: &pb.Edit_Copy{From: uint64(file), To: to}}})
+		links = append(links, &pb.Edit{What: &pb.Edit_Link_{Link: &pb.Edit_Link{Ino: to, To: uint64(shot)}}})
+	}
+	if w.allEdits(m, copies) < 2 {
+		t.Error("one command made all the copies")
+	}
+	if w.allEdits(m, links) < 2 {
+		t.Error("one command made all the links")
+	}
+
+	w.onTimeline(&pb.TimelineCommand{What: &pb.TimelineCommand_AbortRestore{AbortRestore: 1}})
+	w.advance()
+	commands := 0
+	for request := (&pb.DiscardRequest{Restore: 1, From: &pb.Bookmark{Inodes: true}}); request.From != nil; commands++ {
+		request.From = w.apply(m, &pb.ShardCommand{What: &pb.ShardCommand_Discard{Discard: request}}).(*pb.DiscardReply).Next
+	}
+	if commands < 2 || m.totals.Orphans != trimBudget {
+		t.Errorf("%d commands discarded %d of %d copies", commands, m.totals.Orphans, trimBudget)
+	}
+}
+
 func TestARollbackVoidsLeasesInCommandsOfBoundedWork(t *testing.T) {
 	b := bury(t, 40, takeLease)
 	b.do(b.making("/top/outside", syscall.S_IFREG))
 	takeLease(b.world, "/top/outside")
-	shot := &pb.Place{Dir: uint64(b.ino("/top/shot"))}
-	job := &pb.Restore{Snapshot: b.older, Source: shot, Target: shot, Occupant: shot.Dir, Undo: &pb.Snapshot{Name: []byte("undo")}}
-	request := &pb.RestoreRequest{Ticket: &pb.Ticket{Session: b.session, Number: b.next()}, Restore: job}
-	b.onTimeline(&pb.TimelineCommand{What: &pb.TimelineCommand_Restore{Restore: request}})
-	b.advance()
+	b.beginRollback("/top/shot", b.older)
 
 	void := 0
 	check := func() {

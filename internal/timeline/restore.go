@@ -134,6 +134,17 @@ func (u update) isPlannedUndo(undo *pb.Snapshot) bool {
 	return false
 }
 
+// isReserved keeps an ordinary snapshot from taking the name of an undo snapshot that is
+// still to come. That rollback would fail, after its tree's writers had lost their leases.
+func (u update) isReserved(snapshot *pb.Snapshot) bool {
+	for _, job := range u.restores {
+		if job.Undo == snapshot {
+			return false
+		}
+	}
+	return u.isPlannedUndo(snapshot)
+}
+
 // takeUndo comes once the shards have voided the target's leases, so the snapshot has all
 // that will ever be confirmed there. It answers EAGAIN while another restore is in the way.
 func (u update) takeUndo(job *pb.Restore) any {

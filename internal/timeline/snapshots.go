@@ -67,7 +67,7 @@ func (u update) createSnapshot(snapshot *pb.Snapshot) *pb.SnapshotOutcome {
 		// Whoever is told that it exists must be able to read it.
 		return &pb.SnapshotOutcome{Errno: uint32(syscall.EEXIST), Milestone: &pb.Milestone{Position: existing.Sequence, Shards: dir.Shards}}
 	}
-	if u.delaysSnapshotOf(snapshot.Dir) {
+	if u.delaysSnapshotOf(snapshot.Dir) || u.isReserved(snapshot) {
 		return refusal(syscall.EAGAIN)
 	}
 	snapshot.Sequence, snapshot.Shards = u.next(), dir.Shards

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"syscall"
@@ -70,21 +72,65 @@ func TestACommitThatWasPreparedBeforeItsLeaseWasVoidIsNotConfirmed(t *testing.T)
 	})
 }
 
+// takeLater asks for a snapshot, and lets the request get as far as it can.
+func (s supervised) takeLater(p, name string) <-chan error {
+	dir, done := s.dir(p).Dir, make(chan error, 1)
+	go func() {
+		_, err := s.boss.CreateSnapshot(s.ctx, dir, name, client.SnapshotOptions{})
+		done <- err
+	}()
+	time.Sleep(100 * time.Millisecond)
+	return done
+}
+
+func TestASnapshotCannotTakeTheNameOfAnUndoSnapshotThatIsStillToCome(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/f", "old")
+		first := s.snapshot("x", "first")
+		s.write("x/f", "new")
+		finish := s.holdBeforeVoiding("x", first, nil)
+		rival := s.takeLater("x", "undo")
+		s.snapshot("x", "other")
+		s.must(finish())
+		s.wantErrno(<-rival, syscall.EEXIST)
+		s.wantFile("x/f", "old")
+		s.wantFile("x/.snap/undo/f", "new")
+	})
+}
+
+func TestARollbackThatIsAbortedBeforeItsUndoSnapshotFreesThatName(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/f", "old")
+		first := s.snapshot("x", "first")
+		s.write("x/f", "new")
+		finish := s.holdBeforeVoiding("x", first, nil)
+		rival := s.takeLater("x", "undo")
+		_, err := wire.AbortRestore.Ask(s.ctx, s.Router, realm.Timeline, &pb.AbortRestoreRequest{Restore: 1})
+		s.must(err, <-rival)
+		s.wantErrno(finish(), syscall.ECANCELED)
+		s.wantFile("x/.snap/undo/f", "new")
+		s.write("x/f", "newer")
+		s.must(Await(s.ctx, s.Tidy))
+	})
+}
+
+// The name is reserved only where the undo snapshot was to go when the rollback began.
 func TestARollbackThatEndsBeforeItsUndoSnapshotSparesOneOfThatName(t *testing.T) {
 	for _, want := range []syscall.Errno{syscall.EEXIST, syscall.ECANCELED} {
 		supervise(t, func(s supervised) {
-			s.write("x/f", "old")
+			s.write("x/shot/f", "old", "y/g", "")
 			first := s.snapshot("x", "first")
-			s.write("x/f", "new")
-			finish := s.holdBeforeVoiding("x", first, nil)
-			s.snapshot("x", "undo")
+			s.write("x/shot/f", "new")
+			s.snapshot("x/shot", "undo")
+			finish := s.holdBeforeVoiding("x/shot", first, nil)
+			s.move("x/shot", "y/shot")
 			if want == syscall.ECANCELED {
 				_, err := wire.AbortRestore.Ask(s.ctx, s.Router, realm.Timeline, &pb.AbortRestoreRequest{Restore: 1})
 				s.must(err)
 			}
 			s.wantErrno(finish(), want)
-			s.wantFile("x/.snap/undo/f", "new")
-			s.write("x/f", "newer")
+			s.wantFile("y/shot/.snap/undo/f", "new")
+			s.write("y/shot/f", "newer")
 			s.must(Await(s.ctx, s.Tidy))
 		})
 	}
@@ -147,4 +193,65 @@ func TestARollbackOfANameThatClaimsADirectoryAboveItIsRefused(t *testing.T) {
 		s.must(err, file.Close(s.ctx))
 		s.wantFile("x/g", "newer")
 	})
+}
+
+func TestARollbackSurvivesACrashOfAllMetasBeforeItsUndoSnapshot(t *testing.T) {
+	supervise(t, func(s supervised) {
+		s.write("x/f", "old")
+		first := s.snapshot("x", "first")
+		file := s.dirty("x/f", []byte("new"))
+		s.must(file.Sync(s.ctx))
+		finish := s.holdBeforeVoiding("x", first, nil)
+		for _, meta := range s.Metas {
+			meta.Kill()
+		}
+		for _, meta := range s.Metas {
+			meta.Start()
+		}
+		s.must(finish())
+		_, err := file.WriteAt(s.ctx, []byte("late"), 0)
+		s.wantErrno(errors.Join(err, file.Close(s.ctx)), syscall.ESTALE)
+		s.wantFile("x/f", "old")
+		s.wantFile("x/.snap/undo/f", "oldnew")
+		s.must(Await(s.ctx, s.Tidy))
+	})
+}
+
+// A crew goes back to the moment between the freeze and the undo snapshot. The others are there too, or at the rollback's end.
+func TestARecoveryBeforeTheUndoSnapshotLeavesAllOfARollbackOrNothing(t *testing.T) {
+	for crew := range 2 {
+		for _, finished := range []bool{false, true} {
+			directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+				s := newRollbackScene(ctx, c, must)
+				c.Net.SetHook(func(call simnet.Call) simnet.Fate {
+					return simnet.Fate{DropRequest: call.Request.Method == wire.Void.ID}
+				})
+				limited, cancel := context.WithTimeout(ctx, time.Second)
+				defer cancel()
+				if s.rollBack(limited) == nil {
+					t.Fatal("the rollback voided no lease")
+				}
+				saved, fs := c.backUp(crew), s.render.FS()
+				if finished {
+					c.Net.SetHook(nil)
+					must(Await(ctx, func(ctx context.Context) error { return holdsFrames(ctx, fs, "/shot/", 3) }))
+				}
+				for _, server := range saved.crew {
+					server.Kill()
+				}
+				c.Net.SetHook(nil)
+				must(saved.restore(ctx))
+				_, err := c.awaitRecovery(ctx)
+				must(err)
+				for _, path := range []string{"/shot/0", "/shot/take/0"} {
+					data, err := fs.ReadFile(ctx, path)
+					if must(err); (string(data) != "bad") != finished {
+						t.Errorf("crew %d went back, the rollback was finished: %t, and %s has %.20q", crew, finished, path, data)
+					}
+				}
+				must(errors.Join(fs.WriteFile(ctx, "/shot/0", nil), c.acceptRecovery(ctx)))
+				must(Await(ctx, c.Tidy))
+			})
+		}
+	}
 }
