@@ -291,19 +291,31 @@ also for a rollback by name, and that the later work is in the undo snapshot whi
 | `TestEachRoleMayCallTheseMethodsOnly` lets supervisors call `Arrival`. | It is a new call, [for a rollback's rights](bug-security-rollback-destroys-protected-files.md). | The lists are still exact. |
 | The load's `Hold` and `Release` pass a snapshot in place of a name. | The signatures changed. | They give no sequence, and so go by name as before. |
 
-These have had no second reader yet.
+A second reader found all three as strict. The clone's test keeps its load, its fault and its limit, and demands more. The roles gain the one method, which answers only about a top inside the caller's subtrees.
+The load still demands the same of each hold and release, and the mount now passes more of them on to the timeline.
+
 ## A third stamp
 
 In `TestDamagedFilesDoNotKeepAStoreDown`, the case "both stamps" wanted the store to be refilled with three copies, and now wants none: the store
 finds its third stamp, and keeps its data. That is stricter. What the case used to check is now `TestAStoreWithoutAnyStampIsRefilled`,
 with the same demands and the same wait.
+
+A second reader compared both with 34e1abb, and agrees: the new test has the old case's three versions, 5 s and three checks, and the old case now also forbids any refill.
+
+In the engine's tests of rebuilds, `loseIndex` and `checkWhole` now call `Reassure`, as a store does that has caught up. Without that the engine would delete nothing after
+a rebuild, and those tests could no longer see it delete too much. Their demands are unchanged. This has had no second reader.
+
 ## The load rehearses rollbacks
 
 The 40 s test demands three rollbacks, and [the load left their number to the machine's speed](bug-too-few-rollbacks.md). Each mount now has one more director, with a small stage.
 It starts after the old jobs, which keep their random numbers and their steps. Its rollbacks are watched and judged by the same rules. No seed, length, limit or demand has changed.
 One thing is different: the three rollbacks may now be of small stages, so the test no longer fails merely because the large ones were slow to set up.
 
-The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-sequences.md). The rule that uses them is unchanged.
+A second reader judged that **looser**, since a small stage has no rollback of a part, under a rival or of many changes. So the judge counts the rollbacks of full stages apart, and without the race detector
+the test demands three of those, with the old seed and length. Under the race detector it takes any three, and there it remains looser: the old demand measured how fast the detector is on a busy machine.
+CI runs both, so it passes nothing that lacks the three full rollbacks. Every rollback is judged in both.
+
+The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-sequences.md). The rule that uses them is unchanged, and a second reader found it as strict.
 
 ## Two mistakes in the simulation's model
 
@@ -311,6 +323,10 @@ The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-seque
 |---|---|---|
 | `checkDiff` takes a link for one that came with its directory, even if another link of the same file had that path. | It [refused a true diff](bug-diff-lacks-a-removal.md). | The diff must now account for the link that had the path. Before, it could leave that out. |
 | After a lost session, a renderer writes a file once more if no image shows whether its last write survived. | It [guessed, and was wrong](bug-link-count-after-a-second-rollback.md). | What may survive is judged as before, and first. The write keeps the file's bytes, and every later comparison is exact. |
+
+A second reader found both as strict. The first changes the answer only where one file has both paths, and then demands a line for the link that really went. The second replaces a guess, and excuses nothing.
+`checkDiff` has always had [a blind spot](bug-diff-lacks-a-removal.md), which a new test covers.
+
 ## Leases by the operator's word, and no trust in a majority
 
 | Change | Why it is as strict |
@@ -319,6 +335,9 @@ The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-seque
 | `TestR17ACutOffLeaderAnswersNoRead` replaces `TestR17ACutOffLeaderSoonStopsAnsweringReads` and `TestR17ANewLeaderServesNothingWhileTheOldOneMay`. | The first allowed a cut-off leader 0.1 s of answers, and the second demanded that its successor wait those out. The new test allows none. |
 | The planted bugs `quorum-is-trusted-for-ever` and `new-leader-serves-at-once` are gone, and three others follow the code. | The lines that the two changed no longer exist. |
 
+A second reader found these as strict. The new test waits twice as long for an answer that must not come, and from the moment of the cut. `TestR17ADeposedLeaderRenewsNothing`
+keeps a planted bug of its own, and the three refreshed ones were run and caught.
+
 ## Drains that copy first, and eras that name their disks
 
 | Change | Why it is as strict |
@@ -326,3 +345,15 @@ The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-seque
 | `TestCopiesAreNumberedAboveThoseOfEveryLostEra` has lost its first sleep. | That kept the dead metas' last messages from their successors, and so hid a bug. |
 | In `TestR15ASeatMovesOnlyWhenTheRestCanMakeUpForIt`, a drained seat no longer moves to a spare that has no copy. Its reports now name a leader, and ten cases are added. | The old case demanded the bug. |
 | `TestAForcedRecoveryWhoseEraIsSlowToReachTheDisk` names the node whose disk is slow, and a twin slows the other. | The first write of an identity used to be the era's. It is now the other node's offer, so both are tested. |
+
+A second reader found these as strict. The old case of a spare without a copy now demands that nothing moves, and the slow write still falls on the forced node's era.
+That reader also changed the founding tests: the case that was expected to fail must now pass, and a narrower one is expected to fail.
+## Mappings in parallel tests
+
+`testTwoMappings` unmapped a mapping, and its cleanup unmapped the same addresses again. By then another test could have them, which once got ENOMEM from `msync`.
+It now lays inaccessible memory over the mapping, which ends it in the same way. The pruner's test gives a node its record of pages directly, since `pagesOf` is gone. Neither demands less.
+
+## The race in frame-ranges.sh
+
+`ln -f` goes by way of a random name. When that had a digit, the check rightly took it for a frame that it cannot read, and refused the snapshot: five of six runs failed.
+The script now links under a hidden name and renames that. The frame is still replaced atomically, as fast as a shell can, and every snapshot must have the good one.

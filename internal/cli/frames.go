@@ -27,7 +27,8 @@ const (
 var errUnknownRange = errors.New("the frame range is unknown: give it with --range, or declare it with 'realmfs snapshot range' before taking a snapshot")
 
 func cannotCheck(report *frames.Report) error {
-	return fmt.Errorf("not all of it can be checked (%s); 'realmfs snapshot range DIR ignore' leaves a directory out", printable(report.Unchecked[0]))
+	return fmt.Errorf("not all of it can be checked (%s); 'realmfs snapshot range DIR ignore' leaves a directory out",
+		printable(cmp.Or(report.Obstacle(), report.Unchecked[0])))
 }
 
 // rangeFlag is --range. Its range is nil unless the flag is given.
@@ -98,7 +99,8 @@ may still be listed.`,
 }
 
 func surveyFrames(cmd *cobra.Command, dir, name string, wanted *frames.Range) (*frames.Report, error) {
-	snapshot, err := findSnapshot(control.Subject{Dir: dir}, name)
+	subject := control.Subject{Dir: dir, Ino: identify(dir).Ino}
+	snapshot, err := findSnapshot(subject, name)
 	if errors.Is(err, syscall.ENOENT) && isMounted(dir) {
 		return nil, errNoSnapshot
 	} else if err != nil {
@@ -108,7 +110,7 @@ func surveyFrames(cmd *cobra.Command, dir, name string, wanted *frames.Range) (*
 	progress, erase := showProgress(cmd, "Checking", 0)
 	defer erase()
 	shown := time.Now()
-	return control.Survey(dir, snapshot, frames.Options{Range: wanted, GoOn: func(names uint64) error {
+	return subject.Survey(snapshot, frames.Options{Range: wanted, GoOn: func(names uint64) error {
 		if progress != nil && time.Since(shown) > 200*time.Millisecond {
 			shown = time.Now()
 			progress(names)

@@ -1690,6 +1690,7 @@ type TimelineTotals struct {
 	Index         uint64                 `protobuf:"varint,147,opt,name=index,proto3" json:"index,omitempty"`
 	Witnessed     uint64                 `protobuf:"varint,148,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                           // The highest position that a store has shown to be of a lost history.
 	LastSnapshot  uint64                 `protobuf:"varint,149,opt,name=last_snapshot,json=lastSnapshot,proto3" json:"last_snapshot,omitempty"` // The sequence of the latest that was taken.
+	Unused        bool                   `protobuf:"varint,160,opt,name=unused,proto3" json:"unused,omitempty"`                                 // It has replica groups, and has never opened a session.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1834,6 +1835,13 @@ func (x *TimelineTotals) GetLastSnapshot() uint64 {
 		return x.LastSnapshot
 	}
 	return 0
+}
+
+func (x *TimelineTotals) GetUnused() bool {
+	if x != nil {
+		return x.Unused
+	}
+	return false
 }
 
 type TimelineSession struct {
@@ -4081,10 +4089,9 @@ func (x *TimelineDir_Branches) GetCount() uint64 {
 
 // Move is its latest one to another parent.
 type TimelineDir_Move struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Within        uint64                 `protobuf:"varint,2,opt,name=within,proto3" json:"within,omitempty"`   // The lowest directory above both of its places.
-	Arrived       uint64                 `protobuf:"varint,3,opt,name=arrived,proto3" json:"arrived,omitempty"` // When it had come below that one: see ArrivalReply.
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Position      uint64                   `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Stays         []*TimelineDir_Move_Stay `protobuf:"bytes,4,rep,name=stays,proto3" json:"stays,omitempty"` // Only the lowest few.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4126,14 +4133,60 @@ func (x *TimelineDir_Move) GetPosition() uint64 {
 	return 0
 }
 
-func (x *TimelineDir_Move) GetWithin() uint64 {
+func (x *TimelineDir_Move) GetStays() []*TimelineDir_Move_Stay {
+	if x != nil {
+		return x.Stays
+	}
+	return nil
+}
+
+// Stay is below a directory that is above both of its places.
+type TimelineDir_Move_Stay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Within        uint64                 `protobuf:"varint,1,opt,name=within,proto3" json:"within,omitempty"`
+	Arrived       uint64                 `protobuf:"varint,2,opt,name=arrived,proto3" json:"arrived,omitempty"` // See ArrivalReply.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimelineDir_Move_Stay) Reset() {
+	*x = TimelineDir_Move_Stay{}
+	mi := &file_meta_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimelineDir_Move_Stay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimelineDir_Move_Stay) ProtoMessage() {}
+
+func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimelineDir_Move_Stay.ProtoReflect.Descriptor instead.
+func (*TimelineDir_Move_Stay) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{17, 1, 0}
+}
+
+func (x *TimelineDir_Move_Stay) GetWithin() uint64 {
 	if x != nil {
 		return x.Within
 	}
 	return 0
 }
 
-func (x *TimelineDir_Move) GetArrived() uint64 {
+func (x *TimelineDir_Move_Stay) GetArrived() uint64 {
 	if x != nil {
 		return x.Arrived
 	}
@@ -4152,7 +4205,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4164,7 +4217,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4218,7 +4271,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4230,7 +4283,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4269,7 +4322,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4281,7 +4334,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4313,7 +4366,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4325,7 +4378,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4411,7 @@ type ShardCommand_Void struct {
 
 func (x *ShardCommand_Void) Reset() {
 	*x = ShardCommand_Void{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4370,7 +4423,7 @@ func (x *ShardCommand_Void) String() string {
 func (*ShardCommand_Void) ProtoMessage() {}
 
 func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4412,7 +4465,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4424,7 +4477,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4481,7 +4534,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4493,7 +4546,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4686,7 +4739,7 @@ const file_meta_proto_rawDesc = "" +
 	"\rShardSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12'\n" +
-	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xdc\x03\n" +
+	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xf5\x03\n" +
 	"\x0eTimelineTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
@@ -4705,12 +4758,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x05reign\x18\x92\x01 \x01(\x06R\x05reign\x12\x15\n" +
 	"\x05index\x18\x93\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\twitnessed\x18\x94\x01 \x01(\x04R\twitnessed\x12$\n" +
-	"\rlast_snapshot\x18\x95\x01 \x01(\x04R\flastSnapshot\"\xa4\x01\n" +
+	"\rlast_snapshot\x18\x95\x01 \x01(\x04R\flastSnapshot\x12\x17\n" +
+	"\x06unused\x18\xa0\x01 \x01(\bR\x06unused\"\xa4\x01\n" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
 	"\adecided\x18\x03 \x01(\v2\x10.realmfs.AttemptR\adecided\x12#\n" +
-	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\xce\x02\n" +
+	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\x8d\x03\n" +
 	"\vTimelineDir\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +
@@ -4720,11 +4774,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x05moved\x18\x8e\x02 \x01(\v2\x19.realmfs.TimelineDir.MoveR\x05moved\x1a8\n" +
 	"\bBranches\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\rR\x06height\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\x1aT\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x1a\x92\x01\n" +
 	"\x04Move\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06within\x18\x02 \x01(\x04R\x06within\x12\x18\n" +
-	"\aarrived\x18\x03 \x01(\x04R\aarrived\"\xb7\x01\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
+	"\x05stays\x18\x04 \x03(\v2\x1e.realmfs.TimelineDir.Move.StayR\x05stays\x1a8\n" +
+	"\x04Stay\x12\x16\n" +
+	"\x06within\x18\x01 \x01(\x04R\x06within\x12\x18\n" +
+	"\aarrived\x18\x02 \x01(\x04R\aarrived\"\xb7\x01\n" +
 	"\x0fSnapshotOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
@@ -4900,7 +4956,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -4946,169 +5002,171 @@ var file_meta_proto_goTypes = []any{
 	(*TimelineCommand_Replan)(nil),         // 41: realmfs.TimelineCommand.Replan
 	(*TimelineDir_Branches)(nil),           // 42: realmfs.TimelineDir.Branches
 	(*TimelineDir_Move)(nil),               // 43: realmfs.TimelineDir.Move
-	(*ShardCommand_Acquire)(nil),           // 44: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 45: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 46: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 47: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Void)(nil),              // 48: realmfs.ShardCommand.Void
-	(*ShardCommand_Delivered_Stretch)(nil), // 49: realmfs.ShardCommand.Delivered.Stretch
-	(*RecoveryStep_Begin)(nil),             // 50: realmfs.RecoveryStep.Begin
-	(*Snapshot)(nil),                       // 51: realmfs.Snapshot
-	(*Empty)(nil),                          // 52: realmfs.Empty
-	(*MapChange)(nil),                      // 53: realmfs.MapChange
-	(*Quota)(nil),                          // 54: realmfs.Quota
-	(*Restore)(nil),                        // 55: realmfs.Restore
-	(*Inode)(nil),                          // 56: realmfs.Inode
-	(*Changes)(nil),                        // 57: realmfs.Changes
-	(*Header)(nil),                         // 58: realmfs.Header
-	(*LogPoint)(nil),                       // 59: realmfs.LogPoint
-	(*Holder)(nil),                         // 60: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 61: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 62: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 63: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 64: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 65: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 66: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 67: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 68: realmfs.KeepRequest
-	(*Chore)(nil),                          // 69: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 70: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 71: realmfs.Cluster
-	(*Recovery)(nil),                       // 72: realmfs.Recovery
-	(*Session)(nil),                        // 73: realmfs.Session
-	(*Schedule)(nil),                       // 74: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 75: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 76: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 77: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 78: realmfs.LossRequest
-	(*Mark)(nil),                           // 79: realmfs.Mark
-	(*Outcome)(nil),                        // 80: realmfs.Outcome
-	(*Claims)(nil),                         // 81: realmfs.Claims
-	(*TreeEdit)(nil),                       // 82: realmfs.TreeEdit
-	(*RestoreTrace)(nil),                   // 83: realmfs.RestoreTrace
-	(*Lock)(nil),                           // 84: realmfs.Lock
-	(*Entry)(nil),                          // 85: realmfs.Entry
+	(*TimelineDir_Move_Stay)(nil),          // 44: realmfs.TimelineDir.Move.Stay
+	(*ShardCommand_Acquire)(nil),           // 45: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 46: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 47: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 48: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Void)(nil),              // 49: realmfs.ShardCommand.Void
+	(*ShardCommand_Delivered_Stretch)(nil), // 50: realmfs.ShardCommand.Delivered.Stretch
+	(*RecoveryStep_Begin)(nil),             // 51: realmfs.RecoveryStep.Begin
+	(*Snapshot)(nil),                       // 52: realmfs.Snapshot
+	(*Empty)(nil),                          // 53: realmfs.Empty
+	(*MapChange)(nil),                      // 54: realmfs.MapChange
+	(*Quota)(nil),                          // 55: realmfs.Quota
+	(*Restore)(nil),                        // 56: realmfs.Restore
+	(*Inode)(nil),                          // 57: realmfs.Inode
+	(*Changes)(nil),                        // 58: realmfs.Changes
+	(*Header)(nil),                         // 59: realmfs.Header
+	(*LogPoint)(nil),                       // 60: realmfs.LogPoint
+	(*Holder)(nil),                         // 61: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 62: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 63: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 64: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 65: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 66: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 67: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 68: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 69: realmfs.KeepRequest
+	(*Chore)(nil),                          // 70: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 71: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 72: realmfs.Cluster
+	(*Recovery)(nil),                       // 73: realmfs.Recovery
+	(*Session)(nil),                        // 74: realmfs.Session
+	(*Schedule)(nil),                       // 75: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 76: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 77: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 78: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 79: realmfs.LossRequest
+	(*Mark)(nil),                           // 80: realmfs.Mark
+	(*Outcome)(nil),                        // 81: realmfs.Outcome
+	(*Claims)(nil),                         // 82: realmfs.Claims
+	(*TreeEdit)(nil),                       // 83: realmfs.TreeEdit
+	(*RestoreTrace)(nil),                   // 84: realmfs.RestoreTrace
+	(*Lock)(nil),                           // 85: realmfs.Lock
+	(*Entry)(nil),                          // 86: realmfs.Entry
 }
 var file_meta_proto_depIdxs = []int32{
-	51,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	52,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	52,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	53,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
 	4,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	53,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	54,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	2,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	54,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	55,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
 	26,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
-	52,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
-	51,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	55,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	53,  // 7: realmfs.Event.recovered:type_name -> realmfs.Empty
+	52,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	56,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	35,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
 	3,   // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
 	35,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	56,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
+	57,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
 	36,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
 	37,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
 	38,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	57,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
+	58,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
 	3,   // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	5,   // 19: realmfs.Prepared.part:type_name -> realmfs.Part
-	58,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	59,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	6,   // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
 	39,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	59,  // 23: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	59,  // 24: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	60,  // 23: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	60,  // 24: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 25: realmfs.Events.events:type_name -> realmfs.Event
 	11,  // 26: realmfs.Events.seed:type_name -> realmfs.Seed
 	24,  // 27: realmfs.Events.era:type_name -> realmfs.EraStart
-	59,  // 28: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	60,  // 28: realmfs.Events.seen:type_name -> realmfs.LogPoint
 	39,  // 29: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
 	39,  // 30: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
 	35,  // 31: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	51,  // 32: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	52,  // 32: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
 	40,  // 33: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	53,  // 34: realmfs.Seed.map:type_name -> realmfs.MapChange
-	54,  // 35: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	58,  // 36: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	60,  // 37: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	61,  // 38: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	62,  // 39: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	63,  // 40: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	64,  // 41: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	54,  // 34: realmfs.Seed.map:type_name -> realmfs.MapChange
+	55,  // 35: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	59,  // 36: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	61,  // 37: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	62,  // 38: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	63,  // 39: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	64,  // 40: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	65,  // 41: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	4,   // 42: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	65,  // 43: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	66,  // 43: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
 	41,  // 44: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	66,  // 45: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	67,  // 46: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	68,  // 47: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	67,  // 45: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	68,  // 46: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	69,  // 47: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
 	15,  // 48: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	69,  // 49: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	70,  // 50: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	70,  // 49: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	71,  // 50: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
 	23,  // 51: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	71,  // 52: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	59,  // 53: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	72,  // 54: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	73,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	72,  // 52: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	60,  // 53: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	73,  // 54: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	74,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	3,   // 56: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
 	42,  // 57: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
 	43,  // 58: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	51,  // 59: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	52,  // 59: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	12,  // 60: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	74,  // 61: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	60,  // 62: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	75,  // 61: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	61,  // 62: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
 	10,  // 63: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	75,  // 64: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	76,  // 64: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	6,   // 65: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	44,  // 66: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	46,  // 67: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	47,  // 68: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	76,  // 69: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	59,  // 70: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	77,  // 71: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	48,  // 72: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	78,  // 73: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	78,  // 74: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	79,  // 75: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	45,  // 66: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	47,  // 67: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	48,  // 68: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	77,  // 69: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	60,  // 70: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	78,  // 71: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	49,  // 72: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	79,  // 73: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	79,  // 74: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	80,  // 75: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
 	39,  // 76: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	80,  // 77: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	81,  // 77: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
 	12,  // 78: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
 	3,   // 79: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	81,  // 80: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	50,  // 81: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	82,  // 80: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	51,  // 81: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
 	25,  // 82: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	52,  // 83: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	55,  // 84: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	59,  // 85: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	53,  // 86: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	54,  // 87: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	82,  // 88: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	51,  // 89: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	53,  // 83: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	56,  // 84: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	60,  // 85: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	54,  // 86: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	55,  // 87: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	83,  // 88: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	52,  // 89: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
 	26,  // 90: realmfs.Mend.shard:type_name -> realmfs.ShardMend
 	35,  // 91: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
 	5,   // 92: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	51,  // 93: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	56,  // 94: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	58,  // 95: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	53,  // 96: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	83,  // 97: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	58,  // 98: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	52,  // 93: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	57,  // 94: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	59,  // 95: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	54,  // 96: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	84,  // 97: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	59,  // 98: realmfs.SurveyRequest.header:type_name -> realmfs.Header
 	0,   // 99: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
 	37,  // 100: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	56,  // 101: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	57,  // 101: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
 	35,  // 102: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	51,  // 103: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	84,  // 104: realmfs.Locks.locks:type_name -> realmfs.Lock
-	56,  // 105: realmfs.Remains.inode:type_name -> realmfs.Inode
-	60,  // 106: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	85,  // 107: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	52,  // 103: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	85,  // 104: realmfs.Locks.locks:type_name -> realmfs.Lock
+	57,  // 105: realmfs.Remains.inode:type_name -> realmfs.Inode
+	61,  // 106: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	86,  // 107: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
 	3,   // 108: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	53,  // 109: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	45,  // 110: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	49,  // 111: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	53,  // 112: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	83,  // 113: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
-	114, // [114:114] is the sub-list for method output_type
-	114, // [114:114] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	54,  // 109: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	44,  // 110: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	46,  // 111: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	50,  // 112: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	54,  // 113: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	84,  // 114: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	115, // [115:115] is the sub-list for method output_type
+	115, // [115:115] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5195,7 +5253,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
