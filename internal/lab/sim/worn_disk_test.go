@@ -1,4 +1,4 @@
-//go:build knownbugs
+//go:build heavy || knownbugs
 
 package sim
 
