@@ -12,4 +12,4 @@
 
 **Cost** Each look at such a file asks its shard, for as long as the sweep takes.
 
-**Attack**
+**Attack** A second reader only read the change. The shard and the client use the same rule, and a file gets a cut only under a write lease, which has recalled its readers.

@@ -16,4 +16,4 @@ showed the remaining race in two runs of two. It is expected to fail.
 
 **Known issue** Just after a `chown` on one mount, the former owner of a directory or an open file can still change its mode on another, if other programs there are looking at it. Check the mode after giving such a thing away.
 
-**Attack**
+**Attack** A second reader only read the change and its test, and found no further bug.

@@ -13,4 +13,4 @@ A quota still ends a write at its limit, with a short count, as a local file sys
 
 **Cost** A mount cannot tell the next piece from the next call, so a stream of large writes can get ENOSPC up to 32 MiB later. If the margin is too small for that, those writes wait for room.
 
-**Attack**
+**Attack** A second reader only read the change, and found nothing.

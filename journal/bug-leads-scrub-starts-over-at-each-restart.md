@@ -13,4 +13,5 @@ No metric tells the age of the last whole pass.
 
 **Cost** One small file in a store's directory, which an older release ignores. A restart no longer begins a pass at once on a store whose passes take over a minute.
 
-**Attack**
+**Attack** A second reader found that the saved place is never ahead of what has been checked. The reproducer says "right" again.
+The unit test counts reads and mends nothing, so `TestScrubReachesEverythingDespiteRestarts`, which had been deleted, is back as an ordinary test. It passes.

@@ -15,4 +15,4 @@ In the refused work that brought the median save back under 100 ms, 30 s after t
 
 **Cost** Once three groups have been stuck within half a minute, a write whose group has really failed waits 8 s before it moves.
 
-**Attack**
+**Attack** A second reader only read the change. A write is never sent to a used group that is full, and a new group gets a turn at least every 20 s, so used groups that have all failed hold up no client for good.

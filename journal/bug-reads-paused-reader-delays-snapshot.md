@@ -14,4 +14,5 @@ again every 20 ms. After two terms it lets the leader hold it. This is from [the
 **Cost** Wire 4. A change that meets a paused reader takes up to 25 small entries of the log. The kernel keeps the changed directory locked while its create waits, so on that mount a first lookup of that
 very directory's `.snap` still waits with it, as it would for any other call there.
 
-**Attack**
+**Attack** A second reader lost the answers to a postponed exchange, on one shard and across two, and crashed all metas at four moments. It was made once each time
+(`TestAPostponedChangeIsMadeOnceAcrossAChangeOfLeaders`). The reproducer says "right" again.

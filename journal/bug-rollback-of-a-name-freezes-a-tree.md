@@ -13,4 +13,4 @@ In [the refused work](refused-work.md), where the undo snapshot comes after the 
 
 **Cost** None known.
 
-**Attack**
+**Attack** A second reader looked for other ways in which an undo snapshot could wait for ever. Two rollbacks that would wait for each other overlap, and nothing can be moved into a frozen tree later. None was found by reading.

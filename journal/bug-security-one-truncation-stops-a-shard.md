@@ -20,10 +20,13 @@ of its 256 objects. The leader weighs commands by today's tree, and saw neither 
 
 **Test** `TestSharedAncestorsAreSearchedOnce` in `internal/realm`, `TestTheObjectsOfAFileShareOneSearch` in `internal/shard/records`, and in `internal/shard/work_test.go`
 `TestACommitEndsWhenItsSearchesHaveSpentItsBudget`, `TestAStepOfManyCostlyFilesIsSettledInSeveralCommands`, `TestASaveLeavesSearchesBeyondItsBudgetToTrimming` and
-`TestABatchOfEventsEndsWhenItsSearchesHaveSpentItsBudget`. Each failed with its part of the fix taken out. `TestASaveBeyondItsBudgetKeepsHiddenObjectsForTheSnapshotsThatNeedThem` checks the objects that are kept. The budgets of edits and discards have no test.
+`TestABatchOfEventsEndsWhenItsSearchesHaveSpentItsBudget`. Each failed with its part of the fix taken out. `TestASaveBeyondItsBudgetKeepsHiddenObjectsForTheSnapshotsThatNeedThem` checks the objects that are kept.
 The original reproducer says "right": the save and the snapshot took under a second.
 
 **Cost** Meta disk format 7, since an older node would end a logged command elsewhere. Beyond the budget, objects that a truncation has hidden can take space until a later snapshot is deleted.
 What remains is that [one search is never split](bug-one-search-is-never-split.md).
 
-**Attack**
+**Attack** A second reader followed each place that counts work, and found none that depends on a cache, on the leader or on the order of a map. The reproducer says "right" again.
+Snapshots between the tries of a step, and objects filed under a half-trimmed snapshot, lost nothing (`TestSnapshotsBetweenTheTriesOfAStepHoldNoneOfIt`, `TestObjectsThatAreFiledUnderAHalfTrimmedSnapshotAreNotPassedOver`).
+One gap was found: a new copy counted as one edit, however large its inode. It now counts by its weight. `TestEditsAndDiscardsOfLargeInodesEndAtTheirBudget` failed without that, and without either budget.
+The budget for discarding entries still has no test.

@@ -13,4 +13,4 @@ Both failed without the fix. The original reproducer says "right": the slowest s
 
 **Cost** None beyond that fix's.
 
-**Attack**
+**Attack** A second reader checked by reading that the search in order of time skips no stretch, and that a shared search gives each object the holder that its own would. The reproducer says "right" again.

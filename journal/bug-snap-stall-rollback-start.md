@@ -15,7 +15,10 @@ The leader's two searches now climb from each directory once (`Below`, `HoldersS
 **Test** `TestARollbackVoidsLeasesInCommandsOfBoundedWork` in `internal/shard/work_test.go` failed without the budget. `internal/lab/sim/void_test.go` acts between the freeze and the undo snapshot.
 `TestQuestionsThatShareAClimbGetTheirOwnAnswers` checks the leader's searches for their answers, and not for their cost. The original reproducer says "right": the slowest save took 0.11 s.
 
-**Cost** Wire 4 and meta disk 7. A rollback takes one more round to its shards and one more entry of the timeline. It fails with EEXIST if somebody takes a snapshot with the
-undo snapshot's name in that moment, and with ECANCELED if a recovery comes then. The tree stays as it was, but its writers have lost their leases.
+**Cost** Wire 4 and meta disk 7. A rollback takes one more round to its shards and one more entry of the timeline. A recovery from lost metadata in that moment cancels it, and the tree stays as it was.
 
-**Attack**
+**Attack** A second reader found that a snapshot could take the undo snapshot's name after the freeze, so that the rollback failed when its writers had lost their leases.
+The name is now reserved: such a snapshot waits, and then gets EEXIST as it did before (`TestASnapshotCannotTakeTheNameOfAnUndoSnapshotThatIsStillToCome`, which failed without that).
+EEXIST remains if the target leaves the snapshot's directory in that moment, and has a snapshot of that name itself. The client then tries another name, unless its caller chose one, which no command does.
+The cancelling costs writers nothing, since a recovery ends every session. It was kept, because an undo snapshot would be taken of shards that do not yet agree.
+A crash of all metas before the undo snapshot, and either of two crews going back to that moment, left all of the rollback or nothing (`internal/lab/sim/void_test.go`). The reproducer says "right" again.

@@ -13,4 +13,4 @@ empty caches with one that has not. The original reproducer says "right": the sl
 
 **Cost** Such a tree takes more commands to trim. Meta disk format 7.
 
-**Attack**
+**Attack** A second reader found by reading that each command trims at least one record at each end, and that the count is the same on every replica. The reproducer says "right" again.

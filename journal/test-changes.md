@@ -253,6 +253,18 @@ In `TestFsckFindsRotInASnapshotAndTheStoreRepairsIt`, the store's first scrub, 5
 
 `r16-leases-survive` follows the code into `internal/shard/void.go`, and still leaves every writer in the tree its lease. `refused-change-recalls` and `no-margin-for-drift` follow the lines around them.
 `change-does-not-wait` now also removes the postponement, which is the other way in which a change waits. `held-change-is-not-postponed` is new.
+A second reader found each to plant the same bug as before, and saw the simulation's four caught. `r16-leases-survive` was only read.
+
+## Tests of stalls and of the scrub, once their bugs were fixed
+
+The four `snap-stall-*` scripts, which were expected to fail, gave way to tests that count a command's work (`internal/shard/work_test.go`). A second reader found those stricter for what is applied,
+since no fast machine can hide a missing budget. They do not measure the leader's own searches before a rollback, which only the scripts' timing showed; the scripts were run once more by hand, and passed.
+`TestScrubReachesEverythingDespiteRestarts` had been deleted, and is back with its workload unchanged. A failed set-up now fails it.
+The same reader found the test of rot as strict, since the second flip must be reported exactly, and `users.sh` only gained a case.
+
+`TestARollbackThatEndsBeforeItsUndoSnapshotSparesOneOfThatName` took the undo snapshot's name after the freeze, which is [no longer possible](bug-snap-stall-rollback-start.md). It now moves the target to reach
+the same two errors, with the same checks. Two new tests cover its old order. This change has had no second reader.
+
 ## Changes that came with the stricter rule for reports
 
 | Change | Why | Why it is as strict |
