@@ -220,7 +220,8 @@ func (l *leader) finished(_ context.Context, request *pb.FinishedRequest) (*pb.E
 	session := request.Header.Session
 	l.group.View(func(pebble.Reader) {
 		for _, mark := range request.Marks {
-			if _, marked := l.machine.marks[realm.Session(session)][realm.Ino(mark.Ino)]; marked {
+			// Word that takes nothing away could be repeated for ever, to hold up the session's sweep.
+			if l.machine.stands(&pb.Mark{Session: session, Ino: mark.Ino, Number: mark.Number}) {
 				l.closed.add(markID{session, mark.Ino}, mark.Number)
 			}
 		}
