@@ -263,7 +263,8 @@ since no fast machine can hide a missing budget. They do not measure the leader'
 The same reader found the test of rot as strict, since the second flip must be reported exactly, and `users.sh` only gained a case.
 
 `TestARollbackThatEndsBeforeItsUndoSnapshotSparesOneOfThatName` took the undo snapshot's name after the freeze, which is [no longer possible](bug-snap-stall-rollback-start.md). It now moves the target to reach
-the same two errors, with the same checks. Two new tests cover its old order. This change has had no second reader.
+the same two errors, with the same checks. Two new tests cover its old order. `r16-snapshot-holds-half` follows the changed line, and still lets snapshots
+through during a switch. These two changes have had no second reader.
 
 ## Changes that came with the stricter rule for reports
 
