@@ -373,3 +373,12 @@ It now lays inaccessible memory over the mapping, which ends it in the same way.
 
 `ln -f` goes by way of a random name. When that had a digit, the check rightly took it for a frame that it cannot read, and refused the snapshot: five of six runs failed.
 The script now links under a hidden name and renames that. The frame is still replaced atomically, as fast as a shell can, and every snapshot must have the good one.
+
+## The undo snapshot's name is reserved
+
+`TestARollbackThatEndsBeforeItsUndoSnapshotSparesOneOfThatName` can no longer take that name during the rollback, so it moves the target to meet one that has it. It demands the same
+errors and the same files. The planted bug `r16-snapshot-holds-half` removes the same check as before. A second reader found both as strict, by reading.
+
+## CI runs the fault tests alone
+
+They judge time, and used to share the machine with every other package. `scripts/test` and `.ci/run` now run them after the others. The tests themselves are unchanged by that.
