@@ -126,6 +126,7 @@ func (h *Host) fetchLegacy(seat *pb.Seat) (*pb.MetaIdentity, error) {
 		return nil, nil
 	}
 	tenure := seat.Formers[len(seat.Formers)-1]
+	defer h.stranded.Store(false)
 	for began := time.Now(); ; h.stranded.Store(time.Since(began) > h.config.ReplaceAfter) {
 		legacy, err := h.listLegacy(seat.Source, tenure)
 		if legacy.GetIdentity() != nil {
@@ -139,7 +140,7 @@ func (h *Host) fetchLegacy(seat *pb.Seat) (*pb.MetaIdentity, error) {
 		case wire.Is(err, pb.Failure_REFUSED):
 			h.log.Warn("the seat's former occupant cannot hand over its data, so the rest of the crew must", "reason", err)
 			return nil, nil
-		case wire.Sleep(h.life, pollPause) != nil:
+		case wire.Sleep(h.life, pollPause) != nil, inheritance(h.identity()).GetTenure() != seat.Tenure: // The seat may go to another.
 			return nil, errSource
 		}
 	}

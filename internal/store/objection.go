@@ -25,7 +25,7 @@ func object(ctx context.Context, config Config, own stamp) {
 	for _, address := range roster.Addresses(roster.CrewOf(router.Cluster(), realm.Timeline)) {
 		calls.Go(func() {
 			// The store's next report or start tries again.
-			_, _ = wire.Object.Call(ctx, node, address, &pb.Objection{Address: config.Advertise, Cluster: own.Cluster})
+			_, _ = wire.Object.Call(ctx, node, address, &pb.Objection{Address: config.Advertise, Cluster: own.Cluster, Store: own.Store})
 		})
 	}
 	calls.Wait()

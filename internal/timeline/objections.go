@@ -25,10 +25,16 @@ import (
 
 const maxObjectors = 4096
 
-// objectors has the cluster of each store that has objected, by address.
+// objector names a store's disk. Its address would not do, since one that exits may be started again at ever new ones.
+type objector struct {
+	cluster uint64
+	store   uint32
+}
+
+// objectors has the latest address of each store that has objected.
 type objectors struct {
-	mu       sync.Mutex
-	clusters map[string]uint64
+	mu        sync.Mutex
+	addresses map[objector]string
 }
 
 func (s *Service) hearObjection(_ context.Context, objection *pb.Objection) (*pb.Empty, error) {
@@ -38,11 +44,11 @@ func (s *Service) hearObjection(_ context.Context, objection *pb.Objection) (*pb
 	o := &s.objectors
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.clusters == nil {
-		o.clusters = map[string]uint64{}
+	if o.addresses == nil {
+		o.addresses = map[objector]string{}
 	}
-	if o.clusters[objection.Address] != objection.Cluster && len(o.clusters) < maxObjectors {
-		o.clusters[objection.Address] = objection.Cluster
+	if who := (objector{objection.Cluster, objection.Store}); o.addresses[who] != objection.Address && len(o.addresses) < maxObjectors {
+		o.addresses[who] = objection.Address
 		s.log.Error("a store that has another cluster's data was told to join this one",
 			"store", objection.Address, "cluster", fmt.Sprintf("%016x", objection.Cluster))
 	}
@@ -51,8 +57,11 @@ func (s *Service) hearObjection(_ context.Context, objection *pb.Objection) (*pb
 
 // objection says why no session may be opened, or returns "".
 func (l *leader) objection() string {
+	standing := map[string]uint64{}
 	l.objectors.mu.Lock()
-	standing := maps.Clone(l.objectors.clusters)
+	for who, address := range l.objectors.addresses {
+		standing[address] = max(standing[address], who.cluster)
+	}
 	l.objectors.mu.Unlock()
 	if len(standing) == 0 {
 		return ""

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -70,10 +71,10 @@ func TestEmptyMetasServeNothingBesideStoresThatHaveData(t *testing.T) {
 }
 
 // startOnce runs a store that has another cluster's disk, and so exits.
-func (c *Cluster) startOnce(ctx context.Context, store *Server) {
+func (c *Cluster) startOnce(ctx context.Context, name string, disk *simdisk.Disk) {
 	c.t.Helper()
-	if err := c.runStore(ctx, store.Name, c.Net.Node(store.Name), store.Disk()); err == nil || !strings.Contains(err.Error(), "another cluster") {
-		c.t.Errorf("%s ended with: %v", store.Name, err)
+	if err := c.runStore(ctx, name, c.Net.Node(name), disk); err == nil || !strings.Contains(err.Error(), "another cluster") {
+		c.t.Errorf("%s ended with: %v", name, err)
 	}
 }
 
@@ -99,7 +100,7 @@ func TestAnOperatorOverrulesAStoreThatObjectsToANewCluster(t *testing.T) {
 	} {
 		directed(t, Options{}, func(ctx context.Context, c *Cluster, must func(error)) {
 			stray := c.foundBeside()
-			c.startOnce(ctx, stray[0])
+			c.startOnce(ctx, stray[0].Name, stray[0].Disk())
 			c.expectObjection(ctx)
 			overrule(c, stray)
 			must(c.boot(ctx))
@@ -111,9 +112,21 @@ func TestStrayStoresStopAClusterInUseOnlyIfTheyOutnumberItsOwn(t *testing.T) {
 	directed(t, Options{Stores: 7}, func(ctx context.Context, c *Cluster, must func(error)) {
 		for _, store := range c.foundBeside() {
 			must(c.boot(ctx))
-			c.startOnce(ctx, store)
+			c.startOnce(ctx, store.Name, store.Disk())
 		}
 		c.expectObjection(ctx)
+	})
+}
+
+// A container that exits is started again, and may get another address each time.
+func TestOneStrayStoreCountsOnceAtAnyNumberOfAddresses(t *testing.T) {
+	directed(t, Options{}, func(ctx context.Context, c *Cluster, must func(error)) {
+		stray := c.foundBeside()[0]
+		must(c.boot(ctx))
+		for i := range 2 * len(c.Stores) {
+			c.startOnce(ctx, fmt.Sprint("container", i), stray.Disk())
+		}
+		must(c.boot(ctx))
 	})
 }
 

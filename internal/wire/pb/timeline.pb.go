@@ -1495,6 +1495,7 @@ type Objection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Cluster       uint64                 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Store         uint32                 `protobuf:"varint,3,opt,name=store,proto3" json:"store,omitempty"` // Its id there.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1539,6 +1540,13 @@ func (x *Objection) GetAddress() string {
 func (x *Objection) GetCluster() uint64 {
 	if x != nil {
 		return x.Cluster
+	}
+	return 0
+}
+
+func (x *Objection) GetStore() uint32 {
+	if x != nil {
+		return x.Store
 	}
 	return 0
 }
@@ -2328,10 +2336,11 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04undo\x18\x93\x01 \x01(\fR\x04undo\x12\x18\n" +
 	"\afailure\x18\a \x01(\tR\afailure\")\n" +
 	"\x15AcceptRecoveryRequest\x12\x10\n" +
-	"\x03era\x18\x01 \x01(\x04R\x03era\"?\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\"U\n" +
 	"\tObjection\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
-	"\acluster\x18\x02 \x01(\x06R\acluster\"\x95\x02\n" +
+	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
+	"\x05store\x18\x03 \x01(\rR\x05store\"\x95\x02\n" +
 	"\n" +
 	"MetaReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +

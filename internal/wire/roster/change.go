@@ -234,7 +234,7 @@ func Settle(c *pb.Cluster, health Health) *pb.Cluster {
 			outOfReach := seat.Source != "" && (health[seat.Source].Silent > goneAfter || heard.Report.GetStranded())
 			switch {
 			case len(seat.Formers) > 0 && heard.live() && heard.Report.Tenure == seat.Tenure && !heard.Report.Recovering:
-			case outOfReach && health.restKnows(c, crew, place) && health.canSpare(crew, place) && health.restHasAll(crew, place):
+			case outOfReach && health.restKnows(c, crew, place) && health.seated(crew).canSpare(crew, place) && health.restHasAll(crew, place):
 				settled.Formers = seat.Formers
 			default:
 				continue
@@ -245,6 +245,18 @@ func Settle(c *pb.Cluster, health Health) *pb.Cluster {
 		}
 	}
 	return nil
+}
+
+// seated leaves out the heirs that still wait for their data. To the crew they are members that
+// are down, and two whose sources are dead must not wait for each other.
+func (h Health) seated(crew *pb.Crew) Health {
+	seated := Health{}
+	for _, seat := range crew.Seats {
+		if heard := h[seat.Address]; seat.Source == "" || heard.Report.GetTenure() == seat.Tenure {
+			seated[seat.Address] = heard
+		}
+	}
+	return seated
 }
 
 // canSpare reports whether a majority of a crew has recovered without one seat,

@@ -68,6 +68,33 @@ func TestAnHeirDoesWithoutItsSourceOnlyOnReportsMadeAfterTheMove(t *testing.T) {
 	}
 }
 
+// Two seats move at once if the first heir is late with a report.
+func TestTwoHeirsOfDeadNodesDoNotWaitForEachOther(t *testing.T) {
+	cluster := &pb.Cluster{Version: 5, Crews: []*pb.Crew{{Groups: []uint32{0}, Seats: []*pb.Seat{
+		{Address: "a", Tenure: 1}, {Address: "b", Tenure: 2}, {Address: "c", Tenure: 3},
+		{Address: "f", Tenure: 6, Formers: []uint64{4}, Source: "d"}, {Address: "g", Tenure: 7, Formers: []uint64{5}, Source: "e"},
+	}}}}
+	report := func(tenure uint64, recovering bool, leads ...uint32) Heard {
+		return Heard{Report: &pb.MetaReport{Tenure: tenure, Recovering: recovering, Leads: leads, RosterVersion: 9, Behind: 0b11000}}
+	}
+	health := Health{
+		"a": report(1, false, 0), "b": report(2, false), "c": report(3, false),
+		"d": {Silent: time.Hour}, "e": {Silent: time.Hour}, "f": report(0, true), "g": report(0, true),
+	}
+	if cluster = Settle(cluster, health); cluster == nil || IsSource(cluster, "d") {
+		t.Fatalf("the first heir still waits: %v", cluster)
+	}
+	for _, first := range []Heard{report(0, true), report(6, true)} {
+		if health["f"] = first; Settle(cluster, health) != nil {
+			t.Error("the second starts empty before the first has caught up")
+		}
+	}
+	health["f"] = report(6, false)
+	if cluster = Settle(Settle(cluster, health), health); cluster == nil || IsSource(cluster, "e") {
+		t.Errorf("the second heir still waits: %v", cluster)
+	}
+}
+
 // Each letter is one node: up, leading, recovering, with an earlier tenure, silent or dead,
 // or a spare that has begun to copy the third seat, or has done so. The first that is up leads
 // all groups. To it a node that is given as "t" trails.
