@@ -26,3 +26,4 @@ Seeds 880000 to 881499 pass with both.
 
 `checkDiff` accepts a diff that lacks the first line. So `TestADiffLeadsFromTheOldTreeToTheNew` replays diffs with no guesses, after random changes among few names. The old code failed 11 of 200 such rounds, one of them among the 50 that the test runs.
 A replaced directory in a renamed one was already right. Both seeds still pass.
+A third reader read the new pairing and replayed 500 rounds, all rightly.

@@ -21,3 +21,4 @@ A user can still claim or reserve every block, as any user can listen on every p
 **Attack** A second reader had six processes in two network namespaces make 576 claims at once, with a slow save. In four of five runs, two clusters of *one* namespace got the same ports.
 The first fix reserved a block by a socket's name, which other namespaces don't see, so they removed claims that were being made. With the lock on a range, five such runs gave no block twice.
 `TestAClaimIsNotTakenForStaleFromAnotherNetworkNamespace` fails with the socket. The original reproducer passes.
+A third reader read the lock and found no way to one block for two clusters. A user who locks the whole range gets others an error and no wait, as one who binds all the ports does.

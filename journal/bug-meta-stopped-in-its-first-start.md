@@ -12,4 +12,4 @@
 
 **Cost** None known.
 
-**Attack** `TestAPowerCutAtAnyStepOfAHandOverLosesNothing`, which found it, passes. The fix has had no second reader.
+**Attack** `TestAPowerCutAtAnyStepOfAHandOverLosesNothing`, which found it, passes. A second reader read the fix, reran that test, and found no fault.

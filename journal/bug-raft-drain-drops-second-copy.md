@@ -36,3 +36,6 @@ The heir of a dead node starts about a second later. If another member restarts 
   (`TestAPowerCutAtAnyStepOfAHandOverLosesNothing`, which also found [an older bug](bug-meta-stopped-in-its-first-start.md)).
 
 Rot in `former-N`, and three drains in a crew of five with a dead member, did no harm. A state of a farm's size was not tried.
+
+A third reader found two waits that those mendings had left without an end: [two heirs that wait for each other](bug-raft-two-heirs-wait-for-each-other.md), and
+[an heir that has lost its seat](bug-raft-former-heir-never-copies-again.md). The reproducer still says "right".

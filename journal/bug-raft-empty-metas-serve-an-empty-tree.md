@@ -26,4 +26,5 @@ test the limits. The reproducer says "right". `TestEmptyMetasServeNothingWhileAl
 **Known issue** If all metas of the first crew and three stores start on empty directories, and a mount starts before any store that has data calls in, a new cluster is founded and that mount sees an empty tree.
 Have the services require their volumes, as with systemd's `RequiresMountsFor=`.
 
-**Attack** A second reader added the stores' objections, which have had no second reader of their own. Sessions that are open when an objection comes go on.
+**Attack** A second reader added the stores' objections. Sessions that are open when an objection comes go on. A third found that [one stray store could outnumber a cluster](bug-stray-store-stops-new-mounts.md).
+By the code, only who may act as a server can object, and that one can already send Raft's messages. The reproducer still says "right".

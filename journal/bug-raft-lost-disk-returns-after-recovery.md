@@ -18,3 +18,4 @@ that hid this. Both fail without the fix. `TestAKeptMemberThatRestartsBeforeItHe
 **Attack** A second reader forced two members at once, at eight offsets, and they ended in one era (`TestTwoMembersThatAreForcedAtOnceEndInOneEra`).
 One hole was found beside the fix. A stand-in that had been forced had the cluster's id and no data, so a second force could abandon the only disk that had any.
 That is now refused; `TestEmptyStandInsCannotBeForcedToAbandonTheOnlyData` failed before.
+A third reader read that refusal and found no fault in it. The reproducer still says "right".

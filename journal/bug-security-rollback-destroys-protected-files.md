@@ -31,3 +31,6 @@ were only read. But three kinds of honest rollback were refused. Each is fixed, 
 
 By the code, the record is one for each directory, and is transferred with the rest of the state. A forced recovery of the timeline records anew the moves that it mends. If the lost entries both made a directory
 and moved it in, or took one out and back, that move is forgotten. The original reproducer passed on the merged code.
+
+A third reader read the three mendings, and found no tree that they let through. Only the client's early check excuses what has left the tree, since the timeline's compares two snapshots.
+A directory of her own counts as writable only if she can reach it, and then she could change its mode.

@@ -21,3 +21,4 @@
 **Attack** A second reader found that `--when-complete` now failed at once whenever it saw a renderer's temporary file, such as `beauty.1001.exr.tmp`. It fails at once only for a picture or a link now,
 and for other formats when nothing else is lacking (`TestARenderersTemporaryFileIsWorthWaitingFor`). frame-ranges.sh then failed once, on the temporary link of `ln -f` beside a whole frame. So those must also stay for 5 s (`TestWaitingEndsOnlyForUncheckedFilesThatStay`). Reading the three parsers showed no cut that passes, apart from a TIFF that ends after a whole page and names no next one.
 `TestConsole` now also shows the page the new verdict and a cut still. The original reproducer passes. Its author saw each new Go test fail without the fix.
+A third reader read how `--when-complete` waits beside temporary files, and found no way to a snapshot that is wrongly kept.

@@ -27,3 +27,4 @@ In the other two the depth pass, with two of four frames (one of them empty in t
 - The still `sh010_poster_v2.png` made a whole shot unfinished, as frame 10 of a pass. Alone and outside the range, it is now checked as a still.
 
 The original reproducer passes. Its author saw each new Go test fail without the fix.
+A third reader grouped 300,000 directories of random names. Each ended, with every file in one place (`TestGroupsHoldEachFileOnceWhateverItsName` keeps 3,000).

@@ -15,3 +15,4 @@ proof. It holds for one user, one directory and one message. A flag in the mount
 
 **Attack** A second reader found that a proof named its directory by the inode alone. With a directory bound read-only below a writable one, an open in `.snap/NAME/DIR` of the upper one would have counted for the
 live directory. A proof now names the snapshot too. `TestAWritableWayIntoASnapshotProvesNothingOfTheLiveDirectory` in `internal/mount/proofs_test.go` failed before that. The original reproducer passed.
+A third reader read that change and found no fault.

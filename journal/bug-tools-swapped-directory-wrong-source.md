@@ -16,3 +16,4 @@ move the directory aside and roll the path back.
 
 **Attack** A second reader swapped the directories while `frames` was running. With an ancestor's snapshot it went on in the other directory, and missed a gap. The check now reads through a descriptor of the directory
 for which the snapshot was found. `testSurveyOfAMovingTarget` of `TestMounts` failed before that. The original reproducer passed.
+A third reader read that change and found no fault.

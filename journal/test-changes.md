@@ -348,6 +348,7 @@ keeps a planted bug of its own, and the three refreshed ones were run and caught
 
 A second reader found these as strict. The old case of a spare without a copy now demands that nothing moves, and the slow write still falls on the forced node's era.
 That reader also changed the founding tests: the case that was expected to fail must now pass, and a narrower one is expected to fail.
+A third reader found that stricter: the old cases of 0, 2 and 3 empty stores remain with the same 20 s, one of 5 is added, and each must now also give its reason in `status`. It passed 60 runs of 60.
 ## Mappings in parallel tests
 
 `testTwoMappings` unmapped a mapping, and its cleanup unmapped the same addresses again. By then another test could have them, which once got ENOMEM from `msync`.
