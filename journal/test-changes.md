@@ -253,6 +253,19 @@ In `TestFsckFindsRotInASnapshotAndTheStoreRepairsIt`, the store's first scrub, 5
 
 `r16-leases-survive` follows the code into `internal/shard/void.go`, and still leaves every writer in the tree its lease. `refused-change-recalls` and `no-margin-for-drift` follow the lines around them.
 `change-does-not-wait` now also removes the postponement, which is the other way in which a change waits. `held-change-is-not-postponed` is new.
+A second reader found each to plant the same bug as before, and saw the simulation's four caught. `r16-leases-survive` was only read.
+
+## Tests of stalls and of the scrub, once their bugs were fixed
+
+The four `snap-stall-*` scripts, which were expected to fail, gave way to tests that count a command's work (`internal/shard/work_test.go`). A second reader found those stricter for what is applied,
+since no fast machine can hide a missing budget. They do not measure the leader's own searches before a rollback, which only the scripts' timing showed; the scripts were run once more by hand, and passed.
+`TestScrubReachesEverythingDespiteRestarts` had been deleted, and is back with its workload unchanged. A failed set-up now fails it.
+The same reader found the test of rot as strict, since the second flip must be reported exactly, and `users.sh` only gained a case.
+
+`TestARollbackThatEndsBeforeItsUndoSnapshotSparesOneOfThatName` took the undo snapshot's name after the freeze, which is [no longer possible](bug-snap-stall-rollback-start.md). It now moves the target to reach
+the same two errors, with the same checks. Two new tests cover its old order. `r16-snapshot-holds-half` follows the changed line, and still lets snapshots
+through during a switch. These two changes have had no second reader.
+
 ## Changes that came with the stricter rule for reports
 
 | Change | Why | Why it is as strict |
@@ -351,6 +364,7 @@ keeps a planted bug of its own, and the three refreshed ones were run and caught
 
 A second reader found these as strict. The old case of a spare without a copy now demands that nothing moves, and the slow write still falls on the forced node's era.
 That reader also changed the founding tests: the case that was expected to fail must now pass, and a narrower one is expected to fail.
+A third reader found that stricter: the old cases of 0, 2 and 3 empty stores remain with the same 20 s, one of 5 is added, and each must now also give its reason in `status`. It passed 60 runs of 60.
 ## Mappings in parallel tests
 
 `testTwoMappings` unmapped a mapping, and its cleanup unmapped the same addresses again. By then another test could have them, which once got ENOMEM from `msync`.
@@ -360,3 +374,12 @@ It now lays inaccessible memory over the mapping, which ends it in the same way.
 
 `ln -f` goes by way of a random name. When that had a digit, the check rightly took it for a frame that it cannot read, and refused the snapshot: five of six runs failed.
 The script now links under a hidden name and renames that. The frame is still replaced atomically, as fast as a shell can, and every snapshot must have the good one.
+
+## The undo snapshot's name is reserved
+
+`TestARollbackThatEndsBeforeItsUndoSnapshotSparesOneOfThatName` can no longer take that name during the rollback, so it moves the target to meet one that has it. It demands the same
+errors and the same files. The planted bug `r16-snapshot-holds-half` removes the same check as before. A second reader found both as strict, by reading.
+
+## CI runs the fault tests alone
+
+They judge time, and used to share the machine with every other package. `scripts/test` and `.ci/run` now run them after the others. The tests themselves are unchanged by that.
