@@ -188,6 +188,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | Others | State |
 |---|---|
 | [`go test ./client` hung once](bug-client-tests-hung-once.md) | Not found |
+| [A fenced session could keep its locks for long, by telling of its closes one at a time](bug-fenced-session-keeps-its-locks.md) | Fixed |
 | [`FuzzConnection` hung about once in 300 runs](bug-fuzz-connection-hangs.md) | Fixed |
 | [The simulation expected another link count after a file's second rollback](bug-link-count-after-a-second-rollback.md) | No bug |
 | [The judge said that a schedule had let go one of its newest snapshots](bug-load-cuts-sequences.md) | Fixed |

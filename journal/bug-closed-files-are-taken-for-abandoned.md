@@ -13,4 +13,5 @@ removal of the rest, and took those that it reached first for abandoned.
 
 **Cost** The leases and locks of such a session wait for its closed files to be noted. As before, a leader that fails forgets the closes that it has not written down, and a session that has ended cannot repeat them.
 
-**Attack**
+**Attack** A second reader found that [a fenced session could put off its own sweep](bug-fenced-session-keeps-its-locks.md), which is mended. That test also covers word that takes nothing away:
+with neither check in the leader, the lock stays held. By reading, the wait that is left is one command for every 128 files that were closed before the end, or more for large inodes.

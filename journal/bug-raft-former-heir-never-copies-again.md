@@ -13,4 +13,5 @@ is not reopened when it loses the seat, so it went on asking, and copied nothing
 
 **Cost** None known.
 
-**Attack** The fix has had no second reader.
+**Attack** A second reader read what happens if the seat is lost, or changed for another, in the middle of a copy, and found no fault. What is left of the copy is removed, or checked piece by piece
+in the last pass, and an inherited identity counts only for its own tenure. The test passes; no other was written.

@@ -13,4 +13,6 @@ start empty, since it took the other for a member in the middle of recovering.
 
 **Cost** None known.
 
-**Attack** The fix has had no second reader.
+**Attack** A second reader looked for a way to start a seat empty with too few copies, and found none by reading. The heir that is left out counts towards neither majority,
+and no leader reports it as abreast, since it has no link until it sits down. The test now also shows that neither heir starts empty while a third member is behind, recovering or silent.
+The 20 timings were not run again.

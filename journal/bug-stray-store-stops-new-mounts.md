@@ -12,4 +12,5 @@
 
 **Cost** One more field in a call that is new in protocol 4.
 
-**Attack** The fix has had no second reader.
+**Attack** A second reader read it, ran its test, and found no way for one disk to count twice. Several disks whose latest address is the same still count as one, as they did before.
+That matters only to a cluster that has already opened a session, since a single objection stops any other.

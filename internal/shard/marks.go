@@ -219,8 +219,10 @@ func (c *closedFiles) forget(marks []*pb.Mark) {
 func (l *leader) finished(_ context.Context, request *pb.FinishedRequest) (*pb.Empty, error) {
 	session := request.Header.Session
 	l.group.View(func(pebble.Reader) {
+		if l.machine.sessions[realm.Session(session)] == nil {
+			return // Closed files go before the sweep, so a fenced session could keep its locks by telling of one at a time.
+		}
 		for _, mark := range request.Marks {
-			// Word that takes nothing away could be repeated for ever, to hold up the session's sweep.
 			if l.machine.stands(&pb.Mark{Session: session, Ino: mark.Ino, Number: mark.Number}) {
 				l.closed.add(markID{session, mark.Ino}, mark.Number)
 			}

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
@@ -80,6 +81,14 @@ func TestTwoHeirsOfDeadNodesDoNotWaitForEachOther(t *testing.T) {
 	health := Health{
 		"a": report(1, false, 0), "b": report(2, false), "c": report(3, false),
 		"d": {Silent: time.Hour}, "e": {Silent: time.Hour}, "f": report(0, true), "g": report(0, true),
+	}
+	lagging := report(1, false, 0)
+	lagging.Report.Behind |= 0b100
+	for name, doubt := range map[string]Health{"behind": {"a": lagging}, "recovering": {"c": report(3, true)}, "silent": {"c": {Silent: time.Hour}}} {
+		doubtful := maps.Clone(health)
+		if maps.Copy(doubtful, doubt); Settle(cluster, doubtful) != nil {
+			t.Errorf("an heir starts empty while a third member is %s", name)
+		}
 	}
 	if cluster = Settle(cluster, health); cluster == nil || IsSource(cluster, "d") {
 		t.Fatalf("the first heir still waits: %v", cluster)
