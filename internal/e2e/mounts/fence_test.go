@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -102,6 +103,36 @@ func TestFencedWriters(t *testing.T) {
 		write(t, dir+"/next", "")
 	})
 
+	t.Run("a close reports the loss of a synchronous write by a thread that has ended", func(t *testing.T) {
+		w := startWriter(t, dir+"/synchronous")
+		w.do("close", fine)
+		w.do("reopen with O_SYNC", fine)
+		w.do("write in a thread", fine)
+		w.do("map", fine)
+		fenceAll(t, cluster)
+		w.do("store only", fine)
+		w.do("unmap", fine)
+		w.do("close", eio)
+		write(t, dir+"/next", "")
+	})
+
+	t.Run("a reader's fsync or close confirms no store that was refused", func(t *testing.T) {
+		for _, confirm := range []func(*os.File) error{(*os.File).Sync, (*os.File).Close} {
+			w := startWriter(t, dir+"/shared")
+			w.do("half", fine)
+			w.do("map", fine)
+			w.do("sync", fine)
+			fenceAll(t, cluster)
+			w.do("sync", eio)
+			reader := open(t, dir+"/shared", os.O_RDONLY)
+			w.do("store only", fine)
+			wantErrno(t, confirm(reader), syscall.EIO)
+			reader.Close()
+			w.do("exit", "")
+			labtest.Eventually(t, 20*time.Second, func() error { return os.Remove(dir + "/shared") })
+		}
+	})
+
 	t.Run("a writer that has had an error may exit", func(t *testing.T) {
 		w := startWriter(t, dir+"/told")
 		w.do("sync", fine)
@@ -168,6 +199,42 @@ func TestAnErrorThatNoProgramReceivesReportsNoLoss(t *testing.T) {
 	})
 }
 
+// awaitDirty waits until the first mount has accepted so many bytes that it cannot commit.
+func awaitDirty(t *testing.T, cluster *local.Cluster, bytes int64) {
+	t.Helper()
+	labtest.Eventually(t, 30*time.Second, func() error {
+		counters, err := control.Counters(cluster.MountPath(0))
+		if err == nil && counters.DirtyBytes < bytes {
+			err = errors.New("the write has not begun")
+		}
+		return err
+	})
+}
+
+// Each script loses a write, waits for the end of its input, and has status 0.
+func TestACloseInAScriptReportsNoLoss(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	for _, c := range []struct{ name, shell, script string }{
+		{"numbered", "sh", `{ echo lost >&3; cat; } 3>"$0"`},
+		{"explicit", "bash", `exec >"$0"; echo lost; read; exec >&-`},
+		// The kernel mostly gives a later process the number by which it knew the writer.
+		{"successors", "sh", `{ sh -c 'echo lost'; for i in $(seq 30); do cat; done; true; } >"$0"`},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			eachStore(t, cluster, cluster.Pause)
+			job := exec.Command(c.shell, "-c", c.script, cluster.MountPath(0)+"/"+c.name)
+			input, _ := job.StdinPipe()
+			check(t, job.Start())
+			awaitDirty(t, cluster, 1)
+			fenceAll(t, cluster)
+			eachStore(t, cluster, cluster.Resume)
+			check(t, errors.Join(input.Close(), job.Wait()))
+			wantReset(t, cluster, "/"+c.name+closedUnheard)
+		})
+	}
+}
+
 func TestAShortWriteReportsNoLoss(t *testing.T) {
 	t.Parallel()
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
@@ -175,13 +242,7 @@ func TestAShortWriteReportsNoLoss(t *testing.T) {
 	w.do("sync", fine)
 	eachStore(t, cluster, cluster.Pause) // So that the write cannot end.
 	fmt.Fprintln(w.orders, "pour")
-	labtest.Eventually(t, 30*time.Second, func() error {
-		counters, err := control.Counters(cluster.MountPath(0))
-		if err == nil && counters.DirtyBytes < 1<<20 {
-			err = errors.New("the write has not begun")
-		}
-		return err
-	})
+	awaitDirty(t, cluster, 1<<20)
 	fenceAll(t, cluster)
 	eachStore(t, cluster, cluster.Resume)
 	if w.answers.Scan(); w.answers.Text() != io.ErrShortWrite.Error() {

@@ -64,16 +64,13 @@ func runWriter() {
 		case "unmap":
 			err = unix.Munmap(mapping)
 		case "reopen in a thread":
-			opened := make(chan error)
-			go func() {
-				runtime.LockOSThread() // So the thread ends with this goroutine.
-				var err error
-				file, err = os.OpenFile(file.Name(), os.O_RDWR, 0)
-				opened <- err
-			}()
-			err = <-opened
+			inBriefThread(func() { file, err = os.OpenFile(file.Name(), os.O_RDWR, 0) })
+		case "reopen with O_SYNC":
+			file, err = os.OpenFile(file.Name(), os.O_RDWR|os.O_SYNC, 0)
+		case "write in a thread":
+			inBriefThread(func() { _, err = file.WriteString("pixels") })
 		case "store only":
-			mapping[0] = '!'
+			mapping[0], err = '!', nil
 		case "close a duplicate":
 			var duplicate int
 			if duplicate, err = unix.Dup(int(file.Fd())); err == nil {
@@ -98,6 +95,21 @@ func runWriter() {
 			_, err = file.WriteAt(orders.Bytes(), 0)
 		}
 	}
+}
+
+// inBriefThread runs a function in a thread that ends with it.
+func inBriefThread(run func()) {
+	done := make(chan struct{})
+	go func() {
+		runtime.LockOSThread()
+		if unix.Gettid() == os.Getpid() { // The first thread never ends.
+			inBriefThread(run)
+		} else {
+			run()
+		}
+		close(done)
+	}()
+	<-done
 }
 
 type writer struct {
