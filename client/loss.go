@@ -88,9 +88,10 @@ func (f *File) refuseWriteBackLocked(err error) error {
 	return f.tellKernelLocked(err)
 }
 
-// lostStoresLocked returns why stores through a mapping of this handle may have been lost, or nil.
+// lostStoresLocked returns why stores that this handle would confirm may have been lost, or nil.
+// The kernel never learns of an EIO, so that goes also to the handles that cannot have made them.
 func (f *File) lostStoresLocked() error {
-	if f.mappable && f.openedAt < f.inode.lostStoresAt {
+	if (f.mappable || Errno(f.inode.lostStores) == syscall.EIO) && f.openedAt < f.inode.lostStoresAt {
 		return f.inode.lostStores
 	}
 	return nil

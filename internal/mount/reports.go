@@ -3,6 +3,8 @@ package mount
 import (
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -28,14 +30,12 @@ const lookLimit = 5 * time.Second
 // audience is who might hear of a handle's loss.
 type audience struct {
 	mu sync.Mutex
-	// The author has made the latest accepted write, or else has opened the handle. The owner
-	// names its table of descriptors, and is 0 if the kernel has not told that.
-	thread uint32
-	owner  uint64
-	// latest is the handle's last request to write, if that was accepted.
+	// author is the process whose thread has made the latest accepted write, or else has opened the handle.
+	// The kernel's lock owner would not do: it is an address, which the next process mostly gets again.
+	author, thread uint32
+	// latest is the handle's last accepted request to write, while its call may not have returned.
 	latest *piece
 	// closed is set if close(2) gave the author an error, and it has let go of no other duplicate since.
-	// Shells close their spare duplicates without looking, and end a redirection in other ways.
 	closed bool
 }
 
@@ -53,7 +53,7 @@ func (r *request) audienceOf(handle uint64) *audience {
 func (r *request) noteOpen(handle uint64, flags uint32) {
 	a := &audience{}
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY || flags&syscall.O_TRUNC != 0 {
-		a.thread = processOf(r.caller.Pid)
+		a.author = processOf(r.caller.Pid)
 	}
 	r.audiences.Store(handle, a)
 }
@@ -61,20 +61,45 @@ func (r *request) noteOpen(handle uint64, flags uint32) {
 // noteWrite follows the answer to a piece of a write().
 func (r *request) noteWrite(in *fuse.WriteIn, err error) {
 	a, file := r.audienceOf(in.Fh), r.files.get(in.Fh)
-	a.mu.Lock()
-	thread, before := a.thread, a.latest
-	if a.latest = nil; err == nil {
-		a.thread, a.owner, a.closed = in.Pid, in.LockOwner, false
-		a.latest = &piece{in.Offset + uint64(in.Size), in.Size == device.MaxWrite}
-	}
-	a.mu.Unlock()
-	if err == nil || file.Err() == nil {
-		return
-	}
-	follows := before != nil && thread == in.Pid && (before.end == in.Offset || in.Flags&syscall.O_APPEND != 0)
-	if !follows || beginsWrite(r.systemCall(), in, before) {
+	switch {
+	case err == nil:
+		a.accept(in)
+	case file.Err() == nil:
+		a.forgetPiece()
+	case a.hearsFailure(in, r.systemCall):
 		file.Heard()
 	}
+}
+
+func (a *audience) accept(in *fuse.WriteIn) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if in.Pid != a.thread && !inOneProcess(in.Pid, a.author) {
+		a.author = processOf(in.Pid)
+	}
+	a.thread, a.closed = in.Pid, false
+	a.latest = &piece{in.Offset + uint64(in.Size), in.Size == device.MaxWrite}
+}
+
+func (a *audience) forgetPiece() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.latest = nil
+}
+
+// hearsFailure reports whether the error of a piece is sure to reach its caller.
+func (a *audience) hearsFailure(in *fuse.WriteIn, look func() systemCall) bool {
+	a.mu.Lock()
+	thread, before := a.thread, a.latest
+	a.mu.Unlock()
+	if before == nil || thread != in.Pid || before.end != in.Offset && in.Flags&syscall.O_APPEND == 0 {
+		return true
+	}
+	call := look()
+	if !call.splices() { // Any other call ends at its first error.
+		a.forgetPiece()
+	}
+	return beginsWrite(call, in, before)
 }
 
 // beginsWrite reports whether a piece is surely the first of its call, though it follows another.
@@ -98,15 +123,23 @@ func (r *request) noteFlush(in *fuse.FlushIn, err error) {
 	}
 	a := r.audienceOf(in.Fh)
 	a.mu.Lock()
-	thread, owner := a.thread, a.owner
+	author := a.author
 	a.mu.Unlock()
-	if owner != in.LockOwner && !inOneProcess(in.Pid, thread) {
+	if !inOneProcess(in.Pid, author) {
 		return
 	}
-	closed := r.systemCall().number == unix.SYS_CLOSE
+	closed := r.systemCall().number == unix.SYS_CLOSE && !isShell(in.Pid)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.owner, a.closed = in.LockOwner, closed
+	a.closed = closed
+}
+
+// shells throw the error of a close away, and give a script no way to see it.
+var shells = []string{"sh", "ash", "bash", "busybox", "csh", "dash", "fish", "ksh", "ksh93", "mksh", "tcsh", "zsh"}
+
+func isShell(thread uint32) bool {
+	program, _ := os.Readlink(fmt.Sprintf("/proc/%d/task/%[1]d/exe", thread))
+	return slices.Contains(shells, filepath.Base(strings.TrimSuffix(program, " (deleted)")))
 }
 
 // noteRelease counts the author's close as a report, now that it is known to have been its last.
@@ -131,8 +164,11 @@ func processOf(thread uint32) (first uint32) {
 }
 
 func inOneProcess(thread, other uint32) bool {
+	if !isVisible(thread) {
+		return false
+	}
 	_, err := os.Stat(fmt.Sprintf("/proc/%d/task/%d", thread, other))
-	return isVisible(thread) && err == nil
+	return err == nil
 }
 
 // systemCall is what a thread waits in. The count is its third argument.
@@ -142,6 +178,11 @@ type systemCall struct {
 }
 
 var unknownCall = systemCall{number: -1}
+
+// splices reports whether the kernel may try the rest again after an error, and still return a count.
+func (c systemCall) splices() bool {
+	return c.number == unix.SYS_SPLICE || c.number == unix.SYS_SENDFILE || c.number == unix.SYS_COPY_FILE_RANGE
+}
 
 // systemCall returns the caller's. That takes the right to trace it, which root has.
 func (r *request) systemCall() systemCall {

@@ -34,3 +34,16 @@ func TestOnlyTheFirstPieceOfACallIsSureToDeliverItsError(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondErrorIsSureToArriveUnlessTheCallSplices(t *testing.T) {
+	for number, want := range map[int]bool{
+		unix.SYS_WRITE: true, unknownCall.number: true, unix.SYS_SPLICE: false, unix.SYS_SENDFILE: false, unix.SYS_COPY_FILE_RANGE: false,
+	} {
+		var a audience
+		a.accept(&fuse.WriteIn{Size: 4096})
+		next, look := &fuse.WriteIn{Offset: 4096, Size: 4096}, func() systemCall { return systemCall{number, 1 << 20} }
+		if first, second := a.hearsFailure(next, look), a.hearsFailure(next, look); first || second != want {
+			t.Errorf("in call %d, the first error counts: %v, and the second: %v", number, first, second)
+		}
+	}
+}

@@ -218,8 +218,9 @@ func TestACloseInAScriptReportsNoLoss(t *testing.T) {
 	for _, c := range []struct{ name, shell, script string }{
 		{"numbered", "sh", `{ echo lost >&3; cat; } 3>"$0"`},
 		{"explicit", "bash", `exec >"$0"; echo lost; read; exec >&-`},
-		// The kernel mostly gives a later process the number by which it knew the writer.
-		{"successors", "sh", `{ sh -c 'echo lost'; for i in $(seq 30); do cat; done; true; } >"$0"`},
+		// On one core, the kernel gives the next process the number by which it knew the writer.
+		{"successors", "sh", `taskset -cp $(cut -d' ' -f39 /proc/$$/stat) $$
+			{ sh -c 'echo lost'; for i in 1 2 3 4 5; do cat; done; true; } >"$0"`},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			eachStore(t, cluster, cluster.Pause)
