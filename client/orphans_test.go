@@ -87,3 +87,25 @@ func TestASessionThatNeverSaysWhatItHasOpenIsFenced(t *testing.T) {
 		w.equal("sessions lost", w.a.Counters().SessionsLost, 1)
 	})
 }
+
+// The idle session can be called on only through the timeline.
+func TestAnOutageOfTheTimelineCountsAgainstNoSessionThatOwesAReport(t *testing.T) {
+	runWith(t, sim.Options{Metas: 6, Shards: 1}, func(w *world) {
+		w.dropPolls()
+		w.restartMetas()
+		w.save(w.b, "f", noise(1, 100))
+		w.ok(w.b.FS().Unlink(w.ctx, "f"))
+		for _, meta := range w.Metas[:3] {
+			meta.Kill()
+		}
+		time.Sleep(2 * time.Minute)
+		for _, meta := range w.Metas[:3] {
+			meta.Start()
+		}
+		time.Sleep(20 * time.Second)
+		w.Net.SetHook(nil)
+		time.Sleep(100 * time.Second)
+		w.tidy()
+		w.equal("sessions lost", w.a.Counters().SessionsLost, 0)
+	})
+}

@@ -29,8 +29,10 @@ func fenceAll(t *testing.T, cluster *local.Cluster) {
 	clients, err := admin.Clients(t.Context(), network, cluster.MetaAddresses())
 	check(t, err)
 	for _, client := range clients {
-		_, err := admin.Fence(t.Context(), network, cluster.MetaAddresses(), client.Session)
-		check(t, err)
+		if !client.Stuck { // Such a session has ended, and may leave the list at any moment.
+			_, err := admin.Fence(t.Context(), network, cluster.MetaAddresses(), client.Session)
+			check(t, err)
+		}
 	}
 	labtest.Eventually(t, 20*time.Second, func() error {
 		now, err := control.Counters(cluster.MountPath(0))
@@ -100,7 +102,7 @@ func TestFencedWriters(t *testing.T) {
 		w.do("store only", fine)
 		w.do("unmap", fine)
 		w.do("close", eio)
-		write(t, dir+"/next", "")
+		wantChanges(t, dir)
 	})
 
 	t.Run("a close reports the loss of a synchronous write by a thread that has ended", func(t *testing.T) {
@@ -113,7 +115,7 @@ func TestFencedWriters(t *testing.T) {
 		w.do("store only", fine)
 		w.do("unmap", fine)
 		w.do("close", eio)
-		write(t, dir+"/next", "")
+		wantChanges(t, dir)
 	})
 
 	t.Run("a reader's fsync or close confirms no store that was refused", func(t *testing.T) {
@@ -165,7 +167,13 @@ func wantReset(t *testing.T, cluster *local.Cluster, holdUp string) {
 	wantErrno(t, os.WriteFile(cluster.MountPath(0)+"/done", nil, 0o644), syscall.EIO)
 	_, err = admin.Reset(t.Context(), network, cluster.MetaAddresses(), stuck.Session)
 	check(t, err)
-	labtest.Eventually(t, 20*time.Second, func() error { return os.WriteFile(cluster.MountPath(0)+"/next", nil, 0o644) })
+	wantChanges(t, cluster.MountPath(0))
+}
+
+// wantChanges waits until a mount takes changes again.
+func wantChanges(t *testing.T, dir string) {
+	t.Helper()
+	labtest.Eventually(t, 20*time.Second, func() error { return os.WriteFile(dir+"/next", nil, 0o644) })
 }
 
 const closedUnheard = " lost writes, and was closed with no program told"

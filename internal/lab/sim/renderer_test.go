@@ -184,15 +184,15 @@ func (r *renderer) carryOn(ctx context.Context, cause error) error {
 // closeAfterLoss closes the handles, which are all open for writing, and returns those
 // that gave no error. It first flushes them, as a child process does.
 func (r *renderer) closeAfterLoss(ctx context.Context) (silent []*handle, _ error) {
+	// It is judged by handle, since another renderer on the mount may report its own loss at any moment.
+	heldUp := slices.DeleteFunc(slices.Clone(r.openHandles()), func(h *handle) bool { return !h.HoldsUp() })
 	for _, h := range r.openHandles() {
-		// It is judged by handle, since another renderer on the mount may report its own loss at any moment.
-		heldUp := h.HoldsUp()
 		if h.fenced() && h.Flush(ctx) == nil {
 			return nil, errors.New("P5: a handle from a lost session was flushed without an error")
 		}
-		if heldUp && (!h.HoldsUp() || !r.client.Counters().Stuck) {
-			return nil, errors.New("P2: a flush counted as the report of a loss")
-		}
+	}
+	if slices.ContainsFunc(heldUp, func(h *handle) bool { return !h.HoldsUp() || !r.client.Counters().Stuck }) {
+		return nil, errors.New("P2: a flush counted as the report of a loss")
 	}
 	for _, h := range r.openHandles() {
 		if h.fenced() && h.Truncate(ctx, 0) == nil {
