@@ -49,6 +49,7 @@ type File struct {
 	closing         bool              // Its locks are ending.
 	released        bool              // It was closed by the kernel, which heeds no error.
 	heard           bool              // A program knows that it has failed for good.
+	process         uint32            // See MappedBy.
 	lost            error             // Set for good once it has lost a write or a lock.
 	writes, flushed uint64            // How many changes it has logged, and how many are confirmed.
 	unconfirmed     int64             // Bytes written since the last confirmation.
@@ -352,6 +353,7 @@ func (f *File) dropLocked() {
 	f.closed = true
 	f.endSaveLocked()
 	n.handles--
+	n.mappers = slices.DeleteFunc(n.mappers, func(other *File) bool { return other == f })
 	if f.fencedLocked() {
 		n.fenced--
 	} else if f.writable {

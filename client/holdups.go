@@ -21,9 +21,12 @@ const closeGrace = time.Second
 
 // holdUp is a handle's reason for keeping the client stuck (loss.go).
 type holdUp struct {
-	writes bool   // It has lost some, and no program has heard. Otherwise its inode has lost locks of it.
-	path   string // Found when it is first needed.
+	// It has lost writes, or may have lost stores, and no program has heard. Otherwise its inode has lost locks of it.
+	writes, stores bool
+	path           string // Found when it is first needed.
 }
+
+func (h *holdUp) unheard() bool { return h.writes || h.stores }
 
 // holdUpLocked returns a handle's reason, for the caller to fill in.
 func (c *Client) holdUpLocked(f *File) *holdUp {
@@ -38,15 +41,21 @@ func (c *Client) holdUpLocked(f *File) *holdUp {
 func (f *File) heardLocked() {
 	f.heard = f.heard || f.failureLocked() != nil
 	if h := f.client.holdUps[f]; h != nil {
-		h.writes = false
+		h.writes, h.stores = false, false
 		f.reviewHoldUpLocked()
+	}
+	for other, h := range f.client.holdUps {
+		if other.inode == f.inode && other.process == f.process && f.process != 0 {
+			h.stores = false
+			other.reviewHoldUpLocked()
+		}
 	}
 }
 
 // reviewHoldUpLocked forgets the handle's reason if that has ended.
 func (f *File) reviewHoldUpLocked() {
 	c := f.client
-	if h := c.holdUps[f]; h != nil && !h.writes && !f.inode.locks.lost.through(f) {
+	if h := c.holdUps[f]; h != nil && !h.unheard() && !f.inode.locks.lost.through(f) {
 		delete(c.holdUps, f)
 		c.changed.raise()
 		c.beatSoon()
@@ -122,7 +131,7 @@ func (c *Client) describeHoldUpsLocked() (lines []string) {
 		switch {
 		case f.closed:
 			lines = append(lines, h.path+" lost writes, and was closed with no program told: it needs a reset")
-		case h.writes:
+		case h.unheard():
 			lines = append(lines, h.path+" lost writes, and its writer has yet to be told")
 		default:
 			lines = append(lines, h.path+" lost a lock, and its holder has yet to let go")

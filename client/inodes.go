@@ -46,8 +46,9 @@ type inode struct {
 	// this client has done or learnt, so it is not cached.
 	doubted uint64
 
-	lostStores   error  // Why a write-back was last refused,
-	lostStoresAt uint64 // and the tick of that.
+	lostStores   error   // Why a write-back was last refused,
+	lostStoresAt uint64  // and the tick of that.
+	mappers      []*File // The open handles that are known to be some process's. See MappedBy.
 
 	handles    int
 	writers    int      // The handles that may write.

@@ -82,10 +82,24 @@ func (f *File) refuseWriteBackLocked(err error) error {
 		f.inode.lostStores, f.inode.lostStoresAt = err, f.client.stamp().tick
 	}
 	// What a fence has cost a mapping shows only now, since the kernel had kept the stores.
-	if slices.Contains([]error{errFenced, errLost, errLocks, errStuck}, err) && !f.heard {
-		f.client.holdUpLocked(f).writes = true
+	if slices.Contains([]error{errFenced, errLost, errLocks, errStuck}, err) {
+		for _, mapper := range append([]*File{f}, f.inode.mappers...) {
+			if !mapper.heard {
+				f.client.holdUpLocked(mapper).stores = true
+			}
+		}
 	}
 	return f.tellKernelLocked(err)
+}
+
+// MappedBy names the process that may store through a mapping of this handle. The kernel writes a page
+// back through any one handle, so each such process must hear of its loss, through any of its own.
+func (f *File) MappedBy(process uint32) {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	if f.mappable && process != 0 {
+		f.process, f.inode.mappers = process, append(f.inode.mappers, f)
+	}
 }
 
 // lostStoresLocked returns why stores that this handle would confirm may have been lost, or nil.

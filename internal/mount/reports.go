@@ -54,6 +54,7 @@ func (r *request) noteOpen(handle uint64, flags uint32) {
 	a := &audience{}
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY || flags&syscall.O_TRUNC != 0 {
 		a.author = processOf(r.caller.Pid)
+		r.files.get(handle).MappedBy(a.author)
 	}
 	r.audiences.Store(handle, a)
 }

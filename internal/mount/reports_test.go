@@ -41,7 +41,7 @@ func TestASecondErrorIsSureToArriveUnlessTheCallSplices(t *testing.T) {
 	} {
 		var a audience
 		a.accept(&fuse.WriteIn{Size: 4096})
-		next, look := &fuse.WriteIn{Offset: 4096, Size: 4096}, func() systemCall { return systemCall{number, 1 << 20} }
+		next, look := &fuse.WriteIn{Offset: 4096, Size: 4096}, func() systemCall { return systemCall{number: number, count: 1 << 20} }
 		if first, second := a.hearsFailure(next, look), a.hearsFailure(next, look); first || second != want {
 			t.Errorf("in call %d, the first error counts: %v, and the second: %v", number, first, second)
 		}

@@ -207,6 +207,41 @@ func TestAnErrorThatNoProgramReceivesReportsNoLoss(t *testing.T) {
 	})
 }
 
+// The kernel writes a page back through the handle that was mapped last, whoever has stored to it.
+func TestTheLossOfAStoreIsReportedToEachProcessThatMayHaveMadeIt(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	dir := cluster.MountPath(0)
+	prepare := func(writers ...writer) {
+		for _, w := range writers {
+			w.do("sync", fine) // It has truncated the file.
+		}
+		for _, w := range writers {
+			w.do("half", fine)
+			w.do("map", fine)
+			w.do("sync", fine)
+		}
+	}
+	t.Run("another process's error does not count", func(t *testing.T) {
+		first, last := startWriter(t, dir+"/shared"), startWriter(t, dir+"/shared")
+		prepare(first, last)
+		fenceAll(t, cluster)
+		last.do("sync", eio)
+		first.do("store only", fine)
+		first.do("exit", "")
+		wantReset(t, cluster, "/shared"+closedUnheard)
+	})
+	t.Run("one error is enough for all mappings of a process", func(t *testing.T) {
+		w := startWriter(t, dir+"/twice")
+		prepare(w)
+		w.do("map another descriptor", fine)
+		fenceAll(t, cluster)
+		w.do("store", eio)
+		w.do("exit", "")
+		wantChanges(t, dir)
+	})
+}
+
 // awaitDirty waits until the first mount has accepted so many bytes that it cannot commit.
 func awaitDirty(t *testing.T, cluster *local.Cluster, bytes int64) {
 	t.Helper()

@@ -65,6 +65,8 @@ func runWriter() {
 			err = unix.Munmap(mapping)
 		case "reopen in a thread":
 			inBriefThread(func() { file, err = os.OpenFile(file.Name(), os.O_RDWR, 0) })
+		case "map another descriptor":
+			err = mapAnother(file.Name())
 		case "reopen with O_SYNC":
 			file, err = os.OpenFile(file.Name(), os.O_RDWR|os.O_SYNC, 0)
 		case "write in a thread":
@@ -95,6 +97,16 @@ func runWriter() {
 			_, err = file.WriteAt(orders.Bytes(), 0)
 		}
 	}
+}
+
+// mapAnother leaves a mapping whose descriptor has been closed.
+func mapAnother(path string) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	_, err = unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return errors.Join(err, file.Close())
 }
 
 // inBriefThread runs a function in a thread that ends with it.
