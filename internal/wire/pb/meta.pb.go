@@ -1690,6 +1690,7 @@ type TimelineTotals struct {
 	Index         uint64                 `protobuf:"varint,147,opt,name=index,proto3" json:"index,omitempty"`
 	Witnessed     uint64                 `protobuf:"varint,148,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                           // The highest position that a store has shown to be of a lost history.
 	LastSnapshot  uint64                 `protobuf:"varint,149,opt,name=last_snapshot,json=lastSnapshot,proto3" json:"last_snapshot,omitempty"` // The sequence of the latest that was taken.
+	Unused        bool                   `protobuf:"varint,160,opt,name=unused,proto3" json:"unused,omitempty"`                                 // It has replica groups, and has never opened a session.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1834,6 +1835,13 @@ func (x *TimelineTotals) GetLastSnapshot() uint64 {
 		return x.LastSnapshot
 	}
 	return 0
+}
+
+func (x *TimelineTotals) GetUnused() bool {
+	if x != nil {
+		return x.Unused
+	}
+	return false
 }
 
 type TimelineSession struct {
@@ -4731,7 +4739,7 @@ const file_meta_proto_rawDesc = "" +
 	"\rShardSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12'\n" +
-	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xdc\x03\n" +
+	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xf5\x03\n" +
 	"\x0eTimelineTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
@@ -4750,7 +4758,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x05reign\x18\x92\x01 \x01(\x06R\x05reign\x12\x15\n" +
 	"\x05index\x18\x93\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\twitnessed\x18\x94\x01 \x01(\x04R\twitnessed\x12$\n" +
-	"\rlast_snapshot\x18\x95\x01 \x01(\x04R\flastSnapshot\"\xa4\x01\n" +
+	"\rlast_snapshot\x18\x95\x01 \x01(\x04R\flastSnapshot\x12\x17\n" +
+	"\x06unused\x18\xa0\x01 \x01(\bR\x06unused\"\xa4\x01\n" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
