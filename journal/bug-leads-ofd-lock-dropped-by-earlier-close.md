@@ -12,4 +12,5 @@
 
 **Cost** A lock request takes time in proportion to the separate ranges that the mount holds on the file.
 
-**Attack** Not yet made.
+**Attack** A second reader reran the reproducer, which passes. In 150 rounds, one owner locked and unlocked random ranges through two handles. After the close of the first,
+another client always found exactly the second's ranges locked.

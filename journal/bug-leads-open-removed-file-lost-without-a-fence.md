@@ -13,4 +13,6 @@ So after 5 s the leader has the timeline call on it, in the answer to its heartb
 
 **Cost** A session that cannot reach a shard delays the freeing of that shard's removed files by up to 90 s, where it was 33, and is then fenced. A full table of read leases forgets only sessions that have left the shard. Wire 4.
 
-**Attack** Not yet made.
+**Attack** A second reader reran the reproducer, which passes, and tried to have an honest mount fenced, with read leases and without. Outages of the timeline
+(`TestAnOutageOfTheTimelineCountsAgainstNoSessionThatOwesAReport`), restarts of all metas and cuts of 20 s among constant removals fenced nobody. A mount that owes a report, and reaches the timeline
+but not a working shard, is fenced between 85 and 100 s, as intended. That is later than P5's 30 s, and docs/semantics.md now says so.

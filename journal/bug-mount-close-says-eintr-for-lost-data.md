@@ -12,4 +12,4 @@
 
 **Cost** Such a `close` fails although the mount's last commit may still save its data.
 
-**Attack** Not yet made.
+**Attack** A second reader reran the reproducer, which passes, and read the change. Nothing was found.

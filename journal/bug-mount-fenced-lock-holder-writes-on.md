@@ -15,4 +15,4 @@ A writer without a lock that has had EIO may still remove its frame by name, tho
 
 **Cost** Availability: after a fence, a daemon that keeps a lock for ever stops its mount's changes until it is restarted or the mount is reset.
 
-**Attack** Not yet made.
+**Attack** A second reader reran the reproducer, which passes, and read the paths for a grant, an unlock and a close that are under way at the fence. Nothing was found.

@@ -12,4 +12,4 @@
 
 **Cost** The new holder waits for the old handle's release, where it used to share its lock.
 
-**Attack** Not yet made.
+**Attack** A second reader reran the reproducer, which passes, and read the change. Nothing was found.

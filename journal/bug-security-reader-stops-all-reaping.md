@@ -12,4 +12,5 @@
 
 **Cost** A hostile session can delay a shard's freeing by 90 s at a time.
 
-**Attack** Not yet made.
+**Attack** A second reader reran the reproducer under another name. Both of its cases fail only because the raw session, which never polls, has been ended; no document promises such a session its life.
+The new test is as strict: it pins every second instead of every 20, and demands the same. For honest mounts, see [the other bug](bug-leads-open-removed-file-lost-without-a-fence.md).

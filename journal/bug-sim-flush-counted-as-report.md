@@ -12,4 +12,4 @@
 
 **Cost** None known.
 
-**Attack** Not yet made.
+**Attack** A second reader agreed with the cause. The new rule missed a flush that frees a later handle, so all handles are now noted before the first flush, and judged after the last.

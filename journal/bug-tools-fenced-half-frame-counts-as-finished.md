@@ -14,4 +14,5 @@ Two false alarms would have lasted for ever, and are avoided. Word of a close is
 
 **Cost** A file whose node died just after its last close may be reported until it is written again. Meta disk 7 and wire 4: older ones are refused.
 
-**Attack** Not yet made.
+**Attack** A second reader reran the reproducer, which passes, and ended a mount right after a close 60 times. One unmount of 30 left
+[a false alarm that lasts](bug-mount-unmount-leaves-closed-file-unfinished.md); none of 30 stops by a signal did. Reading found no way for an unfinished file to count as finished.

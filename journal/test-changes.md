@@ -266,6 +266,16 @@ In `TestFsckFindsRotInASnapshotAndTheStoreRepairsIt`, the store's first scrub, 5
 | `realmfs torture` resets its contained mount when that is stuck on files which are all closed (`resetContainedMount`). | That mount cannot tell the load's `close` from an exit. To carry on by itself it would need [the bug](bug-mount-done-marker-without-frame.md). | The reset comes no earlier than the release that used to free the mount. The judge, its limits and the load are unchanged, and the other mounts must still carry on by themselves. |
 | `TestAReaderCannotKeepOthersRemovedFiles` lets its attacker be fenced, and is no longer expected to fail. | A fence is [the fix](bug-security-reader-stops-all-reaping.md). | It demands the same: after ten minutes the file is gone. |
 | The planted bug `p1-loss-is-silent` was refreshed. | Two lines that it removes have changed. | It plants the same mistake. |
+
+A second reader checked each of these, and found them as strict, with these remarks:
+
+- The simulation's rule missed a flush that frees a *later* handle. It now notes all handles before the first flush.
+- The reset of the contained mount changes neither judge nor limits, but that mount no longer shows that it recovers by itself: it doesn't. The judge excuses EIO for about 20 s
+  after a fence, and a reset needs about 2 s of the timeline. Of the rounds in CI only `wake` fences, and that faults no meta and is over in about 14 s. In a long campaign,
+  an outage that covers the whole 20 s would be reported as a violation. Several rounds of `wake` and `fences` had none.
+- `fenceAll` in `internal/e2e/mounts` also fenced sessions that had ended, and would have failed if one left the list just then. It now skips them. One case there
+  waits for the mount to take changes, and no longer counts on a release coming within 1 s; a mount that stayed stuck would still fail it.
+
 ## What a recovery finds lies one level deeper
 
 `TestShardThatIsForcedBackPastForgottenEventsServesAgain` looked for the found directory in the top one. It now looks in `/lost+found.ERA`, makes
