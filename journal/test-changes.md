@@ -273,6 +273,7 @@ A second reader checked each of these, and found them as strict, with these rema
 - The reset of the contained mount changes neither judge nor limits, but that mount no longer shows that it recovers by itself: it doesn't. The judge excuses EIO for about 20 s
   after a fence, and a reset needs about 2 s of the timeline. Of the rounds in CI only `wake` fences, and that faults no meta and is over in about 14 s. In a long campaign,
   an outage that covers the whole 20 s would be reported as a violation. Several rounds of `wake` and `fences` had none.
+- The refreshed `p1-loss-is-silent` was planted and run, and the judge reported P1.
 - `fenceAll` in `internal/e2e/mounts` also fenced sessions that had ended, and would have failed if one left the list just then. It now skips them. One case there
   waits for the mount to take changes, and no longer counts on a release coming within 1 s; a mount that stayed stuck would still fail it.
 
