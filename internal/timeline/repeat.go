@@ -94,14 +94,14 @@ func isTorn(job *pb.Restore, shards []uint32, standings []*pb.ShardStanding) boo
 	return some && !all
 }
 
-// repeat tries each rollback once. One that is refused, as when its snapshot is lost, stays half done.
+// repeat tries each rollback once in an era. One that is refused, as when its snapshot is lost, stays half done.
 func (u update) repeat(recovery *pb.Recovery, job *pb.Restore) {
 	i := slices.IndexFunc(recovery.Stopped, func(trace *pb.RestoreTrace) bool { return trace.Number == job.Number })
 	if recovery.Stage != pb.Recovery_MENDING || i < 0 || recovery.Stopped[i].Tried {
 		return
 	}
 	name := fmt.Appendf(nil, "before-recovery-%d-%d", recovery.Era, job.Number)
-	job.Undo, job.Wide, job.Levels = &pb.Snapshot{Name: name, Created: u.time, Uid: job.Undo.Uid}, false, 0
+	job.Undo, job.Wide, job.Levels = &pb.Snapshot{Name: name, Created: u.time, Uid: job.Undo.Uid, Rescue: true}, false, 0
 	recovery.Stopped[i].Tried = true
 	if u.beginRestore(&pb.RestoreRequest{Ticket: &pb.Ticket{}, Restore: job}).Errno == 0 {
 		// The era has ended every session, so there is no writer whose lease must be void first.

@@ -2720,6 +2720,7 @@ type RecoveryStep struct {
 	//	*RecoveryStep_Accept
 	//	*RecoveryStep_Repeat
 	//	*RecoveryStep_Witness
+	//	*RecoveryStep_Untold
 	What          isRecoveryStep_What `protobuf_oneof:"what"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2834,6 +2835,15 @@ func (x *RecoveryStep) GetWitness() *LogPoint {
 	return nil
 }
 
+func (x *RecoveryStep) GetUntold() *LogPoint {
+	if x != nil {
+		if x, ok := x.What.(*RecoveryStep_Untold); ok {
+			return x.Untold
+		}
+	}
+	return nil
+}
+
 type isRecoveryStep_What interface {
 	isRecoveryStep_What()
 }
@@ -2870,6 +2880,10 @@ type RecoveryStep_Witness struct {
 	Witness *LogPoint `protobuf:"bytes,7,opt,name=witness,proto3,oneof"` // A store has heard of it. If the log lacks it, the timeline halts.
 }
 
+type RecoveryStep_Untold struct {
+	Untold *LogPoint `protobuf:"bytes,9,opt,name=untold,proto3,oneof"` // A store has it from a leader that does not remember that. The timeline halts.
+}
+
 func (*RecoveryStep_Halt) isRecoveryStep_What() {}
 
 func (*RecoveryStep_Begin_) isRecoveryStep_What() {}
@@ -2885,6 +2899,8 @@ func (*RecoveryStep_Accept) isRecoveryStep_What() {}
 func (*RecoveryStep_Repeat) isRecoveryStep_What() {}
 
 func (*RecoveryStep_Witness) isRecoveryStep_What() {}
+
+func (*RecoveryStep_Untold) isRecoveryStep_What() {}
 
 // EraStart takes a shard from any earlier position to the first of an era.
 type EraStart struct {
@@ -2967,7 +2983,8 @@ func (x *EraStart) GetResumed() []uint64 {
 type Mend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tree          []*TreeEdit            `protobuf:"bytes,1,rep,name=tree,proto3" json:"tree,omitempty"`       // For the timeline,
-	Deleted       []*Snapshot            `protobuf:"bytes,2,rep,name=deleted,proto3" json:"deleted,omitempty"` // as are these.
+	Deleted       []*Snapshot            `protobuf:"bytes,2,rep,name=deleted,proto3" json:"deleted,omitempty"` // as are these,
+	Remains       []*Snapshot            `protobuf:"bytes,6,rep,name=remains,proto3" json:"remains,omitempty"` // and these, which it may have under other names.
 	Shard         *ShardMend             `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	RemovedNames  uint64                 `protobuf:"varint,4,opt,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"` // To add to those in the Recovery,
 	FoundInodes   uint64                 `protobuf:"varint,5,opt,name=found_inodes,json=foundInodes,proto3" json:"found_inodes,omitempty"`    // as are these.
@@ -3015,6 +3032,13 @@ func (x *Mend) GetTree() []*TreeEdit {
 func (x *Mend) GetDeleted() []*Snapshot {
 	if x != nil {
 		return x.Deleted
+	}
+	return nil
+}
+
+func (x *Mend) GetRemains() []*Snapshot {
+	if x != nil {
+		return x.Remains
 	}
 	return nil
 }
@@ -4862,7 +4886,7 @@ const file_meta_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
 	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
 	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\x12!\n" +
-	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\xe5\x03\n" +
+	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\x92\x04\n" +
 	"\fRecoveryStep\x12\x14\n" +
 	"\x04halt\x18\x01 \x01(\x04H\x00R\x04halt\x123\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1b.realmfs.RecoveryStep.BeginH\x00R\x05begin\x12#\n" +
@@ -4871,7 +4895,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06finish\x18\x04 \x01(\v2\x0e.realmfs.EmptyH\x00R\x06finish\x12\x18\n" +
 	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x12*\n" +
 	"\x06repeat\x18\b \x01(\v2\x10.realmfs.RestoreH\x00R\x06repeat\x12-\n" +
-	"\awitness\x18\a \x01(\v2\x11.realmfs.LogPointH\x00R\awitness\x1a\xa7\x01\n" +
+	"\awitness\x18\a \x01(\v2\x11.realmfs.LogPointH\x00R\awitness\x12+\n" +
+	"\x06untold\x18\t \x01(\v2\x11.realmfs.LogPointH\x00R\x06untold\x1a\xa7\x01\n" +
 	"\x05Begin\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brestores\x18\x02 \x01(\x04R\brestores\x12$\n" +
@@ -4884,10 +4909,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12$\n" +
 	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12&\n" +
 	"\x06quotas\x18\x04 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12\x18\n" +
-	"\aresumed\x18\x05 \x03(\x04R\aresumed\"\xcc\x01\n" +
+	"\aresumed\x18\x05 \x03(\x04R\aresumed\"\xf9\x01\n" +
 	"\x04Mend\x12%\n" +
 	"\x04tree\x18\x01 \x03(\v2\x11.realmfs.TreeEditR\x04tree\x12+\n" +
-	"\adeleted\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\adeleted\x12(\n" +
+	"\adeleted\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\adeleted\x12+\n" +
+	"\aremains\x18\x06 \x03(\v2\x11.realmfs.SnapshotR\aremains\x12(\n" +
 	"\x05shard\x18\x03 \x01(\v2\x12.realmfs.ShardMendR\x05shard\x12#\n" +
 	"\rremoved_names\x18\x04 \x01(\x04R\fremovedNames\x12!\n" +
 	"\ffound_inodes\x18\x05 \x01(\x04R\vfoundInodes\"\xe3\x01\n" +
@@ -5133,40 +5159,42 @@ var file_meta_proto_depIdxs = []int32{
 	53,  // 83: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
 	56,  // 84: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
 	60,  // 85: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	54,  // 86: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	55,  // 87: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	83,  // 88: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	52,  // 89: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	26,  // 90: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	35,  // 91: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	5,   // 92: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	52,  // 93: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	57,  // 94: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	59,  // 95: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	54,  // 96: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	84,  // 97: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	59,  // 98: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 99: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	37,  // 100: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	57,  // 101: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	35,  // 102: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	52,  // 103: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	85,  // 104: realmfs.Locks.locks:type_name -> realmfs.Lock
-	57,  // 105: realmfs.Remains.inode:type_name -> realmfs.Inode
-	61,  // 106: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	86,  // 107: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	3,   // 108: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	54,  // 109: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	44,  // 110: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	46,  // 111: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	50,  // 112: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	54,  // 113: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	84,  // 114: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
-	115, // [115:115] is the sub-list for method output_type
-	115, // [115:115] is the sub-list for method input_type
-	115, // [115:115] is the sub-list for extension type_name
-	115, // [115:115] is the sub-list for extension extendee
-	0,   // [0:115] is the sub-list for field type_name
+	60,  // 86: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	54,  // 87: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	55,  // 88: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	83,  // 89: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	52,  // 90: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	52,  // 91: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	26,  // 92: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	35,  // 93: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	5,   // 94: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	52,  // 95: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	57,  // 96: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	59,  // 97: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	54,  // 98: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	84,  // 99: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	59,  // 100: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 101: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	37,  // 102: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	57,  // 103: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	35,  // 104: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	52,  // 105: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	85,  // 106: realmfs.Locks.locks:type_name -> realmfs.Lock
+	57,  // 107: realmfs.Remains.inode:type_name -> realmfs.Inode
+	61,  // 108: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	86,  // 109: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	3,   // 110: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	54,  // 111: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	44,  // 112: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	46,  // 113: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	50,  // 114: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	54,  // 115: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	84,  // 116: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	117, // [117:117] is the sub-list for method output_type
+	117, // [117:117] is the sub-list for method input_type
+	117, // [117:117] is the sub-list for extension type_name
+	117, // [117:117] is the sub-list for extension extendee
+	0,   // [0:117] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5245,6 +5273,7 @@ func file_meta_proto_init() {
 		(*RecoveryStep_Accept)(nil),
 		(*RecoveryStep_Repeat)(nil),
 		(*RecoveryStep_Witness)(nil),
+		(*RecoveryStep_Untold)(nil),
 	}
 	file_meta_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
