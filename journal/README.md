@@ -76,6 +76,10 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [`rollback` and `frames` silently used the newest ancestor's snapshot of a name, which anybody could plant](bug-tools-name-picks-another-snapshot.md) | Fixed |
 | [After a directory was swapped in by renaming, `rollback`, `diff` and `frames` answered for the wrong directory](bug-tools-swapped-directory-wrong-source.md) | Fixed |
 | [One truncation by a render node stopped a shard on all its replicas, and a restart did not help](bug-security-one-truncation-stops-a-shard.md) | Fixed |
+| [After a fence, the close of a later program counted as the report of an earlier one's loss](bug-mount-later-process-passes-for-the-writer.md) | Fixed |
+| [After a fence, a mapping's stores were lost in silence if another process that maps the file had had an error](bug-mount-lost-store-is-reported-to-the-wrong-process.md) | Fixed |
+| [An fsync through another descriptor succeeded, though the mapped stores that it wrote back were refused](bug-mount-readers-fsync-confirms-a-refused-store.md) | Fixed |
+| [After a fence, a script that closed its own redirection left a done marker without its frame](bug-mount-shells-close-counts-as-a-report.md) | Fixed |
 | [A disk that gave wrong bytes for a moment spoilt a sound copy for good](bug-store-compaction-copies-a-wrong-read.md) | Fixed |
 | [A store whose index fell back to an older state lost the versions that had been compacted since](bug-store-index-older-than-a-compaction.md) | Fixed |
 | [A store that rebuilt its index while its disk gave wrong bytes deleted what it had not recognised](bug-store-rebuild-deletes-what-it-misread.md) | Fixed |
@@ -123,6 +127,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A diff called a file changed, where one was removed and another added](bug-diff-lacks-a-removal.md) | Fixed |
 | [A cluster that filled up cut a `write` in two, and snapshots held its first part](bug-full-cluster-cuts-a-write.md) | Fixed |
 | [An asynchronous read at a file's old end finds nothing, though another mount has lengthened it](bug-mount-asynchronous-read-ends-early.md) | Open |
+| [A file that was closed just before an unmount stays "still being written"](bug-mount-unmount-leaves-closed-file-unfinished.md) | Open |
 | [On a busy mount, a command's proof failed now and then with EIO](bug-proof-fails-on-a-busy-mount.md) | Fixed |
 | [A rollback that had succeeded was repeated, and gave EEXIST or the wrong undo snapshot](bug-rollback-repeated-after-success.md) | Fixed |
 
