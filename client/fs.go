@@ -157,8 +157,13 @@ func (f *FS) WriteFile(ctx context.Context, p string, data []byte) error {
 func (f *FS) ReadDir(ctx context.Context, p string) (entries []Entry, err error) {
 	err = f.on(ctx, "readdir", p, func(dir Attr) error {
 		entries = nil
+		var rolledBack uint64
 		for after := ""; ; after = entries[len(entries)-1].Name {
 			page, err := f.client.List(ctx, dir.Node, after, 0, false)
+			if err == nil && after != "" && page.RolledBack != rolledBack {
+				return syscall.ESTALE // Start again.
+			}
+			rolledBack = page.RolledBack
 			if entries = append(entries, page.Entries...); err != nil || !page.More || len(page.Entries) == 0 {
 				return err
 			}

@@ -30,6 +30,9 @@ type Page struct {
 	More    bool
 	Dir     Attr
 	Parent  Node
+	// RolledBack differs between two pages if a rollback has switched the directory's names
+	// between them. Such pages belong to no one state.
+	RolledBack uint64
 }
 
 // List returns the latest names after the given one, in byte order, without "."
@@ -89,7 +92,7 @@ func (c *Client) pageOf(ctx context.Context, dir Node, listing *pb.ListReply, se
 	if err != nil {
 		return Page{}, err
 	}
-	page := Page{Entries: make([]Entry, len(listing.Entries)), More: listing.More, Dir: c.attr(n), Parent: dir}
+	page := Page{Entries: make([]Entry, len(listing.Entries)), More: listing.More, Dir: c.attr(n), Parent: dir, RolledBack: listing.Dir.RolledBack}
 	if parents := listing.Dir.Parents; len(parents) > 0 {
 		page.Parent = dir.beside(parents[0])
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -24,6 +25,11 @@ const (
 )
 
 var errVoided = fmt.Errorf("the file has been rolled back since it was opened: %w", syscall.ESTALE)
+
+// IsUndo reports whether a snapshot has the name of one that a rollback took first.
+func (s Snapshot) IsUndo() bool {
+	return strings.HasPrefix(strings.TrimPrefix(s.Name, "_"), UndoPrefix)
+}
 
 // RestoreOptions say how to roll back or clone.
 type RestoreOptions struct {
@@ -61,6 +67,9 @@ func (e *InTheWay) Unwrap() error { return syscall.ENOTEMPTY }
 // Rollback makes a directory (a place without a name), or one name in it, what it
 // was in a snapshot. It returns the snapshot that it took first, by which it can be
 // undone. Once it has begun, the cluster sees it through, even if the context ends.
+//
+// A name that the snapshot lacks is removed if the snapshot IsUndo, since the rollback that
+// took it may have brought the name back. With any other that is taken for a mistake, ENOENT.
 func (c *Client) Rollback(ctx context.Context, at Place, to Snapshot, options RestoreOptions) (undo Snapshot, err error) {
 	place := &pb.Place{Dir: at.Dir.Ino, Name: []byte(at.Name)}
 	for {
@@ -85,12 +94,18 @@ func (c *Client) Rollback(ctx context.Context, at Place, to Snapshot, options Re
 // checkRollback finds what the servers would refuse, before any writer has had its
 // lease voided for nothing. It returns the inode that is at the place now, or 0.
 func (c *Client) checkRollback(ctx context.Context, at Place, to Snapshot, job *pb.Restore) (occupant uint64, err error) {
-	if err := c.checkSource(ctx, at, to); err != nil {
+	absent := c.checkSource(ctx, at, to)
+	if errors.Is(absent, syscall.ENOENT) && to.IsUndo() {
+		err = c.checkHeld(ctx, at, to.Sequence)
+	} else {
+		err = absent
+	}
+	if err != nil {
 		return 0, err
 	}
 	if occupant = at.Dir.Ino; at.Name != "" {
 		attr, err := c.Lookup(ctx, at)
-		if occupant = attr.Node.Ino; err != nil && !errors.Is(err, syscall.ENOENT) {
+		if occupant = attr.Node.Ino; err != nil && (absent != nil || !errors.Is(err, syscall.ENOENT)) {
 			return 0, err
 		}
 	}

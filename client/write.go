@@ -198,7 +198,9 @@ func (f *File) prepareLocked(ctx context.Context, splits bool) (*session, error)
 		case err != nil:
 		case n.record.Voided > f.opened:
 			err = errVoided
-		case !admitted && !s.log.HasRoom(n, f, splits):
+		case !admitted && !s.log.HasRoom(n, f, splits), s.log.StepIsFull(f):
+			// Whoever was admitted waits for no backlog, with a lease that another client may want.
+			// But any number were admitted at once, and a shard refuses a step that is too heavy.
 			err = c.await(ctx, c.changed.next())
 		case n.lease.state == held:
 			return s, nil

@@ -88,7 +88,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [Snapshots hold part of a single write()](bug-mount-write-cut-in-half.md) | Open |
 | [One unprivileged writer stops all saves and snapshots on a healthy mount, and gets it fenced](bug-mount-slow-writer-gets-mount-fenced.md) | Open |
 | [A snapshot has a client's done marker without the mapped stores that came before it](bug-mount-mapped-store-missing-before-done.md) | Open |
-| [Thousands of first writes beside one long write() make a step that the shard refuses, and the session is lost](bug-mount-many-writers-lose-the-session.md) | Open |
+| [Thousands of first writes beside one long write() make a step that the shard refuses, and the session is lost](bug-mount-many-writers-lose-the-session.md) | Fixed |
 | [One user's writes to her own files end the session of the whole mount](bug-security-user-gets-the-mount-refused.md) | Open |
 | [One meta with a wrong clock fences every mount whose credential can expire, and status says healthy](bug-raft-one-wrong-clock-fences-mounts.md) | Open |
 | [When the cluster fills up, accepted writes hang for 90 s and are then thrown away](bug-mount-full-cluster-loses-accepted-writes.md) | Open |
@@ -99,18 +99,18 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [Long after the cluster has room again, another program's write, read or cat gets ENOSPC](bug-suites-enospc-long-after.md) | Open |
 | [Long after a full cluster has room again, a new descriptor gets ENOSPC for an earlier program's mapping](bug-leads-enospc-comes-later-with-room-free.md) | Open |
 | [After another mount has moved the working directory, ../ reads, writes and deletes in the old parent](bug-mount-dotdot-acts-in-old-parent.md) | Open |
-| [A listing of a snapshot that is being deleted ends early, and reports success](bug-reads-listing-of-deleted-snapshot-ends-early.md) | Open |
-| [One listing shows half of a rollback](bug-reads-listing-shows-half-a-rollback.md) | Open |
-| [On a mount that is limited to a subtree, a snapshot loses a file for good](bug-reads-snapshot-loses-names-on-limited-mount.md) | Open |
+| [A listing of a snapshot that is being deleted ends early, and reports success](bug-reads-listing-of-deleted-snapshot-ends-early.md) | Fixed |
+| [One listing shows half of a rollback](bug-reads-listing-shows-half-a-rollback.md) | Fixed |
+| [On a mount that is limited to a subtree, a snapshot loses a file for good](bug-reads-snapshot-loses-names-on-limited-mount.md) | Fixed |
 | [In a container, a harmless signal makes a stalled fsync and the following close fail](bug-mount-container-fsync-eintr.md) | Open |
 | [A DPX or TIFF frame that is cut in half is "Safe to review"](bug-tools-cut-dpx-is-safe-to-review.md) | Fixed |
 | [A shot with half a pass is "Safe to review" if that pass has mixed padding, a trailing version, or is behind a link](bug-tools-half-a-pass-is-safe-to-review.md) | Fixed |
 | [A snapshot is "Safe to review" although the middle of a frame has been given up as lost](bug-leads-given-up-frame-is-safe-to-review.md) | Open |
 | [After a forced recovery, half of a rollback was served as the live tree](bug-raft-half-done-rollback-is-served.md) | Partly fixed |
-| [The undo that a rollback prints is refused, if the rollback brought back a removed file or directory](bug-tools-undo-of-a-restore-is-refused.md) | Open |
+| [The undo that a rollback prints is refused, if the rollback brought back a removed file or directory](bug-tools-undo-of-a-restore-is-refused.md) | Fixed |
 | [A clone that was refused when it was resumed left its hidden copies for good, and the shard's audit failed](bug-leads-refused-clone-leaves-its-copies.md) | Fixed |
-| [After `shards add`, a supervisor with a subtree can no longer diff or roll back from older snapshots](bug-snap-diff-stale-after-shard-added.md) | Open |
-| [`snapshot diff` of a mistyped path says "No changes." and exits 0](bug-leads-diff-of-a-typo-says-no-changes.md) | Open |
+| [After `shards add`, a supervisor with a subtree can no longer diff or roll back from older snapshots](bug-snap-diff-stale-after-shard-added.md) | Fixed |
+| [`snapshot diff` of a mistyped path says "No changes." and exits 0](bug-leads-diff-of-a-typo-says-no-changes.md) | Fixed |
 | [A schedule's pattern is accepted without a warning, and then snapshots other directories than the shell would](bug-tools-schedule-pattern-skips-shots.md) | Fixed |
 | [An ordinary user makes a quota's usage wrap round, so that it shows 0 B and never fills](bug-leads-quota-usage-wraps.md) | Fixed |
 | [A store whose disk gives EIO for everything stays Healthy for as long as nobody uses it](bug-leads-idle-store-with-dead-disk-is-healthy.md) | Open |

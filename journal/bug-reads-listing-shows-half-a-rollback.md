@@ -1,22 +1,20 @@
 # One listing shows half of a rollback
 
-**State** Open.
+**State** Fixed.
 
-**Kind** Wrong answer, and a broken promise.
+**Seen** One `readdir` loop over 1,200 frames gave 512 names from before a rollback and 688 from after it, without an error.
 
-**Promise** A rollback "is atomic. Every lookup, listing and snapshot sees the state before or the state after" (docs/semantics.md; R16: no reader sees half of it).
+**Cause** A listing is fetched in pages of at most 512 names, as the program reads on. A page was held back while the switch lasted, but nothing tied
+it to those before it.
 
-**Needs** No fault. A directory of more than 512 names, as a frame sequence often is, is being listed while it is rolled back. A program that works on each name as it reads it keeps its listing open for long.
+**Fix** A rollback writes its number into each directory whose names it switches (`Inode.rolled_back`), and every page carries its directory's inode,
+also from the cache. If the number differs from the first page's, the mount gives ESTALE until the listing is rewound, and `FS.ReadDir` starts again.
+Other changes disturb no listing, and nor does the rollback of one name, which is in one page. Fetching all pages at once would only make the error
+rarer, and would make the first name of a large directory slow.
 
-**Seen** Every time. One `readdir` loop over 1,200 frames gave 512 names of take 2 and 688 of take 1, without an error. With 100 frames it is right.
+**Test** `testListingBesideRollback` in `internal/e2e/mounts/listings_test.go`, and `TestReadDirStartsAgainAfterARollback` in
+`client/rollback_listing_test.go`. Both fail without the fix, and the original reproducer passes.
 
-**Cause** A listing is fetched in pages of at most 512 names (internal/shard/reads.go:23), as the program reads on (`listing.fetch`, internal/mount/dir.go:46).
-`checkSettled` holds a page back only while the switch lasts. Nothing ties a page to those before it. (Line numbers are those of 34e1abb.)
+**Cost** A new field in directories' inodes, within wire 4 and meta disk 7. Such a listing fails, and must be repeated.
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Fetch all pages at the first read, since the mount keeps every name of an open listing anyway. Let each page carry the number of the last restore that switched there, or the
-directory's mtime and ctime, and start again if a restore came between two pages. Where a listing is too long for that, fail the next page with ESTALE. This reproducer accepts either.
-The trap: fetching all pages at once is not enough alone, because a switch can fall between two of them. Starting again at *any* change would never end in a busy shot.
-
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/reads-listing-shows-half-a-rollback/run`. It is expected to fail.
-
-**Known issue** A listing of more than 512 names can show half of a rollback. List again afterwards.
+**Attack** Not attacked yet.

@@ -1,20 +1,17 @@
 # The undo that a rollback prints is refused, if the rollback brought back a removed file or directory
 
-**State** Open.
+**State** Fixed.
 
-**Kind** Broken promise.
+**Seen** After a rollback had brought back a removed file or directory, the printed undo said "it did not exist then".
 
-**Promise** A rollback first takes a snapshot, "and rolling back to it is the undo". PATH "may be gone by now" (docs/semantics.md). The command itself prints "To undo that: ...".
+**Cause** The command, the client and the cluster all refused to roll back a name that the snapshot lacks.
 
-**Needs** No fault. A rollback of a path that had been removed, which is the commonest use. No data is lost: `rm -r` has the effect of the undo.
+**Fix** The cluster now removes such a name, with the usual preview, rights and undo snapshot. The client asks for that only if the snapshot's name
+starts with `before-rollback-`, so that a mistyped snapshot with `--yes` removes nothing. A name that is absent on both sides is still refused.
 
-**Seen** Every time, for a file and for a directory. The printed command exits with 1 and says "it did not exist then". For a file that was only changed, it works.
+**Test** `TestMounts`, which runs `internal/e2e/mounts/testdata/undo-of-a-return.sh`, as root and as the owner. It fails without the fix, and the
+original reproducer passes.
 
-**Cause** internal/cli/restore.go:152 refuses a subject that the snapshot lacks. Without that check the cluster refuses it with ENOENT, so nothing can roll a name back to being absent. (Line numbers are those of 34e1abb.)
+**Cost** None known.
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Let the rollback of a name that the snapshot lacks remove it, with the usual preview and undo snapshot, at least when the snapshot is an undo.
-The trap: if that is allowed for every snapshot, a mistyped snapshot name with `--yes` removes the path. Printing the parent's rollback instead would also undo everybody's later work there.
-
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/tools-undo-of-a-restore-is-refused/run`. It is expected to fail.
-
-**Known issue** The printed undo is refused if the rollback brought back a removed path. Remove the path instead.
+**Attack** Not attacked yet.

@@ -48,6 +48,9 @@ list is left out.`,
 				snapshots = append(snapshots, client.Snapshot{}) // The live tree.
 				changes, err = diff(cmd, subject, snapshots[0].Sequence, snapshots[1].Sequence)
 			}
+			if err == nil && len(changes) == 0 {
+				err = checkCompared(subject, snapshots[0], snapshots[1])
+			}
 			if err != nil {
 				return fmt.Errorf("cannot compare %s with snapshot %q: %w", args[0], strings.Join(args[1:], `" or "`), explainRestoreError(err))
 			}
@@ -72,6 +75,21 @@ func diff(cmd *cobra.Command, subject control.Subject, from, to uint64) ([]clien
 		err = errors.New("the snapshot has just been deleted")
 	}
 	return changes, err
+}
+
+// checkCompared fails unless one of two states has the subject. A mistyped name has no changes either.
+func checkCompared(subject control.Subject, from, to client.Snapshot) error {
+	if subject.Name == "" {
+		return nil
+	}
+	err := lookIn(subject, from)
+	if errors.Is(err, syscall.ENOENT) {
+		err = lookIn(subject, to)
+	}
+	if errors.Is(err, syscall.ENOENT) {
+		return errors.New("there is no such file or directory on either side")
+	}
+	return err
 }
 
 // printChanges folds frames, prints so many lines at most, and then the totals.

@@ -22,6 +22,8 @@ const writersWarning = `Programs that are writing in the tree get half a second 
 "Stale file handle". What they could not flush is overwritten, and is not in the
 snapshot that undoes this. Files outside the tree are not affected.`
 
+var errAbsentThen = errors.New("it did not exist then")
+
 // restoreReport is a rollback or a clone in --json.
 type restoreReport struct {
 	Path        string          `json:"path"`
@@ -95,6 +97,9 @@ func rollBack(cmd *cobra.Command, paths []string, name string, yes bool) ([]rest
 		r := &planned[i]
 		var err error
 		r.subject, r.to, err = findSource(cmd, path, name)
+		if errors.Is(err, errAbsentThen) && r.to.IsUndo() && lookIn(r.subject, client.Snapshot{}) == nil {
+			err = nil // It is removed again.
+		}
 		if err == nil && !yes {
 			err = r.preview(cmd, path, name)
 		}
@@ -148,8 +153,8 @@ func findSource(cmd *cobra.Command, path, name string) (control.Subject, client.
 	if err != nil {
 		return subject, client.Snapshot{}, err
 	}
-	if _, err = os.Lstat(strings.Join([]string{subject.Dir, realm.SnapDir, snapshots[0].Name, subject.Name}, "/")); errors.Is(err, os.ErrNotExist) {
-		return subject, snapshots[0], errors.New("it did not exist then")
+	if errors.Is(lookIn(subject, snapshots[0]), os.ErrNotExist) {
+		return subject, snapshots[0], errAbsentThen
 	}
 	return subject, snapshots[0], nil
 }

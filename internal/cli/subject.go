@@ -13,6 +13,7 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/control"
+	"github.com/realmfs/realmfs/internal/realm"
 )
 
 var errNoSnapshot = errors.New("no snapshot of that name holds it; see 'realmfs snapshot list'")
@@ -63,6 +64,16 @@ func findSubject(cmd *cobra.Command, path string, names ...string) (subject cont
 		err = errNoSnapshot
 	}
 	return subject, snapshots, err
+}
+
+// lookIn fails unless a snapshot has the subject. The zero snapshot is the live tree.
+func lookIn(subject control.Subject, snapshot client.Snapshot) error {
+	dir := subject.Dir
+	if snapshot.Sequence != 0 {
+		dir += "/" + realm.SnapDir + "/" + snapshot.Name
+	}
+	_, err := os.Lstat(dir + "/" + subject.Name)
+	return err
 }
 
 // findSnapshot explains an ambiguous name.

@@ -20,6 +20,8 @@ type listing struct {
 	entries []listed
 	more    bool
 	page    []client.Entry // The last of the entries. In a snapshot they have attributes.
+
+	rolledBack uint64 // What the first page said.
 }
 
 type listed struct {
@@ -42,7 +44,8 @@ func (l *listing) entry(index int) fuse.DirEntry {
 	return fuse.DirEntry{Name: string(l.names[start:e.nameEnd]), Ino: e.ino, Mode: e.kind, Off: uint64(index + 1)}
 }
 
-// fetch adds the next page.
+// fetch adds the next page. After a rollback the rest of the old names cannot be had, and the
+// new ones would make half of each state, so it gives ESTALE until the listing is rewound.
 func (l *listing) fetch(r *request, attrs bool) error {
 	after := ""
 	if len(l.entries) > dots {
@@ -56,12 +59,25 @@ func (l *listing) fetch(r *request, attrs bool) error {
 		l.add(".", r.node.id, syscall.S_IFDIR)
 		l.add("..", page.Parent, syscall.S_IFDIR)
 		r.refreshAttr(r.node, page.Dir)
+		l.rolledBack = page.RolledBack
+	} else if page.RolledBack != l.rolledBack {
+		return syscall.ESTALE
 	}
 	for _, e := range page.Entries {
 		l.add(e.Name, e.Node, e.Type)
 	}
 	l.page, l.more = page.Entries, page.More
 	return nil
+}
+
+// failure is the answer to a fetch that has failed. The C library takes ENOENT for the end of
+// the listing, which is true only of a directory that was removed before its first page. One in
+// a deleted snapshot was not empty, and a mount with subtrees cannot tell removed from moved out.
+func (l *listing) failure(r *request, err error) fuse.Status {
+	if isGone(err) && (len(l.entries) > 0 || r.node.id.Snapshot != 0 || r.client.HasSubtrees()) {
+		return fuse.Status(syscall.ESTALE)
+	}
+	return r.status(err)
 }
 
 // OpenDir fetches nothing. Many programs open a directory only to work in it, and a listing
@@ -94,7 +110,7 @@ func (f *fileSystem) readDir(interrupt <-chan struct{}, in *fuse.ReadIn, out *fu
 	offering := plus && r.node.id.Snapshot != 0
 	for l.more && in.Offset >= uint64(len(l.entries)) {
 		if err := l.fetch(&r, offering); err != nil {
-			return r.status(err) // The C library takes ENOENT for the end.
+			return l.failure(&r, err)
 		}
 	}
 	pageStart := len(l.entries) - len(l.page)

@@ -43,6 +43,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		f.table.enterClaim(at, claim, in.Owner, out)
 		return fuse.OK
 	}
+	if client.Errno(err) == syscall.ESTALE {
+		return fuse.ENOENT // It may only be outside the mount's subtrees for now, so the kernel must ask again.
+	}
 	*out = fuse.EntryOut{} // An answer without a node is an absence that the kernel may keep.
 	out.SetEntryTimeout(forever)
 	return fuse.OK

@@ -175,13 +175,15 @@ func (p *plan) rollBack(ctx context.Context) error {
 	}
 	difference.CountVoidLeases = true
 	if target := p.job.Target; len(target.Name) > 0 {
-		if _, err := p.source(ctx, difference.Old); err != nil {
-			return err
-		}
+		// A name that the snapshot lacks is removed, which undoes a rollback that brought it back.
 		if now, err := difference.New.Find(ctx, target.Dir, target.Name); err != nil {
 			return err
 		} else if now.Ino != p.job.Occupant {
 			return refused{syscall.ESTALE}
+		} else if now.Ino == 0 {
+			if _, err := p.source(ctx, difference.Old); err != nil {
+				return err
+			}
 		}
 	}
 	if err := p.checkRights(ctx, difference); err != nil {

@@ -2,7 +2,10 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -43,7 +46,10 @@ func (l *leader) changedInodes(ctx context.Context, request *pb.ChangesRequest) 
 	}
 	var frozen *kv.State
 	position, err := l.readBoth(ctx, request, func(r records.Reader) { frozen = r.Freeze() })
-	if err != nil {
+	if errors.Is(err, errHidden) && l.joinedAfter(request.From) {
+		// This shard cannot tell where the directory was then, and has nothing of that time to hide.
+		return &pb.ChangedInodes{Position: position}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	r := records.Load(frozen, l.machine.keys.records, l.machine.id).Read(frozen)
@@ -59,6 +65,12 @@ func (l *leader) changedInodes(ctx context.Context, request *pb.ChangesRequest) 
 		reply.Resume = kv.Key(nil).Uint(uint64(last))
 	}
 	return reply, l.thaw(frozen)
+}
+
+// joinedAfter reports whether this shard was added after a snapshot had been taken.
+func (l *leader) joinedAfter(snapshot uint64) (after bool) {
+	l.group.View(func(pebble.Reader) { after = snapshot <= l.machine.totals.Joined })
+	return after
 }
 
 func (l *leader) changedEntries(ctx context.Context, request *pb.ChangesRequest) (reply *pb.ChangedEntries, err error) {

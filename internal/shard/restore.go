@@ -222,14 +222,18 @@ func (u *update) copyInode(job *pb.Restore, edit *pb.Edit_Copy, budget int) (cop
 
 func (u *update) restoreName(job *pb.Restore, edit *pb.Edit_Name) {
 	dir := realm.Ino(edit.Dir)
-	if u.Inode(dir, realm.Live) == nil {
+	inode := u.Inode(dir, realm.Live)
+	if inode == nil {
 		return
 	}
 	if !edit.Touch {
 		u.SetEntry(dir, edit.Entry)
-		// A diff looks for entries only in the directories whose inodes were rewritten.
-		if u.DirHolder(dir, realm.Span{Died: u.Now}) != 0 {
-			u.Put(u.Edit(dir))
+		if job.Undo != nil && inode.RolledBack != job.Number {
+			inode = u.Edit(dir)
+			inode.RolledBack = job.Number
+			u.Put(inode)
+		} else if u.DirHolder(dir, realm.Span{Died: u.Now}) != 0 {
+			u.Put(u.Edit(dir)) // A diff looks for entries only in the directories whose inodes were rewritten.
 		}
 		return
 	}

@@ -54,3 +54,9 @@ func (l *Log) HasRoom(inode Inode, author Handle, splits bool) bool {
 	// The window holds back the files that fill it, not a frame beside them.
 	return l.backlog.unstaged < l.backlog.window || !inode.Uncommitted().Staging()
 }
+
+// StepIsFull reports whether a handle's change must wait for a cut that a split write has put off.
+// It is the part of HasRoom that can never be waived.
+func (l *Log) StepIsFull(author Handle) bool {
+	return l.open.cutWanted && l.open.long() && !l.InSplitWrite(author)
+}

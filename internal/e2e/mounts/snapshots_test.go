@@ -16,6 +16,8 @@ var snapshotScenarios = []scenario{
 	{"flush takes in unconfirmed writes", testFlush},
 	{"a split write is in a snapshot whole or not at all", testWholeWrites},
 	{"many snapshots with odd names", testManySnapshots},
+	{"a listing of a deleted snapshot is whole or fails", testListingOfDeletedSnapshot},
+	{"a listing shows no half of a rollback", testListingBesideRollback},
 }
 
 func testDirtyMove(t *testing.T, d dirs) {

@@ -23,13 +23,8 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 // certain lists the bugs that show however busy the machine is. The other
 // scripts judge time, or depend on who wins a race.
 var certain = []string{
-	"leads-diff-of-a-typo-says-no-changes",
 	"mount-dotdot-acts-in-old-parent",
-	"reads-listing-of-deleted-snapshot-ends-early",
-	"reads-listing-shows-half-a-rollback",
-	"reads-snapshot-loses-names-on-limited-mount",
 	"security-up-trusts-a-directory-with-an-acl",
-	"tools-undo-of-a-restore-is-refused",
 }
 
 func TestReproducers(t *testing.T) {

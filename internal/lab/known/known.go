@@ -2,7 +2,7 @@
 // bug is described in journal/bug-NAME.md, and under the README's known issues.
 //
 //	func TestAListingIsWhole(t *testing.T) {
-//		known.Bug(t, "reads-listing-shows-half-a-rollback", func(t *testing.T) { ... })
+//		known.Bug(t, "listing-ends-early", func(t *testing.T) { ... })
 //	}
 //
 // The test is not skipped. It runs in a process of its own, since a bug may

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package sim_test
 
 import (
@@ -11,7 +9,6 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/credential"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -22,10 +19,8 @@ import (
 // That must work whether or not a shard has been added since the snapshot.
 func TestLimitedSupervisorAfterAShardIsAdded(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "snap-diff-stale-after-shard-added", func(t *testing.T) {
-		t.Run("control, no shard added", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { afterGrowth(t, false) }) })
-		t.Run("shard added", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { afterGrowth(t, true) }) })
-	})
+	t.Run("control, no shard added", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { afterGrowth(t, false) }) })
+	t.Run("shard added", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { afterGrowth(t, true) }) })
 }
 
 func afterGrowth(t *testing.T, grow bool) {
@@ -33,7 +28,7 @@ func afterGrowth(t *testing.T, grow bool) {
 	defer cancel()
 	setup := func(err error) {
 		if t.Helper(); err != nil {
-			t.Skip("setup: ", err)
+			t.Fatal("setup: ", err)
 		}
 	}
 	c := sim.Start(t, sim.Options{Stores: 3})

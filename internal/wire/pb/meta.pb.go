@@ -2441,6 +2441,7 @@ type ShardTotals struct {
 	LastRestore    uint64                 `protobuf:"varint,146,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`          // The highest number that it has heard of.
 	StoppedRestore bool                   `protobuf:"varint,147,opt,name=stopped_restore,json=stoppedRestore,proto3" json:"stopped_restore,omitempty"` // The recovery may have left half of a rollback or a clone here.
 	Reign          uint64                 `protobuf:"fixed64,148,opt,name=reign,proto3" json:"reign,omitempty"`                                        // As in LogPoint.
+	Joined         uint64                 `protobuf:"varint,290,opt,name=joined,proto3" json:"joined,omitempty"`                                       // The position of its starting state. It holds nothing of the snapshots up to that.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2611,6 +2612,13 @@ func (x *ShardTotals) GetStoppedRestore() bool {
 func (x *ShardTotals) GetReign() uint64 {
 	if x != nil {
 		return x.Reign
+	}
+	return 0
+}
+
+func (x *ShardTotals) GetJoined() uint64 {
+	if x != nil {
+		return x.Joined
 	}
 	return 0
 }
@@ -4830,7 +4838,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x04Void\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\x04R\x05filesB\x06\n" +
-	"\x04what\"\xf1\x04\n" +
+	"\x04what\"\x8a\x05\n" +
 	"\vShardTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
@@ -4853,7 +4861,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x06intact\x18\x91\x01 \x01(\x04H\x00R\x06intact\x88\x01\x01\x12\"\n" +
 	"\flast_restore\x18\x92\x01 \x01(\x04R\vlastRestore\x12(\n" +
 	"\x0fstopped_restore\x18\x93\x01 \x01(\bR\x0estoppedRestore\x12\x15\n" +
-	"\x05reign\x18\x94\x01 \x01(\x06R\x05reignB\t\n" +
+	"\x05reign\x18\x94\x01 \x01(\x06R\x05reign\x12\x17\n" +
+	"\x06joined\x18\xa2\x02 \x01(\x04R\x06joinedB\t\n" +
 	"\a_intact\"\x98\x02\n" +
 	"\fShardSession\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +

@@ -562,8 +562,10 @@ type Inode struct {
 	// A writer's session ended before it had closed the file, and nobody has changed the contents since.
 	Abandoned bool `protobuf:"varint,271,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	// Of an orphan: the directories above its last link, which decide who may use it.
-	Ancestors     []uint64     `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
-	Cuts          []*Inode_Cut `protobuf:"bytes,240,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Ancestors []uint64     `protobuf:"varint,75,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Cuts      []*Inode_Cut `protobuf:"bytes,240,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	// Of a directory: the number of the last rollback that changed its names. It ties the pages of a listing together.
+	RolledBack    uint64 `protobuf:"varint,290,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +780,13 @@ func (x *Inode) GetCuts() []*Inode_Cut {
 		return x.Cuts
 	}
 	return nil
+}
+
+func (x *Inode) GetRolledBack() uint64 {
+	if x != nil {
+		return x.RolledBack
+	}
+	return 0
 }
 
 type Entry struct {
@@ -2225,7 +2234,7 @@ const file_types_proto_rawDesc = "" +
 	"generation\"1\n" +
 	"\x05Xattr\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x8d\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xaf\x06\n" +
 	"\x05Inode\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -2258,7 +2267,9 @@ const file_types_proto_rawDesc = "" +
 	"superseded\x12\x1d\n" +
 	"\tabandoned\x18\x8f\x02 \x01(\bR\tabandoned\x12\x1c\n" +
 	"\tancestors\x18K \x03(\x04R\tancestors\x12'\n" +
-	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x1aW\n" +
+	"\x04cuts\x18\xf0\x01 \x03(\v2\x12.realmfs.Inode.CutR\x04cuts\x12 \n" +
+	"\vrolled_back\x18\xa2\x02 \x01(\x04R\n" +
+	"rolledBack\x1aW\n" +
 	"\x03Cut\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +

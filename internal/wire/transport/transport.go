@@ -120,6 +120,9 @@ func (n *Network) holder() credential.Holder {
 	return n.trust.own.Holder
 }
 
+// HasSubtrees reports whether this network's credential is limited to subtrees.
+func (n *Network) HasSubtrees() bool { return len(n.holder().Subtrees) > 0 }
+
 // Close ends the outgoing connections and the calls on them. Listeners are
 // stopped by their own stop functions.
 func (n *Network) Close() error {

@@ -1,0 +1,47 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+)
+
+func TestWhatHasLeftAMountsSubtreeIsNotTakenForAbsent(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, TLS: true})
+	whole, limited, file := cluster.MountPath(0), labtest.Dir(t), filepath.Join(t.TempDir(), "vendor.pem")
+	check(t, os.MkdirAll(whole+"/heron/sq12", 0o755))
+	for i := range 100 { // Too many to come with the first lookup.
+		check(t, os.WriteFile(fmt.Sprint(whole, "/heron/sq12/", i), nil, 0o644))
+	}
+	check(t, os.Mkdir(whole+"/heron/sq12/.snap/review", 0o755))
+	succeeds(t, "credential", "issue", "vendor", "--role", "render", "--subtree", "/heron", "--out", file, "--dir", cluster.Dir)
+	background(t, "mount", limited, "--metas", strings.Join(cluster.MetaAddresses(), ","), "--credential", file, "--no-read-leases")
+	awaitText(t, "/proc/self/mounts", limited)
+	shot, err := os.Open(limited + "/heron/sq12")
+	check(t, err)
+	defer shot.Close()
+	review, err := os.OpenRoot(limited + "/heron/sq12/.snap/review")
+	check(t, err)
+	defer review.Close()
+
+	check(t, os.Rename(whole+"/heron/sq12", whole+"/sq12"))
+	// The C library would take ENOENT for the end of an empty directory.
+	if names, err := shot.Readdirnames(0); !errors.Is(err, syscall.ESTALE) {
+		t.Errorf("the listing of a directory outside gave %d names, %v", len(names), err)
+	}
+	if _, err := review.Lstat("2"); err == nil {
+		t.Error("a frame outside the subtree was found")
+	}
+	check(t, os.Rename(whole+"/sq12", whole+"/heron/sq12"))
+	if _, err := review.Lstat("2"); err != nil {
+		t.Errorf("the shot is back, and its snapshot lacks a frame: %v", err)
+	}
+}
