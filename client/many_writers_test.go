@@ -12,7 +12,7 @@ import (
 )
 
 // Many threads make their first write to a file each, while one long write() is between two of its pieces.
-func TestManyFirstWritesBesideALongWrite(t *testing.T) {
+func TestACrowdOfFirstWritesMakesNoStepTooHeavy(t *testing.T) {
 	t.Parallel()
 	for _, count := range []int{1500, 2500} {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {

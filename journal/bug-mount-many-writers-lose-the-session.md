@@ -11,7 +11,7 @@ stretch.
 **Fix** A writer that has its lease still waits while the stretch is full and its cut is put off (`Log.StepIsFull`). It does not wait for the backlog
 again, and the rest of a split write never waits.
 
-**Test** `TestManyFirstWritesBesideALongWrite` in `client/many_writers_test.go`. It fails without the fix, and the original reproducer passes.
+**Test** `TestACrowdOfFirstWritesMakesNoStepTooHeavy` in `client/many_writers_test.go`. It fails without the fix, and the original reproducer passes.
 
 **Cost** Such writers wait for the long `write()` to end, as later ones did already.
 

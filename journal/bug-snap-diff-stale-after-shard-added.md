@@ -10,7 +10,7 @@ subtree.
 **Fix** A shard remembers the position of its seed (`ShardTotals.joined`). Where it would hide a directory's changed inodes since an older snapshot,
 it answers that there are none, which is true of any directory and so tells nothing. No check uses the live tree in place of the missing history.
 
-**Test** `TestLimitedSupervisorAfterAShardIsAdded` in `internal/lab/sim/added_shard_diff_test.go`. It fails without the fix, and the original
+**Test** `TestAnAddedShardHidesNoOlderSnapshot` in `internal/lab/sim/added_shard_diff_test.go`. It fails without the fix, and the original
 reproducer passes.
 
 **Cost** A new field in a shard's totals, within meta disk 7.

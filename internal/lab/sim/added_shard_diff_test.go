@@ -17,13 +17,13 @@ import (
 
 // A supervisor who is limited to /shows compares a show with a snapshot of /shows, and rolls it back.
 // That must work whether or not a shard has been added since the snapshot.
-func TestLimitedSupervisorAfterAShardIsAdded(t *testing.T) {
+func TestAnAddedShardHidesNoOlderSnapshot(t *testing.T) {
 	t.Parallel()
-	t.Run("control, no shard added", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { afterGrowth(t, false) }) })
-	t.Run("shard added", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { afterGrowth(t, true) }) })
+	t.Run("control, no shard added", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { diffAndRollBackInSubtree(t, false) }) })
+	t.Run("shard added", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { diffAndRollBackInSubtree(t, true) }) })
 }
 
-func afterGrowth(t *testing.T, grow bool) {
+func diffAndRollBackInSubtree(t *testing.T, grow bool) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
 	setup := func(err error) {
