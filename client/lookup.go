@@ -134,8 +134,8 @@ func (c *Client) Exists(ctx context.Context, node Node) bool {
 	return !errors.Is(c.stat(ctx, node, intent{uncached: true}), syscall.ESTALE)
 }
 
-// HasSubtrees reports whether Config.Credential is limited to subtrees. If so, ESTALE may
-// also mean that a node is outside them at present.
+// HasSubtrees reports whether Config.Credential is limited to subtrees below the root. If so,
+// ESTALE may also mean that a node is outside them at present.
 func (c *Client) HasSubtrees() bool { return c.sockets != nil && c.sockets.HasSubtrees() }
 
 // checkLookup returns why there can be nothing at a place, or nil.

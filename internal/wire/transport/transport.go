@@ -22,12 +22,14 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -120,8 +122,11 @@ func (n *Network) holder() credential.Holder {
 	return n.trust.own.Holder
 }
 
-// HasSubtrees reports whether this network's credential is limited to subtrees.
-func (n *Network) HasSubtrees() bool { return len(n.holder().Subtrees) > 0 }
+// HasSubtrees reports whether this network's credential is limited to subtrees below the root.
+func (n *Network) HasSubtrees() bool {
+	subtrees := n.holder().Subtrees
+	return len(subtrees) > 0 && !slices.Contains(subtrees, realm.Root)
+}
 
 // Close ends the outgoing connections and the calls on them. Listeners are
 // stopped by their own stop functions.
