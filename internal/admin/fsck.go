@@ -388,7 +388,7 @@ func (f *fsck) named(ctx context.Context, view view, group uint32) (map[version]
 // inventory returns a store's sound and damaged copies of a group, or false if it is silent.
 func (f *fsck) inventory(ctx context.Context, store *pb.Store, group uint32, verify bool) (held map[version]bool, damaged []version, ok bool) {
 	held = map[version]bool{}
-	for request := (&pb.InventoryRequest{Group: group, Verify: verify && !f.quick}); ; {
+	for request := (&pb.InventoryRequest{Store: store.GetId(), Group: group, Verify: verify && !f.quick}); ; {
 		reply, ok := callStore(ctx, f, store, wire.Inventory, request, scanLimit)
 		if !ok {
 			return nil, damaged, false

@@ -91,7 +91,7 @@ func (s *survey) askStores(ctx context.Context, cluster *placement.Map, uninform
 			continue
 		case !mapped || report.Drained(): // There is nothing to hold it against.
 		case status.HungSeconds > 0:
-			report.State, report.cause, report.Why = Silent, hung, fmt.Sprintf("a write to its disk has waited for %d s", status.HungSeconds)
+			report.State, report.cause, report.Why = Silent, hung, fmt.Sprintf("its disk has given no answer, or only errors, for %d s", status.HungSeconds)
 			continue
 		case store.GetId() == 0 || store.GetIncarnation() != status.Incarnation:
 			report.cause = starting

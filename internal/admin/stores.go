@@ -51,8 +51,12 @@ func SelectStores(ctx context.Context, network wire.Network, metas []string, sel
 		return found
 	}
 	for _, name := range selection.Stores {
+		before := len(s.IDs)
 		if !add(func(store *pb.Store) bool { return name == store.Address || name == strconv.Itoa(int(store.Id)) }) {
 			return nil, fmt.Errorf("the cluster has no store %q: 'realmfs stores list' shows their ids and addresses", name)
+		}
+		if named := s.IDs[before:]; len(named) > 1 {
+			return nil, fmt.Errorf("the stores %v were all last seen at %s: name the one that you mean by its id", named, name)
 		}
 	}
 	if selection.Domain != "" && !add(func(store *pb.Store) bool { return store.Domain == selection.Domain }) {

@@ -37,12 +37,14 @@ func dutiesAfterRecall(m *Map, health map[uint32]Health) map[uint32]int {
 	return planned.Duties()
 }
 
-// wantingGroup returns a group with data that no store which is up can give, or nil. The map does
+// wantingGroup returns a group that may have data which no store that is up can give, or nil. The map does
 // not say where a replaced store has been, so any that is down may have that data.
 func wantingGroup(m *Map, health map[uint32]Health) *pb.Group {
 	for _, group := range m.Groups {
 		stalled := func(id uint32) bool { return !m.Store(id).Down && health[id].with(group.Id).GetStalled() }
-		if m.Up(group) == 0 || slices.ContainsFunc(group.Members, stalled) {
+		// Members that are still listing, as on new disks, have yet to find out what they lack.
+		whole := func(id uint32) bool { return !m.Store(id).Down && !health[id].with(group.Id).GetBehind() }
+		if !slices.ContainsFunc(group.Members, whole) || slices.ContainsFunc(group.Members, stalled) {
 			return group
 		}
 	}

@@ -131,6 +131,22 @@ func TestAStoreThatIsDownIsNotRemovedWhileAGroupLacksItsData(t *testing.T) {
 	f.arrange("", remove, replaced)
 }
 
+func TestAStoreThatIsDownIsNotRemovedBeforeAGroupKnowsWhatItLacks(t *testing.T) {
+	f := newRacks(t, 8, 1)
+	replaced := f.Groups[0].Members[0]
+	f.silent[replaced] = true
+	f.settle()
+	f.arrange("", drain, replaced)
+	health := f.health()
+	for i, id := range f.Groups[0].Members {
+		health[id].with(1).Behind = true
+		_, err := Arrange(f.Map, health, &pb.ArrangeStoresRequest{What: remove, Stores: []uint32{replaced}, MapPosition: uint64(f.Position)})
+		if refused := err != nil; refused != (i+1 == Replicas) {
+			t.Errorf("with %d members behind, removal gives %v", i+1, err)
+		}
+	}
+}
+
 func TestANewcomerThatIsCutOffIsNotReplacedAtThePriceOfADomain(t *testing.T) {
 	for disks, replaced := range map[int]bool{2: false, 3: true} {
 		f := newRacks(t, 3, disks)

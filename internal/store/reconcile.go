@@ -181,7 +181,7 @@ func (s *store) heldByMembers(ctx context.Context, ids []engine.ID) (safe []engi
 	for _, id := range cluster.Group(ids[0].Group).GetMembers() {
 		member := cluster.Store(id)
 		if !member.Down {
-			unanswered = errors.Join(unanswered, s.countCopies(ctx, member.Address, ids, copies))
+			unanswered = errors.Join(unanswered, s.countCopies(ctx, member, ids, copies))
 		}
 	}
 	safe = slices.DeleteFunc(slices.Clone(ids), func(id engine.ID) bool { return copies[id] < placement.Quorum })
@@ -192,7 +192,7 @@ func (s *store) heldByMembers(ctx context.Context, ids []engine.ID) (safe []engi
 }
 
 // countCopies counts each of some versions, of one group and shard, of which a store has a sound copy.
-func (s *store) countCopies(ctx context.Context, address string, ids []engine.ID, copies map[engine.ID]int) error {
+func (s *store) countCopies(ctx context.Context, holder *pb.Store, ids []engine.ID, copies map[engine.ID]int) error {
 	ids = slices.SortedFunc(slices.Values(ids), compareNumbers)
 	for len(ids) > 0 {
 		// Each page starts just before the next version that is sought.
@@ -200,7 +200,7 @@ func (s *store) countCopies(ctx context.Context, address string, ids []engine.ID
 		before.Number--
 		before.Digest = realm.Digest{High: math.MaxUint64, Low: math.MaxUint64}
 		call, cancel := context.WithTimeout(ctx, askLimit)
-		page, err := wire.Inventory.Call(call, s.node, address, &pb.InventoryRequest{Group: before.Group, After: versionOf(before)})
+		page, err := wire.Inventory.Call(call, s.node, holder.Address, &pb.InventoryRequest{Store: holder.Id, Group: before.Group, After: versionOf(before)})
 		cancel()
 		if err != nil {
 			return err

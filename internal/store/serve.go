@@ -240,12 +240,20 @@ func (s *store) readOwn(id engine.ID, wanted engine.Range) (*pb.ReadReply, []byt
 	return reply, piece.Data, nil
 }
 
-func (s *store) notify(ctx context.Context, notices *pb.Notices) (*pb.Empty, error) {
+// checkAddressee refuses what is meant for another store, which once had this one's address.
+func (s *store) checkAddressee(ctx context.Context, id uint32) error {
 	if err := s.awaitJoin(ctx); err != nil {
-		return nil, err
+		return err
 	}
-	if notices.Store != s.id {
-		return nil, wire.Unavailable("this is store %d, not store %d", s.id, notices.Store)
+	if id != s.id {
+		return wire.Unavailable("this is store %d, not store %d", s.id, id)
+	}
+	return nil
+}
+
+func (s *store) notify(ctx context.Context, notices *pb.Notices) (*pb.Empty, error) {
+	if err := s.checkAddressee(ctx, notices.Store); err != nil {
+		return nil, err
 	}
 	keep, release, unsettled := idsOf(slices.Concat(notices.Keep, notices.Clone)), idsOf(notices.Release), idsOf(notices.Unsettled)
 	for _, id := range slices.Concat(keep, unsettled) {
@@ -295,6 +303,11 @@ func (s *store) drop(ids []engine.ID) error {
 func (s *store) inventory(ctx context.Context, request *pb.InventoryRequest) (*pb.InventoryReply, error) {
 	if request.Group == 0 {
 		return nil, wire.Malformed("there is no group 0")
+	}
+	if request.Store != 0 {
+		if err := s.checkAddressee(ctx, request.Store); err != nil {
+			return nil, err
+		}
 	}
 	after := idOf(request.After)
 	after.Group = request.Group

@@ -25,7 +25,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -166,7 +165,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 			return err
 		}
 		loops.Go(func() error { s.scrubLoop(ctx, dir); return nil })
-		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.watchLoop, s.proxyLoop} {
+		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.watchLoop, s.proxyLoop, s.makeRoomLoop} {
 			loops.Go(func() error { loop(ctx); return nil })
 		}
 		for in := range lanes {
@@ -250,7 +249,7 @@ func (s *store) reportLoop(ctx context.Context, dir *directory) error {
 		attempt, cancel := context.WithTimeout(ctx, wire.LongPoll)
 		status := s.status()
 		s.ledger.reporting(status)
-		if othersHaveTheRest(status) {
+		if status.CaughtUp != 0 {
 			s.engine.Reassure()
 		}
 		s.toldFull.Store(status.Full)
@@ -286,13 +285,6 @@ func (s *store) reportLoop(ctx context.Context, dir *directory) error {
 			await(ctx, s.ledger.report, wire.HeartbeatEvery-minReportGap)
 		}
 	}
-}
-
-// othersHaveTheRest reports whether a store lacks nothing, or only what it has no room to fetch.
-// In that case it must be free to make room, or it would never catch up.
-func othersHaveTheRest(status *pb.StoreStatus) bool {
-	sourceless := func(group *pb.GroupStatus) bool { return group.Sourceless > 0 }
-	return status.CaughtUp != 0 || status.OutOfRoom && !slices.ContainsFunc(status.Groups, sourceless)
 }
 
 // fullLingers is how long clients may take to learn that a store has room again.

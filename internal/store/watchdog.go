@@ -25,10 +25,11 @@ const (
 	probeFile  = "probe"
 )
 
-// watchdog notices a disk that has stopped answering.
+// watchdog notices a disk that has stopped answering, or answers only with errors.
 type watchdog struct {
 	probes atomic.Uint64 // Odd while a probe is under way, as with Engine.Appends.
-	waited atomic.Int64  // How long the oldest read or write has been under way.
+	waited atomic.Int64  // How long the oldest read or write has been under way, or probes have failed.
+	failed atomic.Bool   // The latest probe met a fault of the disk, and nothing has been written since.
 }
 
 // hung returns for how long the disk has not answered, or 0 if that is not too long.
@@ -56,17 +57,21 @@ func (w *stopwatch) tick(count uint64) time.Duration {
 
 func (s *store) watchLoop(ctx context.Context) {
 	var appends, probes stopwatch
-	var reads time.Duration
+	var reads, failing time.Duration
 	for wire.Sleep(ctx, watchEvery) == nil {
 		was := s.watchdog.hung()
 		reads += watchEvery
 		if !s.engine.ReadsLinger() {
 			reads = 0
 		}
-		s.watchdog.waited.Store(int64(max(reads, appends.tick(s.engine.Appends()), probes.tick(s.watchdog.probes.Load()))))
+		failing += watchEvery
+		if !s.watchdog.failed.Load() {
+			failing = 0
+		}
+		s.watchdog.waited.Store(int64(max(reads, failing, appends.tick(s.engine.Appends()), probes.tick(s.watchdog.probes.Load()))))
 		switch now := s.watchdog.hung(); {
 		case was == 0 && now > 0:
-			s.log.Error("the disk does not answer; the store will not report until it does", "for", now)
+			s.log.Error("the disk does not answer, or only with errors; the store will not report until it works", "for", now)
 		case was > 0 && now == 0:
 			s.log.Info("the disk answers again", "after", was)
 		}
@@ -76,13 +81,15 @@ func (s *store) watchLoop(ctx context.Context) {
 func (s *store) probeLoop(ctx context.Context, dir *directory) {
 	for appends := s.engine.Appends(); wire.Sleep(ctx, probeEvery) == nil; appends = s.engine.Appends() {
 		if s.engine.Appends() != appends {
+			s.watchdog.failed.Store(false) // A write that meets a fault stops the engine.
 			continue
 		}
 		s.watchdog.probes.Add(1)
-		// An error is an answer too, so the disk is not hung. But it may be failing.
-		if err := dir.probe(); engine.DiskFault(err) {
+		err := dir.probe()
+		if s.watchdog.failed.Store(engine.DiskFault(err)); engine.DiskFault(err) {
 			s.damaged.Add(1)
 			s.log.Warn("could not write to the disk", "error", err)
+			_ = dir.fs.Remove(dir.fs.PathJoin(dir.path, probeFile)) // The fault may lie in this one file.
 		}
 		s.watchdog.probes.Add(1)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"sync"
 	"time"
 
@@ -168,7 +169,7 @@ func (e *Engine) survey(full bool) chores {
 	e.mu.RLock()
 	defer e.mu.RUnlock()
 	plan := chores{changes: e.changes, drops: e.drops, versions: e.head.versions}
-	best, now := worth, time.Now()
+	best, fewest, now := worth, math.MaxInt, time.Now()
 	for id, s := range e.segments {
 		// Room that the active segment has yet to use is no garbage, unless it is
 		// much, as in a large spare that was reused just before the writes stopped.
@@ -186,8 +187,11 @@ func (e *Engine) survey(full bool) chores {
 			if s.readers.Load() == 0 {
 				plan.dead = append(plan.dead, id)
 			}
-		case ripe && live < best && s.needed <= s.end && !now.Before(s.changed):
-			plan.victim, best = id, live
+		case ripe && live < worth && s.needed <= s.end && !now.Before(s.changed):
+			// Failures count first, or a few rotten segments would take every turn.
+			if s.failures < fewest || s.failures == fewest && live < best {
+				plan.victim, best, fewest = id, live, s.failures
+			}
 		}
 	}
 	return plan
@@ -289,6 +293,9 @@ func (e *Engine) compact(ctx context.Context, victim segmentID, hurry bool) erro
 		e.mu.Lock()
 		s := e.segments[victim]
 		s.changed, s.shifted = time.Now().Add(settleFor), time.Now()
+		if !errors.Is(err, ErrNoSpace) {
+			s.failures++
+		}
 		e.mu.Unlock()
 	}
 	return err

@@ -54,6 +54,8 @@ const (
 	rebuildingFile = "rebuilding"
 	// waryFile is there for as long as Engine.wary is set.
 	waryFile = "wary"
+	// closedFile is there from a Close that left every record in the index, until the next Open.
+	closedFile = "closed"
 	// unreadSuffix makes the name of a file which says that a segment is unread.
 	unreadSuffix = ".unread"
 )
@@ -62,7 +64,9 @@ const (
 const IndexDir = indexDir
 
 // Files lists what an engine keeps in its directory.
-func Files() []string { return append(DataFiles(), ballastFile, slackFile, rebuildingFile, waryFile) }
+func Files() []string {
+	return append(DataFiles(), ballastFile, slackFile, rebuildingFile, waryFile, closedFile)
+}
 
 // DataFiles lists those of the Files that hold anything.
 func DataFiles() []string { return []string{indexDir, segmentsDir} }
@@ -113,6 +117,7 @@ type segment struct {
 	sealed    bool  // All its records are in the index, and it gets no more.
 	unread    bool  // The disk failed to give a part of it, which may hold records that the index lacks.
 	inherited bool  // It was there at Open.
+	failures  int   // Compactions of it that have failed, though there was room.
 	changed   time.Time
 	readers   atomic.Int32 // Rises only under Engine.mu, by way of a live blob.
 
@@ -171,9 +176,11 @@ func open(ctx context.Context, config Config) (*Engine, error) {
 func (e *Engine) Close() error {
 	var err error
 	if e.err() == nil {
-		// This only shortens the next start, so a full disk need not hold it up.
+		// This only eases the next start, so a full disk need not hold it up.
 		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
-		_ = e.checkpoint(ctx)
+		if e.checkpoint(ctx) == nil {
+			_ = e.mark(e.config.Dir, closedFile)
+		}
 		cancel()
 	}
 	e.fail(errors.New("the store is closing"))

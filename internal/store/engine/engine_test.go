@@ -66,6 +66,7 @@ func (r *rig) crash() {
 	r.config.FS = r.config.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: r.random})
 	r.close()
 	r.open()
+	r.Reassure() // As a store would that has caught up.
 }
 
 // idle gives the engine's upkeep some time, which takes none in a bubble.

@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -267,7 +268,12 @@ func (e *Engine) startSegment(l *appender) (err error) {
 	}
 	if reuse {
 		file, err = fs.ReuseForWrite(e.segmentPath(spare.id), e.segmentPath(id), vfs.WriteCategoryUnspecified)
-	} else {
+		if errors.Is(err, os.ErrNotExist) { // A segment whose file is gone dies like any other.
+			e.space.took(-spare.size)
+			spare.size, reuse = 0, false
+		}
+	}
+	if !reuse {
 		file, err = fs.Create(e.segmentPath(id), vfs.WriteCategoryUnspecified)
 	}
 	if err != nil {

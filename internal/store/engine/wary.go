@@ -1,28 +1,43 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/realmfs/realmfs/internal/durable"
 )
 
-// A rebuild, or a replay that met an error, may have missed records: a failing disk can give wrong
-// bytes without a word. What those records hold or share then looks like garbage, in any segment.
+// A rebuild or a replay may have missed records: a failing disk can give wrong bytes without a word,
+// and those look like a torn tail. What the records hold or share then looks like garbage, in any segment.
 // So the engine is wary, and keeps the segments that it found, until its owner misses nothing.
+// Only a start after an orderly stop is spared that, since the index then has every record.
 
 func (e *Engine) beWary() error {
 	if e.wary.Swap(true) {
 		return nil
 	}
 	e.config.Log.Warn("freeing none of the space that is in use until the store has caught up")
-	return e.mark(e.config.Dir, waryFile)
+	return e.patiently(func() error { return e.mark(e.config.Dir, waryFile) })
 }
 
-func (e *Engine) resumeWariness() error {
+// recallLastRun makes the engine wary if the last run was, or if it did not stop in good order.
+func (e *Engine) recallLastRun() error {
 	names, err := e.config.FS.List(e.config.Dir)
+	if err != nil {
+		return err
+	}
 	e.wary.Store(slices.Contains(names, waryFile))
-	return err
+	if slices.Contains(names, closedFile) {
+		return errors.Join(e.config.FS.Remove(e.path(closedFile)), durable.SyncDir(e.config.FS, e.config.Dir))
+	}
+	if len(e.segments) == 0 {
+		return nil
+	}
+	return e.beWary()
 }
+
+// Wary reports whether the engine waits for Reassure. Only Open makes it so.
+func (e *Engine) Wary() bool { return e.wary.Load() }
 
 // Reassure tells the engine that no version is missing which only its segments might have.
 func (e *Engine) Reassure() {

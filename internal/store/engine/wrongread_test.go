@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -9,8 +10,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/realmfs/realmfs/internal/lab/known"
 )
 
 // garbling is a disk whose reads of segments give zeros, and no error, while told to.
@@ -112,20 +111,78 @@ func TestARebuildThatReadWrongBytesDeletesNothing(t *testing.T) {
 }
 
 func TestAReplayThatReadWrongBytesDeletesNothing(t *testing.T) {
-	known.Bug(t, "store-wrong-read-after-a-crash-discards-records", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			var wrong atomic.Bool
-			disk := vfs.NewCrashableMem()
-			r := newRig(t, disk, "", 16<<20)
+	for name, before := range map[string]func(*rig) (replaced []ID){
+		"a new version": func(r *rig) []ID {
 			r.create(5000)
-			r.config.FS = garbling{disk.CrashClone(vfs.CrashCloneCfg{}), &wrong}
+			return nil
+		},
+		"a patch of a base from before an orderly stop": func(r *rig) []ID {
+			base := r.create(300 << 10)
 			r.close()
-			wrong.Store(true)
 			r.open()
-			wrong.Store(false)
-			r.idle(10 * time.Second)
-			r.loseIndex()
-			r.check()
+			r.write(base, 300<<10, 310<<10, Range{300 << 10, 10 << 10})
+			return []ID{base}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var wrong atomic.Bool
+				disk := vfs.NewCrashableMem()
+				r := newRig(t, disk, "", 16<<20)
+				replaced := before(r)
+				r.config.FS = garbling{disk.CrashClone(vfs.CrashCloneCfg{}), &wrong}
+				r.close()
+				wrong.Store(true)
+				r.open()
+				wrong.Store(false)
+				r.drop(replaced...)
+				r.idle(10 * time.Second)
+				r.close() // An orderly stop does not end the doubt.
+				r.open()
+				r.idle(10 * time.Second)
+				r.loseIndex()
+				r.check()
+			})
 		})
+	}
+}
+
+func TestAnOrderlyRestartHoldsNoSpaceBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, vfs.NewMem(), "", 16<<20)
+		id := r.create(5000)
+		r.close()
+		r.open()
+		r.drop(id)
+		r.idle(10 * time.Second)
+		if paths, _ := r.files(segmentsDir); len(paths) > 0 {
+			t.Fatalf("there are still %v", paths)
+		}
+	})
+}
+
+func TestRottenSegmentsDoNotKeepOthersFromBeingCompacted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rotten = 8
+		r := newRig(t, vfs.NewMem(), "", 16<<20)
+		for range rotten {
+			r.create(10 << 10)
+			r.drop(r.create(300 << 10))
+		}
+		r.create(40 << 10) // More to copy, so it would come last.
+		r.drop(r.create(300 << 10))
+		for id := range segmentID(rotten) {
+			file, err := r.config.FS.OpenReadWrite(r.segmentPath(id+1), vfs.WriteCategoryUnspecified)
+			must(t, err)
+			_, err = file.WriteAt([]byte("rot!"), 5000)
+			must(t, errors.Join(err, file.Close()))
+		}
+		for range 60 {
+			_, _ = r.tend(t.Context())
+			time.Sleep(tendEvery)
+		}
+		if r.segments[rotten] == nil || r.segments[rotten+1] != nil {
+			t.Error("only the sound segment should have been compacted")
+		}
 	})
 }

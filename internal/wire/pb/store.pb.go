@@ -1012,6 +1012,7 @@ type InventoryRequest struct {
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	After         *Version               `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	Verify        bool                   `protobuf:"varint,3,opt,name=verify,proto3" json:"verify,omitempty"` // Read each and check its checksums.
+	Store         uint32                 `protobuf:"varint,4,opt,name=store,proto3" json:"store,omitempty"`   // If set, any other store refuses: it may have taken this one's address.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1065,6 +1066,13 @@ func (x *InventoryRequest) GetVerify() bool {
 		return x.Verify
 	}
 	return false
+}
+
+func (x *InventoryRequest) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
 }
 
 type InventoryReply struct {
@@ -1285,11 +1293,12 @@ const file_store_proto_rawDesc = "" +
 	"sourceless\x12\x18\n" +
 	"\astalled\x18\x05 \x01(\bR\astalled\x12\x18\n" +
 	"\amissing\x18\x06 \x01(\x04R\amissing\x12\x18\n" +
-	"\acut_off\x18\xf0\x01 \x01(\bR\x06cutOff\"h\n" +
+	"\acut_off\x18\xf0\x01 \x01(\bR\x06cutOff\"~\n" +
 	"\x10InventoryRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12&\n" +
 	"\x05after\x18\x02 \x01(\v2\x10.realmfs.VersionR\x05after\x12\x16\n" +
-	"\x06verify\x18\x03 \x01(\bR\x06verify\"\x94\x01\n" +
+	"\x06verify\x18\x03 \x01(\bR\x06verify\x12\x14\n" +
+	"\x05store\x18\x04 \x01(\rR\x05store\"\x94\x01\n" +
 	"\x0eInventoryReply\x12,\n" +
 	"\bversions\x18\x01 \x03(\v2\x10.realmfs.VersionR\bversions\x12*\n" +
 	"\adamaged\x18\x02 \x03(\v2\x10.realmfs.VersionR\adamaged\x12(\n" +
