@@ -1,6 +1,6 @@
 # A store whose disk gives EIO for everything stays Healthy for as long as nobody uses it
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Wrong answer from `status`; broken promise. Nothing repairs the lost copies meanwhile.
 
@@ -10,12 +10,15 @@
 
 **Seen** In the simulation, every time. After a scrub of six minutes, which is 11 GiB, status still said Healthy 15 minutes after the disk died. On a nearly empty store the next scrub found it in 15 s.
 
-**Cause** The probe fails every 3 s, and internal/store/watchdog.go:82 logs that at debug level and goes on. So only the next scrub notices.
-The rest before that is the square of the pass's minutes (scrub.go:30), which is six days for any disk that holds 170 GiB or more. (Line numbers are those of 34e1abb.)
+**Cause** The probe failed every 3 s, which was only logged. So only the next scrub noticed.
+The rest before that is the square of the pass's minutes, which is six days for any disk that holds 170 GiB or more.
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Count a probe that keeps failing as one that hangs: stop reporting after 10 s, and begin a scrub. With the first half the reproducer passed.
-The trap: ENOSPC, EDQUOT and EMFILE from the probe are no sign of a dead disk, and must not take all stores of a full cluster out.
+**Fix** A probe that keeps failing counts as one that hangs: after 10 s the store stops reporting, until a probe or a write succeeds. A lack of space or of descriptors does not count.
+The probe's file is removed after a fault, so that one bad sector there does not take the store out.
 
-**Test** `TestIdleStoreWithADeadDiskIsNoticed` in `internal/lab/sim/idle_dead_disk_test.go`. It is expected to fail.
+**Test** `TestIdleStoreWithADeadDiskIsNoticed` in `internal/lab/sim`, which now allows one minute and not fifteen, and `TestAnIdleStoreIsSilentOnlyWhileItsDiskIsAtFault` in `internal/store`.
+Both were seen to fail without the fix.
 
-**Known issue** An idle store whose disk gives EIO stays "Healthy". Run `fsck` before you wipe another disk.
+**Cost** An idle store whose disk has become read-only now counts as dead, as it would at its next write. The probe only writes, so a disk that fails only reads is still left to the scrub.
+
+**Attack** None yet.

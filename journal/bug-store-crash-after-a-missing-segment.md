@@ -1,6 +1,6 @@
 # A store that has repaired a missing segment exits soon afterwards, if clients are writing
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Crash.
 
@@ -10,10 +10,12 @@
 
 **Seen** In the simulation, every run: "store0 stopped by itself: writing a segment: rename /data/segments/00000001.seg: no such file or directory". A plain restart is fine.
 
-**Cause** recover.go:76 keeps an entry for the missing file. When its versions have been replaced, compact.go:198 makes it a spare. log.go:269 tries to reuse it, and `writeFailed` stops the engine. (Line numbers are those of 34e1abb.)
+**Cause** The engine keeps an entry for the missing file. When its versions had been replaced, it became a spare, and the failure to reuse that stopped the engine.
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. If a spare cannot be reused, for whatever reason, forget it and make a new file. That made the reproducer pass. A segment in which damage was found should not become a spare at all.
+**Fix** A spare whose file is gone is forgotten, and a new file is made. Other errors still stop the engine, as they do when it makes a file.
 
-**Test** `TestAStoreOutlivesAMissingSegment` in `internal/lab/sim/missing_segment_test.go`. It is expected to fail.
+**Test** `TestWritesGoOnOnceAMissingSegmentHasDied` in `internal/store/engine` and `TestAStoreOutlivesAMissingSegment` in `internal/lab/sim`. Both were seen to fail without the fix.
 
-**Known issue** A store that has repaired a missing segment file exits once. Start it again.
+**Cost** None known.
+
+**Attack** None yet.

@@ -1,6 +1,6 @@
 # fsck says "No problems" with two disks, because it counts one of them twice
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Wrong answer.
 
@@ -10,11 +10,14 @@
 
 **Seen** In the simulation, every run: fsck is clean, and counts three copies. Status says for ever that the dead store "has only just started".
 
-**Cause** The map keeps two stores with one address (internal/timeline/stores.go:41). An inventory names no store, so fsck (internal/admin/fsck.go:352) takes one store's answer for the other's.
-By the code, `countCopies` in internal/store/reconcile.go does the same before a store drops its copies, and `stores remove ADDRESS` takes both stores. (Line numbers are those of 34e1abb.)
+**Cause** The map keeps two stores with one address. An inventory named no store, so fsck took one store's answer for the other's.
+So did a store that had left a group, and it dropped its copy while only one member had the version. `stores remove ADDRESS` took both stores.
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Put the store's id in the request, and refuse a wrong one, as notices do. Take an address away from its old owner when another store joins with it.
+**Fix** The request names the store, and any other refuses, as with notices. The `stores` commands refuse an address that two stores share, and ask for an id.
+The map is unchanged, so `status` still gives a poor reason for the dead store's trouble.
 
-**Test** `TestFsckIsNotCleanWithTwoDisks` in `internal/lab/sim/swapped_disks_test.go`. It is expected to fail.
+**Test** `TestFsckIsNotCleanWithTwoDisks` in `internal/lab/sim` and `TestAStoreListsNothingInTheNameOfAnother` in `internal/store`. Both were seen to fail without the store's refusal.
 
-**Known issue** `fsck` counts a disk twice if it was started at a dead store's address. Check `status` too.
+**Cost** A new field in `InventoryRequest`.
+
+**Attack** None yet.

@@ -14,4 +14,6 @@ turned away when it starts, and told to empty its directory.
 **Cost** While data is missing, even a dead store that never had a part in it can only be drained. After `fsck --give-up`, remove the dead stores in one command.
 A refusal takes 5 s, since the command waits out reports of versions that had no source for a moment.
 
-**Attack** None yet. A second reader made this fix.
+**Attack** A second reader drained and removed a dead store in the simulation while four clients overwrote files. It went through at once, three times of three.
+But members that are still listing their group, as on new disks, do not know yet what they lack, and the store could be removed meanwhile. Now each group must also have a member that is up and not behind.
+`TestAStoreThatIsDownIsNotRemovedBeforeAGroupKnowsWhatItLacks` was seen to fail without that. So a dead store cannot be removed just after all members of a group have restarted.

@@ -13,4 +13,4 @@
 
 **Cost** None known. Other doubtful versions still wait for such a try.
 
-**Attack** None yet. A second reader made this fix.
+**Attack** A second reader read the change, and found nothing: the count of slow tries outlasts both a retry and a repeated notice. No new case was run.

@@ -13,4 +13,4 @@
 **Cost** The segment takes its space until an operator acts, and the others until the store has caught up.
 
 **Attack** The first fix was the mark alone. A second reader appended to a version in the unreadable segment. The append lay in a sound segment, could not be entered without its base,
-and was deleted, after a rebuild and after a replay. Hence the wariness.
+and was deleted, after a rebuild and after a replay. Hence the wariness. Another reader read that change, and attacked [the wariness](bug-store-rebuild-deletes-what-it-misread.md); the mark itself held no surprise.

@@ -1,6 +1,6 @@
 # A store whose disk gives wrong bytes just as it starts after a crash deletes its latest writes
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Lost data, if that store had the last copy. That is beyond P4.
 
@@ -8,10 +8,14 @@
 
 **Cause** A replay cannot tell a record that it misread from a torn tail, or from the end of the log. Both are usual after a crash.
 
-**Fix** None yet, and none was tried. Making the engine [wary](bug-store-rebuild-deletes-what-it-misread.md) at every start should do it. But every store would then free no old space
-after any restart until it has caught up, which a shard that is away or one lost version can put off for long. Keeping only the replayed segments is cheap, but loses the bases of patches.
+**Fix** An orderly stop leaves an empty file, `closed`, once the index has every record. A start that does not find it is [wary](bug-store-rebuild-deletes-what-it-misread.md):
+it keeps all old segments until the store has caught up. Keeping only the replayed ones would lose the bases of patches. If a version is then missing, removing `index` has everything read again.
 
-**Test** `TestAReplayThatReadWrongBytesDeletesNothing` in `internal/store/engine/wrongread_test.go`. It is expected to fail.
+**Test** `TestAReplayThatReadWrongBytesDeletesNothing` in `internal/store/engine/wrongread_test.go`, for a new version and for a patch. Both were seen to fail without the fix.
+`TestAnOrderlyRestartHoldsNoSpaceBack` shows that other restarts pay nothing.
 
-**Known issue** If a disk gives wrong bytes without an error while its store starts after a crash, the store loses its copies of the last 20 s of writes, and repair fetches them again.
-If it may have the last copy and you doubt its disk or controller, copy its directory before you start it.
+**Cost** After a crash, and once after the upgrade, a store frees no old space until it has listed its groups and fetched what it lacks. A shard that is away puts that off until it is back,
+and a version that nobody has until it is deleted or given up. Meanwhile the planner still counts that garbage as room. A stop takes two more syncs, and a start one.
+The limits of wariness apply here too.
+
+**Attack** None yet.

@@ -301,7 +301,12 @@ with the same demands and the same wait.
 A second reader compared both with 34e1abb, and agrees: the new test has the old case's three versions, 5 s and three checks, and the old case now also forbids any refill.
 
 In the engine's tests of rebuilds, `loseIndex` and `checkWhole` now call `Reassure`, as a store does that has caught up. Without that the engine would delete nothing after
-a rebuild, and those tests could no longer see it delete too much. Their demands are unchanged. This has had no second reader.
+a rebuild, and those tests could no longer see it delete too much. Their demands are unchanged.
+
+A second reader agrees that they are as strict: after `Reassure` the upkeep runs just as it did at 34e1abb, and every check is still there.
+
+Since a start after a crash is wary too, that rig's `crash` now calls `Reassure`, for the same reason. Three simulation tests lost their marks as known bugs, and fail where they skipped:
+`TestIdleStoreWithADeadDiskIsNoticed` (one minute for fifteen), `TestFsckIsNotCleanWithTwoDisks` (it also counts the copies) and `TestAStoreOutlivesAMissingSegment` (without its control, a plain restart). This paragraph has had no second reader.
 
 ## The load rehearses rollbacks
 

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -80,6 +81,15 @@ func (b blankFile) ReadAt(into []byte, offset int64) (int, error) {
 	return b.File.ReadAt(into, offset)
 }
 
+// startMisreading starts a store that has lost its index, and recognises nothing as it rebuilds that.
+func (r *rig) startMisreading(id uint32) {
+	r.must(r.disks[id].RemoveAll("/data/store/index"))
+	var blank atomic.Bool
+	blank.Store(true)
+	r.restartOn(id, blankSegments{r.disks[id], &blank})
+	blank.Store(false)
+}
+
 func TestAFullRebuiltStoreMakesRoomOnlyIfAPeerHasWhatItLacks(t *testing.T) {
 	inRig(t, func(r *rig) {
 		r.stop(3)
@@ -87,11 +97,7 @@ func TestAFullRebuiltStoreMakesRoomOnlyIfAPeerHasWhatItLacks(t *testing.T) {
 		others := r.commit(130, 1, 2)
 		r.stop(1)
 		r.notify(&pb.Notices{Keep: last}, 2)
-		r.must(r.disks[1].RemoveAll("/data/store/index"))
-		var blank atomic.Bool
-		blank.Store(true)
-		r.restartOn(1, blankSegments{r.disks[1], &blank})
-		blank.Store(false)
+		r.startMisreading(1)
 		time.Sleep(time.Minute)
 		if _, err := r.disks[1].Stat("/data/store/segments/00000001.seg"); err != nil || !r.status(1).OutOfRoom {
 			r.t.Fatalf("the store should be out of room and keep the last copy, whose segment gives %v", err)
@@ -124,5 +130,30 @@ func TestStoresThatAreAllOutOfRoomAfterACrashDoNotWaitForEachOther(t *testing.T)
 		time.Sleep(2 * time.Minute)
 		r.wantHeld(1, true, only[2]...)
 		r.wantHeld(2, true, only[1]...)
+	})
+}
+
+// Stores 1 and 2 are both out of room. Neither can tell that one version has no source, since store 3 is silent.
+func TestFullStoresKeepALastCopyThatOneMisread(t *testing.T) {
+	known.RacyBug(t, "store-rebuild-deletes-what-it-misread", func(t *testing.T) {
+		inRig(t, func(r *rig) {
+			last := r.commit(1, 1)
+			r.commit(130, 1, 2)
+			r.setGroup(2, []uint32{2, 3, 4})
+			for range 110 {
+				w := r.prepare(nil, 70<<10)
+				w.Version.Group = 2
+				r.rule(pb.JudgeReply_NAMED, r.write(w, 4))
+			}
+			r.stop(1)
+			r.stop(3)
+			r.notify(&pb.Notices{Keep: last}, 2)
+			time.Sleep(2 * time.Minute)
+			r.startMisreading(1)
+			time.Sleep(time.Minute)
+			if _, err := r.disks[1].Stat("/data/store/segments/00000001.seg"); err != nil {
+				r.t.Errorf("the segment with the last copy gives %v", err)
+			}
+		})
 	})
 }
