@@ -69,7 +69,7 @@ func (x ArrangeStoresRequest_What) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ArrangeStoresRequest_What.Descriptor instead.
 func (ArrangeStoresRequest_What) EnumDescriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{22, 0}
+	return file_timeline_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type OpenSessionRequest struct {
@@ -1340,6 +1340,7 @@ type TimelineStatus struct {
 	Recovery       *Recovery                 `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	RecoveryAwaits string                    `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"` // While one is under way.
 	Stopped        []*TimelineStatus_Restore `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                     // Those of the recovery, which comes without them.
+	Objection      string                    `protobuf:"bytes,160,opt,name=objection,proto3" json:"objection,omitempty"`                                 // Why stores of another cluster keep new sessions from being opened, if they do.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1437,6 +1438,13 @@ func (x *TimelineStatus) GetStopped() []*TimelineStatus_Restore {
 	return nil
 }
 
+func (x *TimelineStatus) GetObjection() string {
+	if x != nil {
+		return x.Objection
+	}
+	return ""
+}
+
 // AcceptRecoveryRequest lets the stores delete again, and is answered with the Recovery.
 type AcceptRecoveryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1482,6 +1490,59 @@ func (x *AcceptRecoveryRequest) GetEra() uint64 {
 	return 0
 }
 
+// Objection says that a store was told to join this cluster, and belongs to another.
+type Objection struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Cluster       uint64                 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Objection) Reset() {
+	*x = Objection{}
+	mi := &file_timeline_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Objection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Objection) ProtoMessage() {}
+
+func (x *Objection) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Objection.ProtoReflect.Descriptor instead.
+func (*Objection) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Objection) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Objection) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
 // A meta node reports every wire.HeartbeatEvery.
 type MetaReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1490,17 +1551,18 @@ type MetaReport struct {
 	Tenure        uint64                 `protobuf:"varint,3,opt,name=tenure,proto3" json:"tenure,omitempty"` // 0 for a spare.
 	Recovering    bool                   `protobuf:"varint,4,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	Leads         []uint32               `protobuf:"varint,5,rep,packed,name=leads,proto3" json:"leads,omitempty"`
-	Join          bool                   `protobuf:"varint,6,opt,name=join,proto3" json:"join,omitempty"`       // Put it on the roster, if it is not.
-	Copying       uint64                 `protobuf:"varint,7,opt,name=copying,proto3" json:"copying,omitempty"` // The tenure whose data this spare copies,
-	Copied        bool                   `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"`   // and whether it has most of that.
-	Behind        uint64                 `protobuf:"varint,9,opt,name=behind,proto3" json:"behind,omitempty"`   // A bit for each seat of its crew that is not abreast in some group that it leads.
+	Join          bool                   `protobuf:"varint,6,opt,name=join,proto3" json:"join,omitempty"`          // Put it on the roster, if it is not.
+	Copying       uint64                 `protobuf:"varint,7,opt,name=copying,proto3" json:"copying,omitempty"`    // The tenure whose data this spare copies,
+	Copied        bool                   `protobuf:"varint,8,opt,name=copied,proto3" json:"copied,omitempty"`      // and whether it has most of that.
+	Behind        uint64                 `protobuf:"varint,9,opt,name=behind,proto3" json:"behind,omitempty"`      // A bit for each seat of its crew that is not abreast in some group that it leads.
+	Stranded      bool                   `protobuf:"varint,10,opt,name=stranded,proto3" json:"stranded,omitempty"` // It is an heir, and has long failed to fetch its seat's data.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MetaReport) Reset() {
 	*x = MetaReport{}
-	mi := &file_timeline_proto_msgTypes[19]
+	mi := &file_timeline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1574,7 @@ func (x *MetaReport) String() string {
 func (*MetaReport) ProtoMessage() {}
 
 func (x *MetaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[19]
+	mi := &file_timeline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1587,7 @@ func (x *MetaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReport.ProtoReflect.Descriptor instead.
 func (*MetaReport) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{19}
+	return file_timeline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MetaReport) GetAddress() string {
@@ -1591,6 +1653,13 @@ func (x *MetaReport) GetBehind() uint64 {
 	return 0
 }
 
+func (x *MetaReport) GetStranded() bool {
+	if x != nil {
+		return x.Stranded
+	}
+	return false
+}
+
 type MetaReportReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Roster        *Cluster               `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`  // If it is newer.
@@ -1602,7 +1671,7 @@ type MetaReportReply struct {
 
 func (x *MetaReportReply) Reset() {
 	*x = MetaReportReply{}
-	mi := &file_timeline_proto_msgTypes[20]
+	mi := &file_timeline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1683,7 @@ func (x *MetaReportReply) String() string {
 func (*MetaReportReply) ProtoMessage() {}
 
 func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[20]
+	mi := &file_timeline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1696,7 @@ func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReportReply.ProtoReflect.Descriptor instead.
 func (*MetaReportReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{20}
+	return file_timeline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MetaReportReply) GetRoster() *Cluster {
@@ -1668,7 +1737,7 @@ type ArrangeRequest struct {
 
 func (x *ArrangeRequest) Reset() {
 	*x = ArrangeRequest{}
-	mi := &file_timeline_proto_msgTypes[21]
+	mi := &file_timeline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1749,7 @@ func (x *ArrangeRequest) String() string {
 func (*ArrangeRequest) ProtoMessage() {}
 
 func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[21]
+	mi := &file_timeline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1762,7 @@ func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{21}
+	return file_timeline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ArrangeRequest) GetVersion() uint64 {
@@ -1789,7 +1858,7 @@ type ArrangeStoresRequest struct {
 
 func (x *ArrangeStoresRequest) Reset() {
 	*x = ArrangeStoresRequest{}
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1870,7 @@ func (x *ArrangeStoresRequest) String() string {
 func (*ArrangeStoresRequest) ProtoMessage() {}
 
 func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1883,7 @@ func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeStoresRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeStoresRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{22}
+	return file_timeline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ArrangeStoresRequest) GetWhat() ArrangeStoresRequest_What {
@@ -1858,7 +1927,7 @@ type ConfirmSnapshotRequest struct {
 
 func (x *ConfirmSnapshotRequest) Reset() {
 	*x = ConfirmSnapshotRequest{}
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1939,7 @@ func (x *ConfirmSnapshotRequest) String() string {
 func (*ConfirmSnapshotRequest) ProtoMessage() {}
 
 func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1952,7 @@ func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{23}
+	return file_timeline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConfirmSnapshotRequest) GetSequence() uint64 {
@@ -1923,7 +1992,7 @@ type ConfirmSnapshotReply struct {
 
 func (x *ConfirmSnapshotReply) Reset() {
 	*x = ConfirmSnapshotReply{}
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2004,7 @@ func (x *ConfirmSnapshotReply) String() string {
 func (*ConfirmSnapshotReply) ProtoMessage() {}
 
 func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2017,7 @@ func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotReply.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{24}
+	return file_timeline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ConfirmSnapshotReply) GetPromised() bool {
@@ -1970,7 +2039,7 @@ type SessionsReply_State struct {
 
 func (x *SessionsReply_State) Reset() {
 	*x = SessionsReply_State{}
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2051,7 @@ func (x *SessionsReply_State) String() string {
 func (*SessionsReply_State) ProtoMessage() {}
 
 func (x *SessionsReply_State) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2111,7 @@ type TimelineStatus_Restore struct {
 
 func (x *TimelineStatus_Restore) Reset() {
 	*x = TimelineStatus_Restore{}
-	mi := &file_timeline_proto_msgTypes[26]
+	mi := &file_timeline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2123,7 @@ func (x *TimelineStatus_Restore) String() string {
 func (*TimelineStatus_Restore) ProtoMessage() {}
 
 func (x *TimelineStatus_Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[26]
+	mi := &file_timeline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2306,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"K\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12%\n" +
-	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xc4\x04\n" +
+	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xe3\x04\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
@@ -2247,7 +2316,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\brestores\x18x \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\brestores\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12(\n" +
 	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\x12:\n" +
-	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x1a\xc8\x01\n" +
+	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x12\x1d\n" +
+	"\tobjection\x18\xa0\x01 \x01(\tR\tobjection\x1a\xc8\x01\n" +
 	"\aRestore\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12\x12\n" +
@@ -2258,7 +2328,10 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04undo\x18\x93\x01 \x01(\fR\x04undo\x12\x18\n" +
 	"\afailure\x18\a \x01(\tR\afailure\")\n" +
 	"\x15AcceptRecoveryRequest\x12\x10\n" +
-	"\x03era\x18\x01 \x01(\x04R\x03era\"\xf9\x01\n" +
+	"\x03era\x18\x01 \x01(\x04R\x03era\"?\n" +
+	"\tObjection\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
+	"\acluster\x18\x02 \x01(\x06R\acluster\"\x95\x02\n" +
 	"\n" +
 	"MetaReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -2271,7 +2344,9 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04join\x18\x06 \x01(\bR\x04join\x12\x18\n" +
 	"\acopying\x18\a \x01(\x04R\acopying\x12\x16\n" +
 	"\x06copied\x18\b \x01(\bR\x06copied\x12\x16\n" +
-	"\x06behind\x18\t \x01(\x04R\x06behind\"v\n" +
+	"\x06behind\x18\t \x01(\x04R\x06behind\x12\x1a\n" +
+	"\bstranded\x18\n" +
+	" \x01(\bR\bstranded\"v\n" +
 	"\x0fMetaReportReply\x12(\n" +
 	"\x06roster\x18\x01 \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x16\n" +
 	"\x06outage\x18\x02 \x01(\bR\x06outage\x12!\n" +
@@ -2314,7 +2389,7 @@ func file_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_timeline_proto_goTypes = []any{
 	(ArrangeStoresRequest_What)(0), // 0: realmfs.ArrangeStoresRequest.What
 	(*OpenSessionRequest)(nil),     // 1: realmfs.OpenSessionRequest
@@ -2336,51 +2411,52 @@ var file_timeline_proto_goTypes = []any{
 	(*VouchRequest)(nil),           // 17: realmfs.VouchRequest
 	(*TimelineStatus)(nil),         // 18: realmfs.TimelineStatus
 	(*AcceptRecoveryRequest)(nil),  // 19: realmfs.AcceptRecoveryRequest
-	(*MetaReport)(nil),             // 20: realmfs.MetaReport
-	(*MetaReportReply)(nil),        // 21: realmfs.MetaReportReply
-	(*ArrangeRequest)(nil),         // 22: realmfs.ArrangeRequest
-	(*ArrangeStoresRequest)(nil),   // 23: realmfs.ArrangeStoresRequest
-	(*ConfirmSnapshotRequest)(nil), // 24: realmfs.ConfirmSnapshotRequest
-	(*ConfirmSnapshotReply)(nil),   // 25: realmfs.ConfirmSnapshotReply
-	(*SessionsReply_State)(nil),    // 26: realmfs.SessionsReply.State
-	(*TimelineStatus_Restore)(nil), // 27: realmfs.TimelineStatus.Restore
-	(*MapChange)(nil),              // 28: realmfs.MapChange
-	(*Cluster)(nil),                // 29: realmfs.Cluster
-	(*Snapshot)(nil),               // 30: realmfs.Snapshot
-	(*LogPoint)(nil),               // 31: realmfs.LogPoint
-	(*Recovery)(nil),               // 32: realmfs.Recovery
-	(*StoreStatus)(nil),            // 33: realmfs.StoreStatus
-	(*Seat)(nil),                   // 34: realmfs.Seat
-	(*Session)(nil),                // 35: realmfs.Session
+	(*Objection)(nil),              // 20: realmfs.Objection
+	(*MetaReport)(nil),             // 21: realmfs.MetaReport
+	(*MetaReportReply)(nil),        // 22: realmfs.MetaReportReply
+	(*ArrangeRequest)(nil),         // 23: realmfs.ArrangeRequest
+	(*ArrangeStoresRequest)(nil),   // 24: realmfs.ArrangeStoresRequest
+	(*ConfirmSnapshotRequest)(nil), // 25: realmfs.ConfirmSnapshotRequest
+	(*ConfirmSnapshotReply)(nil),   // 26: realmfs.ConfirmSnapshotReply
+	(*SessionsReply_State)(nil),    // 27: realmfs.SessionsReply.State
+	(*TimelineStatus_Restore)(nil), // 28: realmfs.TimelineStatus.Restore
+	(*MapChange)(nil),              // 29: realmfs.MapChange
+	(*Cluster)(nil),                // 30: realmfs.Cluster
+	(*Snapshot)(nil),               // 31: realmfs.Snapshot
+	(*LogPoint)(nil),               // 32: realmfs.LogPoint
+	(*Recovery)(nil),               // 33: realmfs.Recovery
+	(*StoreStatus)(nil),            // 34: realmfs.StoreStatus
+	(*Seat)(nil),                   // 35: realmfs.Seat
+	(*Session)(nil),                // 36: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	28, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	29, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	26, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	29, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	30, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	27, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
 	9,  // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	30, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	31, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
 	9,  // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	30, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	31, // 7: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	28, // 8: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	29, // 9: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	32, // 10: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	31, // 11: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	33, // 12: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	31, // 13: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	28, // 14: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	29, // 15: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	32, // 16: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	31, // 17: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	31, // 18: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	28, // 19: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	27, // 20: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	32, // 21: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	27, // 22: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	29, // 23: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	34, // 24: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	31, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	32, // 7: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
+	29, // 8: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	30, // 9: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	33, // 10: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	32, // 11: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	34, // 12: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	32, // 13: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	29, // 14: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	30, // 15: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	33, // 16: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	32, // 17: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	32, // 18: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	29, // 19: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	28, // 20: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	33, // 21: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	28, // 22: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	30, // 23: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	35, // 24: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
 	0,  // 25: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	35, // 26: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	36, // 26: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
 	27, // [27:27] is the sub-list for method output_type
 	27, // [27:27] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
@@ -2396,7 +2472,7 @@ func file_timeline_proto_init() {
 	file_store_proto_init()
 	file_types_proto_init()
 	file_timeline_proto_msgTypes[8].OneofWrappers = []any{}
-	file_timeline_proto_msgTypes[21].OneofWrappers = []any{
+	file_timeline_proto_msgTypes[22].OneofWrappers = []any{
 		(*ArrangeRequest_Shard)(nil),
 		(*ArrangeRequest_Drain)(nil),
 		(*ArrangeRequest_Forget)(nil),
@@ -2408,7 +2484,7 @@ func file_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timeline_proto_rawDesc), len(file_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
