@@ -188,6 +188,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [Whoever deletes a snapshot can make `realmfs audit` show another name in place of their credential](bug-tools-audit-hides-who-deleted.md) | Fixed |
 | [`realmfs up` takes a directory that another user may write to through an ACL](bug-security-up-trusts-a-directory-with-an-acl.md) | Open |
 | [Any local user could make everybody's first `realmfs up` hang](bug-leads-any-user-stalls-up.md) | Fixed |
+| [A fenced session could keep its locks for long, by telling of its closes one at a time](bug-fenced-session-keeps-its-locks.md) | Fixed |
 | [After a `chown` on one mount, another let the former owner change the mode, and refused the new one](bug-former-owner-can-chmod.md) | Partly fixed |
 
 | Others | State |
