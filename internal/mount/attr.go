@@ -77,7 +77,7 @@ func (t *table) tellLocked(n *node, attr client.Attr, out *fuse.Attr) time.Durat
 		return max(tickSlack, time.Until(attr.Expires)) - tickSlack
 	}
 	n.length.tell(attr)
-	n.pages.steadyMtime(out)
+	n.pages.steadyMtime(out, n.length.mayExceed(attr.Size))
 	if t.mayHaveStoresLocked(n.id) {
 		out.Blocks = (out.Size + 511) / 512 // With fewer, tools would skip what they take for holes.
 	}

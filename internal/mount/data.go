@@ -124,6 +124,9 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 		r.forgetPages(n, written)
 	}
 	r.dropUnlessLocked(doubtful)
+	if written.start > in.Offset && in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
+		r.catchUp(r.node, client.Recent) // Or the offsets after all later appends would be too small as well.
+	}
 	if in.Flags&syscall.O_DSYNC != 0 && r.node.pages.isDirect(in.Fh) { // This is pwritev2's RWF_DSYNC.
 		return file.Sync(r.ctx)
 	}

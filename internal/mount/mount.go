@@ -41,7 +41,7 @@ type Config struct {
 }
 
 // fileSystem answers the kernel. What it leaves out gets ENOSYS, and the kernel
-// then does without: statx, copy_file_range and O_TMPFILE.
+// then does without: statx and O_TMPFILE.
 type fileSystem struct {
 	fuse.RawFileSystem
 
@@ -87,6 +87,7 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("cannot mount %s (that takes /dev/fuse, and root or fusermount3): %w", dir, err)
 	}
 	owned.Go(func() { f.prune(config.TableBytes) })
+	go f.followGrowth() // It may be waiting in procfs for a process that waits for this mount.
 	unmounted := make(chan error, 1)
 	// Serve ends only when the kernel lets go, which a user of a detached mount
 	// can put off until this process exits. So nothing waits for it then.

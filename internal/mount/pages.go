@@ -20,7 +20,7 @@ import (
 // Of a live file it may trust nothing. Its attributes last for no time, and its handles are
 // direct, so each stat, read() and write() is answered here, by the client's own clock. But the
 // kernel does keep a size and pages, which it uses without asking: for mappings and sendfile,
-// and for the two kinds of handle that cannot be direct (accessFor). The mount cannot see
+// and for the kinds of handle that cannot be direct (accessFor). The mount cannot see
 // them, and any answer that should change them may be discarded, if it crosses another.
 // So nothing rests on an answer, and these rules hold instead:
 //
@@ -50,19 +50,26 @@ func (s span) wholePages() span {
 
 // access is how a handle uses the page cache.
 type access struct {
-	direct   bool // Its reads and writes go past the cache.
-	mappable bool // It allows a shared mapping that can be stored to.
+	direct   bool   // Its reads and writes go past the cache.
+	mappable bool   // It allows a shared mapping that can be stored to.
+	reader   uint32 // The process that has opened it, if it is direct and can read (growth.go).
 }
 
-// accessFor makes a live file's handle direct, with two exceptions. Before Linux 6.6 the kernel
-// refuses a shared mapping of a direct handle, so there those that can read are cached. And
-// under O_SYNC only a cached write() has an end that can be recognised: an fsync follows it.
+// accessFor makes a live file's handle direct, with three exceptions. Before Linux 6.6 the kernel
+// refuses a shared mapping of a direct handle, so there those that can read are cached.
+// Under O_SYNC only a cached write() has an end that can be recognised: an fsync follows it.
+// And one that only reads a file whose mapping is in use must not break rule 4 by an mmap.
 func (r *request) accessFor(flags uint32) access {
 	mode := flags & syscall.O_ACCMODE
 	cached := r.node.id.ReadOnly() ||
 		mode != syscall.O_WRONLY && !r.kernel.MapsDirectHandles() ||
-		mode != syscall.O_RDONLY && flags&syscall.O_DSYNC != 0
-	return access{direct: !cached, mappable: mode == syscall.O_RDWR}
+		mode != syscall.O_RDONLY && flags&syscall.O_DSYNC != 0 ||
+		mode == syscall.O_RDONLY && r.table.mayHaveStores(r.node.id)
+	how := access{direct: !cached, mappable: mode == syscall.O_RDWR}
+	if how.direct && mode != syscall.O_WRONLY {
+		how.reader = processOf(r.caller.Pid)
+	}
+	return how
 }
 
 // pages is what the mount knows of the kernel's cache of one file.
@@ -205,14 +212,14 @@ func (p *pages) fill(s span) {
 }
 
 // steadyMtime keeps a new mtime out of an answer, by rule 4. One that comes with new
-// permissions passes, or revealMtime would make the kernel discard those too.
-func (p *pages) steadyMtime(out *fuse.Attr) {
+// permissions or a smaller size passes, or revealMtime would make the kernel discard those too.
+func (p *pages) steadyMtime(out *fuse.Attr, shrunk bool) {
 	if p == nil {
 		return
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.mappable == 0 || p.told.Mode != out.Mode || p.told.Owner != out.Owner {
+	if p.mappable == 0 || shrunk || p.told.Mode != out.Mode || p.told.Owner != out.Owner {
 		p.told = *out
 	}
 	out.Mtime, out.Mtimensec = p.told.Mtime, p.told.Mtimensec

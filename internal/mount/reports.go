@@ -87,6 +87,8 @@ func beginsWrite(call systemCall, in *fuse.WriteIn, before *piece) bool {
 	case unix.SYS_WRITEV, unix.SYS_PWRITEV, unix.SYS_PWRITEV2:
 		const fewBuffers = 16 // These cannot touch more pages than a request has room for.
 		return call.count <= fewBuffers && direct && !before.full
+	case unix.SYS_COPY_FILE_RANGE: // The pieces that the kernel sends have an owner, and copyRange's have none.
+		return direct && in.LockOwner == 0
 	}
 	return false
 }
@@ -142,7 +144,10 @@ type systemCall struct {
 	flags  uint64
 }
 
-var unknownCall = systemCall{number: -1}
+var (
+	pageFault   = systemCall{number: -1} // The thread waits in the kernel, and has made no call.
+	unknownCall = systemCall{number: -2}
+)
 
 // systemCall returns the caller's. That takes the right to trace it, which root has.
 func (r *request) systemCall() systemCall {
@@ -173,7 +178,9 @@ func (r *request) systemCall() systemCall {
 // parseSystemCall reads the format of proc_pid_syscall(5).
 func parseSystemCall(text string) systemCall {
 	fields := strings.Fields(text)
-	if len(fields) < 7 {
+	if len(fields) == 3 && fields[0] == "-1" {
+		return pageFault
+	} else if len(fields) < 7 {
 		return unknownCall
 	}
 	number, err := strconv.Atoi(fields[0])

@@ -27,6 +27,7 @@ type pageRead struct {
 	offered uint64      // The greatest size that the kernel has been told since it came.
 	after   client.Attr // What it has read is no older.
 	waited  bool
+	faults  bool // It is for a mapping's last page, and has waited long enough.
 }
 
 // readWithoutFalseZeros reads for the page cache, by rule 2 (pages.go). If the file has become shorter
@@ -54,6 +55,10 @@ func (r *request) readWithoutFalseZeros(file *client.File, buffer []byte, offset
 			}
 			l.refuse(span{offset, offset + uint64(len(buffer))})
 			return 0, syscall.ESTALE
+		case n > 0 && time.Since(read.began) > wakeLimit && r.systemCall() == pageFault:
+			// The zeros are right for a mapping, and an error would kill it. Others must not find them.
+			read.faults = true
+			r.node.pages.mirror.Outdate()
 		case read.waited && time.Since(read.began) > shortReadLimit:
 			return 0, syscall.ESTALE
 		case wire.Sleep(r.ctx, shortReadPause) != nil:
@@ -94,7 +99,8 @@ func (l *length) refuse(s span) {
 func (l *length) mayEndAt(end uint64, read *pageRead) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if end < l.uncut && !l.cutter.hasWoken() || end < l.most && !l.willTakeLocked(end, read) {
+	unsafe := end < l.uncut && !l.cutter.hasWoken() || end < l.most && !l.willTakeLocked(end, read)
+	if unsafe && (!read.faults || end == read.offset) {
 		return false
 	}
 	if end < l.most || read.waited {
@@ -105,7 +111,7 @@ func (l *length) mayEndAt(end uint64, read *pageRead) bool {
 	}
 	l.seeLocked(read.after)
 	l.offerLocked(end)
-	l.departLocked(read.thread, read.dated)
+	l.departLocked(read.thread, read.dated && !unsafe)
 	return true
 }
 

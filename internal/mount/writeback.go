@@ -13,7 +13,8 @@ import (
 // A write-back carries whole pages, and does not say which of their bytes were stored to. That
 // matters only if the file has changed under the page. The mount knows what its own write()s
 // have changed (pages.overwritten). For other clients' changes it keeps each page's original,
-// and saves only the bytes that differ from that.
+// and saves only the bytes that differ from that. Those can be a thousand writes, so a page that
+// the other client has left alone is still saved whole.
 
 // maxOriginals is a mount's memory for the bytes of originals. Beyond it, they have only a sum.
 const maxOriginals = 256 << 20
@@ -33,6 +34,10 @@ type original struct {
 	basis client.Basis // While the file has this one, no other client has changed the page.
 	sum   uint64
 	bytes string // Empty if there was no room.
+}
+
+func (o original) is(page []byte) bool {
+	return o.bytes == string(page) || o.bytes == "" && o.sum == maphash.Bytes(sumSeed, page)
 }
 
 func (o original) cost() int64 {
@@ -220,14 +225,19 @@ func (r *request) writeBackPage(file *client.File, page extent) error {
 	if basis != 0 {
 		err = r.save(file, page, parts, basis)
 	}
-	if errors.Is(err, client.ErrOtherBasis) && old.bytes != "" {
-		err = r.save(file, page, differences(page, parts, old.bytes), 0)
-	}
 	for errors.Is(err, client.ErrOtherBasis) {
-		if basis, err = r.basisIfUnchanged(file, page.offset, old); err != nil {
+		present, now := file.Basis(), make([]byte, pageSize)
+		if _, err = file.ReadAt(r.ctx, now, int64(page.offset)); err != nil {
 			return file.RefuseWriteBack(err)
 		}
-		err = r.save(file, page, parts, basis)
+		switch {
+		case old.is(now):
+			basis, err = present, r.save(file, page, parts, present)
+		case old.bytes == "":
+			return file.RefuseWriteBack(errMixedPage)
+		default:
+			basis, err = old.basis, r.save(file, page, differences(page, parts, old.bytes), 0)
+		}
 	}
 	if err == nil {
 		p.mu.Lock()
@@ -262,14 +272,4 @@ func differences(page extent, parts []span, original string) (stored spans) {
 		}
 	}
 	return stored
-}
-
-// basisIfUnchanged makes do with an original's sum. It returns a basis on which the file still has those bytes.
-func (r *request) basisIfUnchanged(file *client.File, offset uint64, old original) (client.Basis, error) {
-	basis, now := file.Basis(), make([]byte, pageSize)
-	_, err := file.ReadAt(r.ctx, now, int64(offset))
-	if err == nil && maphash.Bytes(sumSeed, now) != old.sum {
-		err = errMixedPage
-	}
-	return basis, err
 }

@@ -69,6 +69,17 @@ func testReadsBesideTruncations(t *testing.T, d dirs, readAll func(string) ([]by
 	})
 }
 
+func mapOnce(mode int) func(path string) error {
+	return func(path string) error {
+		file, err := os.OpenFile(path, mode, 0)
+		if err != nil {
+			return err
+		}
+		memory, err := unix.Mmap(int(file.Fd()), 0, page, unix.PROT_READ, unix.MAP_SHARED)
+		return errors.Join(err, unix.Munmap(memory), file.Close())
+	}
+}
+
 // testReadIntoMapping copies a file by direct reads, which pin the pages that they fill.
 func testReadIntoMapping(t *testing.T, d dirs, meanwhile func(path string) error) {
 	const size, piece = 64 << 20, 1 << 20
@@ -77,6 +88,7 @@ func testReadIntoMapping(t *testing.T, d dirs, meanwhile func(path string) error
 	source, target := open(t, d.a+"/source", os.O_RDWR), open(t, d.a+"/copy", os.O_CREATE|os.O_RDWR)
 	check(t, target.Truncate(size))
 	memory := mapShared(t, target, size)
+	wantLoad(t, memory, 0, 0)
 	beside(t, func() (err error) {
 		for at := 0; at < size && err == nil; at += piece {
 			_, err = source.ReadAt(memory[at:][:piece], int64(at))

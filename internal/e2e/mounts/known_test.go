@@ -6,14 +6,14 @@ import (
 	"errors"
 	"io"
 	"os"
-	"runtime"
+	"os/exec"
+	"syscall"
 	"testing"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/internal/lab/known"
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
 func TestCachedReadsOfShrinkingFiles(t *testing.T) {
@@ -32,14 +32,7 @@ func TestCachedReadsOfShrinkingFiles(t *testing.T) {
 func TestAReadIntoAMappingStaysBesideAnotherMmap(t *testing.T) {
 	known.RacyBug(t, "mount-read-into-mapping-lost", func(t *testing.T) {
 		playAll(t, scenario{"mmap", func(t *testing.T, d dirs) {
-			testReadIntoMapping(t, d, func(path string) error {
-				file, err := os.Open(path)
-				if err != nil {
-					return err
-				}
-				memory, err := unix.Mmap(int(file.Fd()), 0, page, unix.PROT_READ, unix.MAP_SHARED)
-				return errors.Join(err, unix.Munmap(memory), file.Close())
-			})
+			testReadIntoMapping(t, d, mapOnce(os.O_RDWR))
 		}})
 	})
 }
@@ -58,42 +51,26 @@ func TestTheOffsetAfterAnAppendIsTheEnd(t *testing.T) {
 	})
 }
 
-// Which kernels show it depends on their version.
-func TestAnAsynchronousReadSeesAFileGrow(t *testing.T) {
+// This mount cannot see which processes read asynchronously. Older kernels do not show it.
+func TestAnAsynchronousReadSeesAFileGrowInAContainer(t *testing.T) {
 	known.RacyBug(t, "mount-asynchronous-read-ends-early", func(t *testing.T) {
-		playAll(t, scenario{"io_submit", func(t *testing.T, d dirs) {
-			write(t, d.a+"/log", "first ")
-			file := open(t, d.b+"/log", os.O_RDONLY)
-			write(t, d.a+"/log", "first second")
-			time.Sleep(1100 * time.Millisecond) // So far may an open descriptor lag.
-			if got := readAsynchronously(t, file, 6); got != "second" {
-				t.Fatalf("read %q at the old end", got)
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(node local.Node, cmd *exec.Cmd) {
+			if node.Kind == local.Mount && os.Geteuid() == 0 {
+				cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
 			}
 		}})
+		context := setUpAIO(t)
+		write(t, cluster.MountPath(0)+"/log", "first ")
+		file := open(t, cluster.MountPath(1)+"/log", os.O_RDONLY)
+		write(t, cluster.MountPath(0)+"/log", "first second")
+		time.Sleep(2 * time.Second) // This is longer than an open descriptor may lag.
+		if got := readAsynchronously(t, context, file, 6); got != "second" {
+			t.Fatalf("read %q at the old end", got)
+		}
 	})
 }
 
-// readAsynchronously uses the structures of linux/aio_abi.h, as a little-endian machine has them.
-func readAsynchronously(t *testing.T, file *os.File, offset uint64) string {
-	var context uintptr
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&context)), 0); errno != 0 {
-		t.Skip(errno)
-	}
-	buffer, pinner := make([]byte, 100), runtime.Pinner{}
-	pinner.Pin(&buffer[0])
-	defer pinner.Unpin()
-	request := &[8]uint64{2: uint64(file.Fd()) << 32, uint64(uintptr(unsafe.Pointer(&buffer[0]))), uint64(len(buffer)), offset}
-	if _, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, context, 1, uintptr(unsafe.Pointer(&request))); errno != 0 {
-		t.Skip(errno)
-	}
-	var event [4]int64
-	if _, _, errno := unix.Syscall6(unix.SYS_IO_GETEVENTS, context, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0); errno != 0 || event[2] < 0 {
-		t.Skip(errno, event)
-	}
-	return string(buffer[:event[2]])
-}
-
-// sendAll reads a file as cp does, through the kernel's pages.
+// sendAll reads a file through the kernel's pages.
 func sendAll(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {

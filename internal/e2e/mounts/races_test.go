@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
 )
 
 func TestRacesWithTheKernelsCache(t *testing.T) {
@@ -34,7 +36,21 @@ func TestRacesWithTheKernelsCache(t *testing.T) {
 		scenario{"a read into a mapping stays beside a stat", func(t *testing.T, d dirs) {
 			testReadIntoMapping(t, d, func(path string) error { return unix.Stat(path, new(unix.Stat_t)) })
 		}},
+		scenario{"and beside a reader's mmap", func(t *testing.T, d dirs) { testReadIntoMapping(t, d, mapOnce(os.O_RDONLY)) }},
+		scenario{"a shrunk file's last page can be loaded beside stats", func(t *testing.T, d dirs) {
+			testLastPageOfAShrunkFile(t, d, func(file *os.File) error { return unix.Fstat(int(file.Fd()), new(unix.Stat_t)) })
+		}},
+		scenario{"and beside writes", func(t *testing.T, d dirs) {
+			if os.Geteuid() != 0 {
+				labtest.Skip(t, "only root's mount can tell a page fault from sendfile")
+			}
+			testLastPageOfAShrunkFile(t, d, func(file *os.File) error {
+				_, err := file.WriteAt([]byte("x"), 0)
+				return err
+			})
+		}},
 		scenario{"two mounts share pages", testTwoMountsSharePages},
+		scenario{"pages that they do not share are saved whole", testSavingBesideAnotherMount},
 		scenario{"O_TRUNC is not undone", testTruncatingOpenBesideWriteBacks},
 		scenario{"a page that cannot be merged gives an error", testStoresBeyondTheOriginals},
 	)
@@ -88,6 +104,24 @@ func testMappingAGrowingFile(t *testing.T, d dirs) {
 		_, err := writer.Write(piece)
 		return err
 	}), slices.Repeat([]func() error{loadLast}, 8)...)
+}
+
+// Each step makes the kernel discard what else it hears of the size.
+func testLastPageOfAShrunkFile(t *testing.T, d dirs, step func(*os.File) error) {
+	write(t, d.a+"/cache", strings.Repeat("x", 5*page))
+	file := open(t, d.a+"/cache", os.O_RDWR)
+	memory := mapShared(t, file, 5*page)
+	wantLoad(t, memory, 0, 'x')
+	check(t, errors.Join(os.Truncate(d.b+"/cache", page+100), unix.Flock(int(file.Fd()), unix.LOCK_EX)))
+	beside(t, func() error {
+		time.Sleep(30 * time.Millisecond) // So that the steps have begun, as a rule.
+		began := time.Now()
+		last, err := load(memory, page+99)
+		if took := time.Since(began); err == nil && (last != 'x' || took > 10*time.Second) {
+			err = fmt.Errorf("the last byte is %q, after %v", last, took)
+		}
+		return err
+	}, func() error { return step(file) })
 }
 
 func testOpensBesideExchanges(t *testing.T, d dirs) {
@@ -153,6 +187,26 @@ func testTruncatingOpenBesideWriteBacks(t *testing.T, d dirs) {
 		time.Sleep(50 * time.Microsecond)
 		return unix.SyncFileRange(int(mapped.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
 	})
+}
+
+// Every other byte differs from the original, as in an image. Saving each by itself would take over a minute.
+func testSavingBesideAnotherMount(t *testing.T, d dirs) {
+	const size = 32 << 20
+	file := open(t, d.a+"/image", os.O_CREATE|os.O_RDWR)
+	check(t, errors.Join(file.Truncate(size+1), file.Sync()))
+	memory, other := mapShared(t, file, size), open(t, d.b+"/image", os.O_WRONLY|os.O_SYNC)
+	save := func(pixel string, meanwhile func()) time.Duration {
+		copy(memory, strings.Repeat(pixel, size/len(pixel)))
+		meanwhile()
+		began := time.Now()
+		check(t, unix.Msync(memory, unix.MS_SYNC))
+		return time.Since(began)
+	}
+	alone := save("a.", func() {})
+	if shared := save("b.", func() { writeAt(t, other, size, "!") }); shared > 20*time.Second+20*alone {
+		t.Errorf("saving took %v after another mount's write, and %v without", shared, alone)
+	}
+	wantFile(t, d.b+"/image", strings.Repeat("b.", size/2)+"!")
 }
 
 // The mount has no room for the original of every page here, so the last ones have only a sum.

@@ -36,6 +36,7 @@ func TestReadsOfChangingFiles(t *testing.T) {
 		scenario{"a call by name leaves no old length", testLengthAfterCallByName},
 		scenario{"a truncation under a new name reaches old descriptors", testTruncationAfterMove},
 		scenario{"a lock brings the new length", testLengthAfterLock},
+		scenario{"a copy goes past the kernel's pages", testCopyOfAShrunkFile},
 		scenario{"a removed file can still be mapped", testMappingARemovedFile},
 		scenario{"every link of a mapped file can be opened", testManyLinksOfAMapping},
 	)
@@ -157,6 +158,22 @@ func testLengthAfterLock(t *testing.T, d dirs) {
 	writeAt(t, other, page, "c") // The new last byte begins a page, and must not become a zero.
 	check(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
 	wantLoad(t, memory, page, 'c')
+}
+
+// A copy through the kernel's pages would have the old bytes, which the mapping has left there.
+func testCopyOfAShrunkFile(t *testing.T, d dirs) {
+	write(t, d.a+"/texture", strings.Repeat("o", 2<<20))
+	source, target := open(t, d.b+"/texture", os.O_RDONLY), open(t, d.b+"/copy", os.O_CREATE|os.O_WRONLY)
+	wantLoad(t, mapToRead(t, source, page), 0, 'o')
+	want := random(1<<20 + 100)
+	write(t, d.a+"/texture", want)
+	time.Sleep(1100 * time.Millisecond) // So far may an open descriptor lag.
+	n, err := unix.CopyFileRange(int(source.Fd()), nil, int(target.Fd()), nil, 1<<30, 0)
+	check(t, errors.Join(err, target.Close()))
+	if n != len(want) {
+		t.Errorf("%d bytes were copied, of %d", n, len(want))
+	}
+	wantFile(t, d.a+"/copy", want)
 }
 
 func testManyLinksOfAMapping(t *testing.T, d dirs) {

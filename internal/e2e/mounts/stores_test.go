@@ -3,6 +3,7 @@ package mounts
 import (
 	"bytes"
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
@@ -90,6 +91,7 @@ func TestAKilledReaderCostsAMappingNothing(t *testing.T) {
 	check(t, errors.Join(reader.Start(), input.Close()))
 	file := open(t, mine, os.O_RDWR)
 	memory, meta := mapShared(t, file, page), cluster.Nodes(local.Meta)[0]
+	wantLoad(t, memory, 0, '.') // A fault that waited for the meta would stop the collector, and so the timer too.
 	check(t, cluster.Pause(meta))
 	resumed := make(chan error, 1)
 	time.AfterFunc(2*time.Second, func() { resumed <- cluster.Resume(meta) }) // Long enough for the mount to see the death.
@@ -142,6 +144,15 @@ func TestAWriteAppendsAsItsOwnFlagsSay(t *testing.T) {
 		_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("third")}, -1, unix.RWF_APPEND)
 		check(t, errors.Join(err, file.Close()))
 		wantFile(t, d.b+"/log", "first second third")
+	}}, scenario{"a later append has the right offset", func(t *testing.T, d dirs) {
+		file := afterAnotherMountsAppend(t, d, os.O_APPEND)
+		_, err := file.WriteString("third ")
+		_, laterErr := file.WriteString("fourth")
+		offset, seekErr := file.Seek(0, io.SeekCurrent)
+		check(t, errors.Join(err, laterErr, seekErr))
+		if want := len("first second third fourth"); offset != int64(want) {
+			t.Fatalf("the offset is %d, in a file of %d bytes", offset, want)
+		}
 	}}, scenario{"RWF_NOAPPEND", func(t *testing.T, d dirs) {
 		if isLinuxBefore(t, 6, 9) {
 			t.Skip("this kernel lacks the flag")

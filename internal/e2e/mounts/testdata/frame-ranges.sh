@@ -62,8 +62,8 @@ cp "$T/frame.exr" .good
 head -c 999 .good >.bad
 touch "$T/racing"
 while [[ -e $T/racing ]]; do
-  ln .bad .next && mv -f .next 1.exr
-  ln .good .next && mv -f .next 1.exr
+  ln -f .bad 1.exr
+  ln -f .good 1.exr
 done &
 trap 'rm "$T/racing"; wait' EXIT
 for n in $(seq 10); do

@@ -1,0 +1,59 @@
+package mounts
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"testing"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+)
+
+// It is not parallel, since mounts would follow the other tests' files too.
+func TestAnAsynchronousReadSeesAFileGrow(t *testing.T) {
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root's mount is sure to see its callers")
+	}
+	playAll(t, scenario{"io_submit", func(t *testing.T, d dirs) {
+		context := setUpAIO(t)
+		write(t, d.a+"/log", "first ")
+		file := open(t, d.b+"/log", os.O_RDONLY)
+		write(t, d.a+"/log", "first second")
+		labtest.Eventually(t, 30*time.Second, func() error {
+			if got := readAsynchronously(t, context, file, 6); got != "second" {
+				return fmt.Errorf("read %q at the old end", got)
+			}
+			return nil
+		})
+	}})
+}
+
+func setUpAIO(t *testing.T) (context uintptr) {
+	if _, _, errno := unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&context)), 0); errno != 0 {
+		t.Skip("this kernel refuses io_setup: ", errno)
+	}
+	t.Cleanup(func() { _, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, context, 0, 0) })
+	return context
+}
+
+// readAsynchronously uses the structures of linux/aio_abi.h, as a little-endian machine has them.
+func readAsynchronously(t *testing.T, context uintptr, file *os.File, offset uint64) string {
+	buffer, request, pinner := make([]byte, 100), new([8]uint64), runtime.Pinner{}
+	pinner.Pin(&buffer[0])
+	pinner.Pin(request)
+	defer pinner.Unpin()
+	*request = [8]uint64{2: uint64(file.Fd()) << 32, uint64(uintptr(unsafe.Pointer(&buffer[0]))), uint64(len(buffer)), offset}
+	_, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, context, 1, uintptr(unsafe.Pointer(&request)))
+	var event [4]int64
+	for waiting := errno == 0; waiting; waiting = errno == unix.EINTR {
+		_, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, context, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
+	}
+	if errno != 0 || event[2] < 0 {
+		t.Fatal(errno, event)
+	}
+	return string(buffer[:event[2]])
+}

@@ -1,0 +1,49 @@
+package mount
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/mount/device"
+)
+
+// CopyFileRange keeps cp away from the kernel's pages, in which a shrinking file can have false
+// zeros (shortread.go). After ENOTSUP the kernel makes the copy through those pages by itself.
+func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+	r := f.begin(interrupt, &in.InHeader)
+	defer r.end()
+	source, frozen := f.files.get(in.FhIn), r.node.id.ReadOnly()
+	r.node = f.table.node(in.NodeIdOut)
+	// Afterwards the kernel discards the target's pages with their stores, and O_SYNC gets no fsync.
+	if frozen || f.table.mayHaveStores(r.node.id) || !r.node.pages.isDirect(in.FhOut) {
+		return 0, fuse.ENOTSUP
+	}
+	if in.Uid != 0 { // The kernel has no flag for this.
+		r.dropPrivileges()
+	}
+	copied, err := r.copyRange(source, in)
+	if copied == 0 && err != nil {
+		return 0, r.status(err)
+	}
+	return uint32(copied), fuse.OK // The kernel asks for less than 4 GiB.
+}
+
+// copyRange makes a write() of each piece that it reads.
+func (r *request) copyRange(source *client.File, in *fuse.CopyFileRangeIn) (copied uint64, err error) {
+	buffer := make([]byte, min(in.Len, device.MaxWrite-pageSize)) // After a full piece, the client would wait for more.
+	for copied < in.Len {
+		n, err := source.ReadAt(r.ctx, buffer[:min(uint64(len(buffer)), in.Len-copied)], int64(in.OffIn+copied))
+		if err != nil || n == 0 {
+			return copied, err
+		}
+		piece := &fuse.WriteIn{InHeader: in.InHeader, Fh: in.FhOut, Offset: in.OffOut + copied, Size: uint32(n), WriteFlags: fuse.WRITE_LOCKOWNER}
+		if err = r.write(piece, buffer[:n]); err == nil || copied == 0 { // No program gets a later piece's error.
+			r.noteWrite(piece, err)
+		}
+		if err != nil {
+			return copied, err
+		}
+		copied += uint64(n)
+	}
+	return copied, nil
+}
