@@ -904,6 +904,7 @@ type Snapshot struct {
 	Schedule      uint64                 `protobuf:"varint,51,opt,name=schedule,proto3" json:"schedule,omitempty"`                       // The one that took it, and may let it expire, or 0.
 	Shards        []uint32               `protobuf:"varint,140,rep,packed,name=shards,proto3" json:"shards,omitempty"`                   // Those that may hold a part of it. A recovery needs to know.
 	LaterHolds    []*Hold                `protobuf:"bytes,270,rep,name=later_holds,json=laterHolds,proto3" json:"later_holds,omitempty"` // Of other users. The first takes the place of a hold that is released.
+	Rescue        bool                   `protobuf:"varint,147,opt,name=rescue,proto3" json:"rescue,omitempty"`                          // A recovery has moved saves out of the live tree and into it, so no recovery deletes it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -999,6 +1000,13 @@ func (x *Snapshot) GetLaterHolds() []*Hold {
 		return x.LaterHolds
 	}
 	return nil
+}
+
+func (x *Snapshot) GetRescue() bool {
+	if x != nil {
+		return x.Rescue
+	}
+	return false
 }
 
 type Hold struct {
@@ -1686,6 +1694,7 @@ type LogPoint struct {
 	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`       // In the Raft log.
 	Position      uint64                 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"` // Only the timeline's has it.
 	Seal          []byte                 `protobuf:"bytes,5,opt,name=seal,proto3" json:"seal,omitempty"`          // Only a shard's has it: see package warrant.
+	Store         uint32                 `protobuf:"varint,6,opt,name=store,proto3" json:"store,omitempty"`       // Only the timeline's has it: who was told of it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1753,6 +1762,13 @@ func (x *LogPoint) GetSeal() []byte {
 		return x.Seal
 	}
 	return nil
+}
+
+func (x *LogPoint) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
 }
 
 // LogPoints has one for each of some groups.
@@ -1867,7 +1883,7 @@ type Seat struct {
 	Tenure  uint64                 `protobuf:"varint,2,opt,name=tenure,proto3" json:"tenure,omitempty"` // Names this node's stay in this seat, and is never reused.
 	// Until the occupant has caught up: the tenures whose data is kept meanwhile, the latest last,
 	Formers       []uint64 `protobuf:"varint,3,rep,packed,name=formers,proto3" json:"formers,omitempty"`
-	Source        string   `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"` // and after a drain, the node from which it must first copy the latest.
+	Source        string   `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"` // and the node from which it must first copy the latest, unless the rest of the crew has all.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2271,7 +2287,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\"-\n" +
 	"\x05Place\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\x81\x02\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\x9a\x02\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -2282,7 +2298,8 @@ const file_types_proto_rawDesc = "" +
 	"\bschedule\x183 \x01(\x04R\bschedule\x12\x17\n" +
 	"\x06shards\x18\x8c\x01 \x03(\rR\x06shards\x12/\n" +
 	"\vlater_holds\x18\x8e\x02 \x03(\v2\r.realmfs.HoldR\n" +
-	"laterHolds\"\x18\n" +
+	"laterHolds\x12\x17\n" +
+	"\x06rescue\x18\x93\x01 \x01(\bR\x06rescue\"\x18\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\"\x81\x01\n" +
 	"\x06Holder\x12\x12\n" +
@@ -2344,13 +2361,14 @@ const file_types_proto_rawDesc = "" +
 	"\x04OVER\x10\x00\x12\n" +
 	"\n" +
 	"\x06HALTED\x10\x01\x12\v\n" +
-	"\aMENDING\x10\x02J\x04\b\b\x10\t\"x\n" +
+	"\aMENDING\x10\x02J\x04\b\b\x10\t\"\x8e\x01\n" +
 	"\bLogPoint\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x14\n" +
 	"\x05reign\x18\x02 \x01(\x06R\x05reign\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\fR\x04seal\"\x91\x01\n" +
+	"\x04seal\x18\x05 \x01(\fR\x04seal\x12\x14\n" +
+	"\x05store\x18\x06 \x01(\rR\x05store\"\x91\x01\n" +
 	"\tLogPoints\x126\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1e.realmfs.LogPoints.GroupsEntryR\x06groups\x1aL\n" +
 	"\vGroupsEntry\x12\x10\n" +
