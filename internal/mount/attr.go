@@ -136,7 +136,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		return r.status(err)
 	}
 	handle := in.Fh() // It is 0 for a stat.
-	r.prepareAnswer(r.node, attr, handle)
+	if err := r.prepareAnswer(r.node, attr, handle); err != nil {
+		return r.status(err)
+	}
 	defer r.node.length.depart(in.Pid, true)
 	f.table.answer(r.node, attr, out)
 	if handle == 0 {

@@ -57,8 +57,7 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 		return nil
 	}
 	if r.table.wasSentBack(r.caller.Pid) { // This walk is for an open, which has no try left.
-		r.enterFile(at, attr, linkState{}, out)
-		return nil
+		return r.enterFile(at, attr, linkState{}, out)
 	}
 	// The kernel keeps a node locked while a write to it waits. Whoever removes or renames
 	// that node then waits too, with the directory locked, and so holds up every snapshot
@@ -78,18 +77,20 @@ func (r *request) found(at place, attr client.Attr, out *fuse.EntryOut) error {
 	case moved, r.table.isIdleWithOtherOwner(known, attr) && r.table.retireUnlessOpen(known):
 		checked = linkState{}
 	}
-	r.enterFile(at, attr, checked, out)
-	return nil
+	return r.enterFile(at, attr, checked, out)
 }
 
 // enterFile gives the kernel a live file's usual node.
-func (r *request) enterFile(at place, attr client.Attr, checked linkState, out *fuse.EntryOut) {
+func (r *request) enterFile(at place, attr client.Attr, checked linkState, out *fuse.EntryOut) error {
 	// An answer with a new owner must not be discarded (owner.go).
 	if n := r.table.usualNode(attr.Node); n != nil && !r.table.hasOtherOwner(at, attr) {
-		r.prepareAnswer(n, attr, 0)
+		if err := r.prepareAnswer(n, attr, 0); err != nil {
+			return err
+		}
 		defer n.length.depart(r.caller.Pid, true)
 	}
 	r.enterFresh(at, attr, checked, out)
+	return nil
 }
 
 // standIn marks a node that only one lookup gives. It has pages of its own, and two mappings with

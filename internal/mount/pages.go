@@ -237,13 +237,13 @@ func (r *request) revealMtime(attr client.Attr, out *fuse.AttrOut) {
 
 // prepareAnswer applies rule 1 before the kernel is told a file's attributes. It names a
 // handle, and not 0, if it asks before a cached read or a seek to the end.
-func (r *request) prepareAnswer(n *node, attr client.Attr, handle uint64) {
+func (r *request) prepareAnswer(n *node, attr client.Attr, handle uint64) error {
 	if attr.IsDir() || attr.Node.ReadOnly() {
-		return
+		return nil
 	}
 	l := &n.length
 	if l.arrive(r.caller.Pid); !r.table.isOpenFile(n) {
-		return
+		return nil
 	}
 	// A notification makes the kernel discard this answer, and only an answer can lower its size.
 	// A seek and a read go on with the size that it has then, so they get none if that may be too great.
@@ -256,9 +256,16 @@ func (r *request) prepareAnswer(n *node, attr client.Attr, handle uint64) {
 	default:
 		due = !l.reaches(attr.Size + 1) // Otherwise the size changes, and the kernel drops the pages by itself.
 	}
-	if due {
-		r.refresh(n, attr)
+	if !due {
+		return nil
 	}
+	if r.refresh(n, attr); r.ctx.Err() != nil {
+		return syscall.EINTR // Given an answer, the killed caller would wait for the same pages in the kernel.
+	}
+	if handle == 0 && !l.reaches(attr.Size) { // A truncation has overtaken it, and a page may end there.
+		r.forgetAttr(n)
+	}
+	return nil
 }
 
 // refreshOwn is refresh for an open or a lock.

@@ -103,6 +103,29 @@ func TestAKilledReaderCostsAMappingNothing(t *testing.T) {
 	wantFile(t, theirs, "pixels")
 }
 
+// A page stays locked while its read waits for the stores, and a greater size must wait for that page.
+func TestCallersThatWaitForAPageCanBeKilled(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	mine, theirs := cluster.MountPath(0)+"/texture", cluster.MountPath(1)+"/texture"
+	write(t, theirs, random(3<<20))
+	file := open(t, mine, os.O_RDONLY)
+	for _, store := range cluster.Nodes(local.Store) {
+		check(t, cluster.Pause(store))
+		defer func() { check(t, cluster.Resume(store)) }()
+	}
+	check(t, errors.Join(unix.Fadvise(int(file.Fd()), 0, page, unix.FADV_WILLNEED), os.Truncate(theirs, 4<<20)))
+	for range 2 { // The first one's answer is crossed by the notification, and so does nothing.
+		caller, ended := exec.Command("timeout", "--foreground", "--signal=KILL", "1", "stat", mine), make(chan error, 1)
+		go func() { ended <- caller.Run() }()
+		select {
+		case <-ended:
+		case <-time.After(time.Minute):
+			t.Fatal("a stat that has been killed does not end")
+		}
+	}
+}
+
 func TestARefusedStoreIsNotSavedLater(t *testing.T) {
 	t.Parallel()
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
