@@ -14,4 +14,4 @@ A mount that cannot tell its callers apart does this for all of them, for 10 s.
 **Cost** The first open under a new name of any file that is open here walks its path twice. In those 10 s, a mount in a container is without what stand-ins give:
 a rename may report success if another mount makes the very same one meanwhile, and a removal may wait behind a waiting writer.
 
-**Attack**
+**Attack** A second reader read the fix and reran the reproducer, which says "right". Its test also passes on mounts in a pid namespace.

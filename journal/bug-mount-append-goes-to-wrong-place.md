@@ -16,6 +16,8 @@ The reproducer still says "WRONG", for the offset alone.
 
 **Cost** Each write that is not at the end reads one file in procfs.
 
-**Known issue** After another mount has appended, the offset that follows an `O_APPEND` write is too small. `RWF_APPEND` can then overwrite that mount's bytes if it comes through io_uring, from a 32-bit program, or to a mount that is not root's or is in a container. Use `O_APPEND`, and take a lock if you need the offset.
+**Known issue** After another mount has appended, the offset that follows the next `O_APPEND` write is too small. `RWF_APPEND` can then overwrite that mount's bytes if it comes through io_uring, from a 32-bit program, or to a mount that is not root's or is in a container. Use `O_APPEND`, and take a lock if you need the offset.
 
-**Attack**
+**Attack** A second reader found that one append by another mount left the offset wrong after every later append too, since the kernel's size never caught up. The mount now pushes the size during an append that lands further on,
+so only that one call's offset is wrong ("a later append has the right offset" in `TestAWriteAppendsAsItsOwnFlagsSay` fails without that). That one cannot be mended: the kernel fixes the position before it sends any request, adds the count
+in the answer, and turns a count above what it sent into EIO. An error instead would fail most appends to a shared log, whose bytes go to the right place. Writes by `io_submit` were tried too, and do not wait on the look in procfs.

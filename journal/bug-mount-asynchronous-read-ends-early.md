@@ -1,19 +1,22 @@
 # An asynchronous read at a file's old end finds nothing, though another mount has lengthened it
 
-**State** Open.
+**State** Partly fixed.
 
-**Seen** On Linux 7.3, `io_submit` gave 0 bytes more than 1 s after the other mount's close. By the kernel's code, io_uring does the same.
+**Seen** On Linux 7.3, `io_submit` still gave 0 bytes 30 s after the other mount's close. By the kernel's code, io_uring does the same.
 
 **Cause** For a direct handle, the kernel answers an asynchronous read at or beyond its own size without asking. Read-only handles became direct with the fix of
-[the read of a file that is saved again](bug-check-read-beside-overwrite-gives-zeros.md), so for them this is new. That fix stays, since its bug gave wrong bytes to ordinary reads.
+[the read of a file that is saved again](bug-check-read-beside-overwrite-gives-zeros.md), so for them this is new.
 
-**Fix** None yet. No request reaches the mount, so it would have to ask about every open file once a second, and push the size. That is a call to the metas
-for each open file of each node, and would keep every read lease's term running. It could be limited to files whose end somebody has reached. Not tried.
+**Fix** No request reaches the mount, so twice a second it asks for the sizes of open files, and pushes those that have grown (`internal/mount/growth.go`). For all open files of 4,000 nodes that would be
+hundreds of thousands of calls a second. So it does it for those that were opened by a process with a ring of `io_setup` or io_uring, which procfs shows.
 
-**Test** `TestAnAsynchronousReadSeesAFileGrow` in `internal/e2e/mounts/known_test.go` is expected to fail.
+**Judgement:** direct reads stay. The old bug gave wrong bytes to ordinary reads. What is left of this one gives an old end, to few programs, and any `stat` of the file ends it.
 
-**Cost** None.
+**Test** `TestAnAsynchronousReadSeesAFileGrow` in `internal/e2e/mounts/async_test.go`. It fails without the fix. io_uring was not run.
+`TestAnAsynchronousReadSeesAFileGrowInAContainer` in `internal/e2e/mounts/known_test.go` is expected to fail.
 
-**Known issue** A program that follows a growing file by io_uring or `io_submit` may not see what another mount appends. Call `fstat` before reading at the end.
+**Cost** Each open for reading reads one file in procfs, and so does the mount twice a second for each process that holds such a file. A process with a ring costs two calls a second for each file, unless a read lease answers.
 
-**Attack**
+**Known issue** A program that follows a growing file by io_uring or `io_submit` may not see what another mount appends, if another process opened the file for it, or the mount is in a container. Call `fstat` before reading at the end.
+
+**Attack** A second reader made this fix. Nobody else has attacked it.

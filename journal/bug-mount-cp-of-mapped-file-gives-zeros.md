@@ -12,4 +12,4 @@
 
 **Cost** A copy of such a file is not sparse.
 
-**Attack**
+**Attack** A second reader read the fix and reran the reproducer, which says "right". Its test also passes on Linux 6.1.

@@ -12,4 +12,4 @@
 
 **Cost** A killed process whose close finds dirty pages waits for the servers, and so does a write to that file behind it.
 
-**Attack**
+**Attack** A second reader read the fix and reran the reproducer, which says "right". The test could hang, if its page fault waited for the paused meta while the collector stopped the world. It now loads the page first.

@@ -14,4 +14,4 @@ Sending the true byte made `stat` wait for the stores. The other way round, a wr
 
 **Cost** Two notifications when an open file has grown. If a page is being read or written back just then, `stat` waits for that too, and can be killed.
 
-**Attack**
+**Attack** A second reader read the fix and reran the reproducer, which says "right". The push works on Linux 6.1 too. With the stores paused, the second `stat` that waited for a page could not be killed: [that is fixed](bug-mount-killed-stat-waits-for-a-page.md).

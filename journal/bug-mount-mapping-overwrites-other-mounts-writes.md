@@ -16,4 +16,5 @@ Holding the write lease while pages are mapped was rejected: each page fault wou
 
 **Cost** Up to 256 MiB for each mount, and by estimate 2% of the mappable pages that have been touched, until the file's last `O_RDWR` descriptor and mapping are gone. Before Linux 6.6, reads count too.
 
-**Attack**
+**Attack** A second reader read the fix and reran the reproducer, which says "right". After one byte from another mount, anywhere in the file, every page was saved run by run: an `msync` of 2 MiB of small numbers took 2 s, and one of 32 MiB did not end in 39 s.
+A page that the other client has left alone is now read again and saved whole, which takes under a second for those 32 MiB ("pages that they do not share are saved whole" in `TestRacesWithTheKernelsCache`).

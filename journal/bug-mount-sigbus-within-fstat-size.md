@@ -12,4 +12,4 @@
 
 **Cost** That of the push.
 
-**Attack**
+**Attack** A second reader read the fix and reran the reproducer, which says "right". Its test also passes on mounts in a pid namespace. A file that shrinks had [a bug of its own](bug-mount-last-page-of-a-shrunk-file-hangs.md).

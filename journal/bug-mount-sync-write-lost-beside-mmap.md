@@ -17,4 +17,4 @@ Before Linux 6.6 a plain `O_RDWR` write is cached too, and no fsync follows it. 
 
 **Cost** A cached write to a file that is open for reading and writing drops the pages that have been read lately. Before Linux 6.6 it waits 250 ms if the kernel had dropped its last page unasked.
 
-**Attack**
+**Attack** A second reader read the fix and reran the reproducer, which says "right". On Linux 6.1, under emulation, all of `TestPageCache` passes, its cached writes beside stores included.

@@ -13,4 +13,4 @@ that names no handle, so an empty file would be committed and count as finished.
 
 **Cost** None known.
 
-**Attack**
+**Attack** A second reader read the fix and reran the reproducer, which says "right".

@@ -12,4 +12,4 @@
 
 **Cost** None known.
 
-**Attack**
+**Attack** A second reader read the fix and reran the reproducer, which says "right". Its test also passes on mounts in a pid namespace.

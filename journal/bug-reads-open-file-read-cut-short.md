@@ -12,4 +12,4 @@
 
 **Cost** That of [the read of a file that is saved again](bug-check-read-beside-overwrite-gives-zeros.md).
 
-**Attack**
+**Attack** A second reader read the fix and reran the reproducer, which says "right". Its test also passes on Linux 6.1.

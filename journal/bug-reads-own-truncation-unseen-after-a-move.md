@@ -13,4 +13,4 @@ still comes through another inode, the pages of the open ones are dropped before
 
 **Cost** Each `fstat` of a live file is a request to the mount.
 
-**Attack**
+**Attack** A second reader read the fix and reran the reproducer, which says "right". Its test also passes on Linux 6.1.

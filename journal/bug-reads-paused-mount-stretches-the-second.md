@@ -12,4 +12,4 @@
 
 **Cost** Each `fstat` and each check of permissions is a request to the mount.
 
-**Attack**
+**Attack** A second reader read the fix and reran the reproducer, which says "right".

@@ -369,11 +369,13 @@ A third reader found that stricter: the old cases of 0, 2 and 3 empty stores rem
 
 `testTwoMappings` unmapped a mapping, and its cleanup unmapped the same addresses again. By then another test could have them, which once got ENOMEM from `msync`.
 It now lays inaccessible memory over the mapping, which ends it in the same way. The pruner's test gives a node its record of pages directly, since `pagesOf` is gone. Neither demands less.
+A second reader agrees: `MAP_FIXED` closes the mapping just as `munmap` does, and the pruner asks only whether a node has that record.
+`TestAKilledReaderCostsAMappingNothing` and `testReadIntoMapping` now load a page first, and demand the same. The marked test of a read beside an `mmap` now maps through `O_RDWR`; its `O_RDONLY` form must pass.
 
 ## The race in frame-ranges.sh
 
-`ln -f` goes by way of a random name. When that had a digit, the check rightly took it for a frame that it cannot read, and refused the snapshot: five of six runs failed.
-The script now links under a hidden name and renames that. The frame is still replaced atomically, as fast as a shell can, and every snapshot must have the good one.
+`ln -f` goes by way of a random name. When that had a digit, the check took it for a frame that it cannot read, and refused the snapshot: five of six runs failed.
+For a while the script linked under a hidden name, which hid a bug: `--when-complete` must wait for a temporary name to go. That is fixed, so a second reader put `ln -f` back. Six runs of six passed.
 
 ## The undo snapshot's name is reserved
 

@@ -262,9 +262,6 @@ func (r *request) prepareAnswer(n *node, attr client.Attr, handle uint64) error 
 	if r.refresh(n, attr); r.ctx.Err() != nil {
 		return syscall.EINTR // Given an answer, the killed caller would wait for the same pages in the kernel.
 	}
-	if handle == 0 && !l.reaches(attr.Size) { // A truncation has overtaken it, and a page may end there.
-		r.forgetAttr(n)
-	}
 	return nil
 }
 

@@ -26,7 +26,6 @@ type pageRead struct {
 	dated   bool        // It is known to have been made in that calm.
 	offered uint64      // The greatest size that the kernel has been told since it came.
 	after   client.Attr // What it has read is no older.
-	before  client.Attr // Nor is it newer than this, if it is short.
 	waited  bool
 	faults  bool // It is for a mapping's last page, and has waited long enough.
 }
@@ -47,9 +46,6 @@ func (r *request) readWithoutFalseZeros(file *client.File, buffer []byte, offset
 			return 0, err
 		}
 		n, err := file.ReadAt(r.ctx, buffer, int64(offset))
-		if err == nil && n < len(buffer) {
-			read.before, err = file.Stat(r.ctx, client.Recent)
-		}
 		switch {
 		case err != nil || n == len(buffer) || l.mayEndAt(offset+uint64(n), read):
 			return n, err
@@ -113,7 +109,7 @@ func (l *length) mayEndAt(end uint64, read *pageRead) bool {
 	if !read.after.Precedes(l.goal) { // Otherwise that refresh drops its pages.
 		l.ceiling = min(l.ceiling, end)
 	}
-	l.seeLocked(read.before) // Or a later refresh could raise the size for older contents, and leave this page.
+	l.seeLocked(read.after)
 	l.offerLocked(end)
 	l.departLocked(read.thread, read.dated && !unsafe)
 	return true

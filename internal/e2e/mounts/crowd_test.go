@@ -103,3 +103,31 @@ func testReadIntoMapping(t *testing.T, d dirs, meanwhile func(path string) error
 		t.Fatalf("%d bytes of the copy are lost", lost)
 	}
 }
+
+// Each step makes the kernel discard what else it hears of the size.
+func testLastPageOfAShrunkFile(t *testing.T, d dirs, step func(*os.File) error) {
+	write(t, d.a+"/cache", strings.Repeat("x", 5*page))
+	file := open(t, d.a+"/cache", os.O_RDWR)
+	memory := mapShared(t, file, 5*page)
+	wantLoad(t, memory, 0, 'x')
+	check(t, errors.Join(os.Truncate(d.b+"/cache", page+100), unix.Flock(int(file.Fd()), unix.LOCK_EX)))
+	giveUp := time.Now().Add(30 * time.Second) // Then the steps stop, which ends a hang.
+	beside(t, func() error {
+		time.Sleep(30 * time.Millisecond) // So that the steps have begun, as a rule.
+		last, err := load(memory, page+99)
+		if err == nil && last != 'x' {
+			err = fmt.Errorf("the last byte is %q", last)
+		}
+		return err
+	}, func() error {
+		if time.Now().After(giveUp) {
+			return errors.New("the load has not ended")
+		}
+		return step(file)
+	})
+}
+
+func writeFirstByte(file *os.File) error {
+	_, err := file.WriteAt([]byte("x"), 0)
+	return err
+}

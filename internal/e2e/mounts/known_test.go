@@ -54,11 +54,7 @@ func TestTheOffsetAfterAnAppendIsTheEnd(t *testing.T) {
 // This mount cannot see which processes read asynchronously. Older kernels do not show it.
 func TestAnAsynchronousReadSeesAFileGrowInAContainer(t *testing.T) {
 	known.RacyBug(t, "mount-asynchronous-read-ends-early", func(t *testing.T) {
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(node local.Node, cmd *exec.Cmd) {
-			if node.Kind == local.Mount && os.Geteuid() == 0 {
-				cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
-			}
-		}})
+		cluster := startInContainers(t)
 		context := setUpAIO(t)
 		write(t, cluster.MountPath(0)+"/log", "first ")
 		file := open(t, cluster.MountPath(1)+"/log", os.O_RDONLY)
@@ -68,6 +64,22 @@ func TestAnAsynchronousReadSeesAFileGrowInAContainer(t *testing.T) {
 			t.Fatalf("read %q at the old end", got)
 		}
 	})
+}
+
+func TestAShrunkFilesLastPageBesideWritesInAContainer(t *testing.T) {
+	known.RacyBug(t, "mount-last-page-of-a-shrunk-file-hangs", func(t *testing.T) {
+		cluster := startInContainers(t)
+		testLastPageOfAShrunkFile(t, dirs{cluster.MountPath(0), cluster.MountPath(1)}, writeFirstByte)
+	})
+}
+
+// startInContainers gives each mount a pid namespace, if root runs it.
+func startInContainers(t *testing.T) *local.Cluster {
+	return labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(node local.Node, cmd *exec.Cmd) {
+		if node.Kind == local.Mount && os.Geteuid() == 0 {
+			cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
+		}
+	}})
 }
 
 // sendAll reads a file through the kernel's pages.

@@ -44,10 +44,7 @@ func TestRacesWithTheKernelsCache(t *testing.T) {
 			if os.Geteuid() != 0 {
 				labtest.Skip(t, "only root's mount can tell a page fault from sendfile")
 			}
-			testLastPageOfAShrunkFile(t, d, func(file *os.File) error {
-				_, err := file.WriteAt([]byte("x"), 0)
-				return err
-			})
+			testLastPageOfAShrunkFile(t, d, writeFirstByte)
 		}},
 		scenario{"two mounts share pages", testTwoMountsSharePages},
 		scenario{"pages that they do not share are saved whole", testSavingBesideAnotherMount},
@@ -104,24 +101,6 @@ func testMappingAGrowingFile(t *testing.T, d dirs) {
 		_, err := writer.Write(piece)
 		return err
 	}), slices.Repeat([]func() error{loadLast}, 8)...)
-}
-
-// Each step makes the kernel discard what else it hears of the size.
-func testLastPageOfAShrunkFile(t *testing.T, d dirs, step func(*os.File) error) {
-	write(t, d.a+"/cache", strings.Repeat("x", 5*page))
-	file := open(t, d.a+"/cache", os.O_RDWR)
-	memory := mapShared(t, file, 5*page)
-	wantLoad(t, memory, 0, 'x')
-	check(t, errors.Join(os.Truncate(d.b+"/cache", page+100), unix.Flock(int(file.Fd()), unix.LOCK_EX)))
-	beside(t, func() error {
-		time.Sleep(30 * time.Millisecond) // So that the steps have begun, as a rule.
-		began := time.Now()
-		last, err := load(memory, page+99)
-		if took := time.Since(began); err == nil && (last != 'x' || took > 10*time.Second) {
-			err = fmt.Errorf("the last byte is %q, after %v", last, took)
-		}
-		return err
-	}, func() error { return step(file) })
 }
 
 func testOpensBesideExchanges(t *testing.T, d dirs) {
