@@ -35,6 +35,6 @@ Direct reads also bring [one new bug](bug-mount-asynchronous-read-ends-early.md)
 **Known issue** If a file is shortened while many programs copy it with `sendfile` or `splice`, a copy can rarely get zeros up to the end of a page, or ESTALE. So can a `read` before Linux 6.6, or of a file that is mapped for writing on that machine. Publish by renaming.
 
 **Attack** A second reader read the fix and reran the reproducer, which says "right". Crowds with `copy_file_range` had no zeros in three runs, once the mount answered it ("a copy goes past the kernel's pages" in `TestReadsOfChangingFiles` fails without that).
-Crowds with `sendfile` still got up to 3,104 zeros in the middle of a file, in roughly one run in fifteen at a load above 100. Dating a short page by the attributes after its read, and voiding a `stat`
+Crowds with `sendfile` still got up to 3,104 zeros in the middle of a file, in 5 of 42 runs at a load near 170. Dating a short page by the attributes after its read, and voiding a `stat`
 that a truncation had overtaken, did not lower that, and were taken out again. The likely cause is the page that is given on suspicion after 250 ms. Not tried: refusing that page where procfs shows that the caller is in no page fault.
 No fix can give `sendfile` both no zeros and no errors: the kernel reads its size after the page is filled and makes no request in between, no notification lowers that size, and nothing tells the mount whether an answer did.
