@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -28,8 +29,10 @@ func fenceAll(t *testing.T, cluster *local.Cluster) {
 	clients, err := admin.Clients(t.Context(), network, cluster.MetaAddresses())
 	check(t, err)
 	for _, client := range clients {
-		_, err := admin.Fence(t.Context(), network, cluster.MetaAddresses(), client.Session)
-		check(t, err)
+		if !client.Stuck { // Such a session has ended, and may leave the list at any moment.
+			_, err := admin.Fence(t.Context(), network, cluster.MetaAddresses(), client.Session)
+			check(t, err)
+		}
 	}
 	labtest.Eventually(t, 20*time.Second, func() error {
 		now, err := control.Counters(cluster.MountPath(0))
@@ -99,7 +102,37 @@ func TestFencedWriters(t *testing.T) {
 		w.do("store only", fine)
 		w.do("unmap", fine)
 		w.do("close", eio)
-		write(t, dir+"/next", "")
+		wantChanges(t, dir)
+	})
+
+	t.Run("a close reports the loss of a synchronous write by a thread that has ended", func(t *testing.T) {
+		w := startWriter(t, dir+"/synchronous")
+		w.do("close", fine)
+		w.do("reopen with O_SYNC", fine)
+		w.do("write in a thread", fine)
+		w.do("map", fine)
+		fenceAll(t, cluster)
+		w.do("store only", fine)
+		w.do("unmap", fine)
+		w.do("close", eio)
+		wantChanges(t, dir)
+	})
+
+	t.Run("a reader's fsync or close confirms no store that was refused", func(t *testing.T) {
+		for _, confirm := range []func(*os.File) error{(*os.File).Sync, (*os.File).Close} {
+			w := startWriter(t, dir+"/shared")
+			w.do("half", fine)
+			w.do("map", fine)
+			w.do("sync", fine)
+			fenceAll(t, cluster)
+			w.do("sync", eio)
+			reader := open(t, dir+"/shared", os.O_RDONLY)
+			w.do("store only", fine)
+			wantErrno(t, confirm(reader), syscall.EIO)
+			reader.Close()
+			w.do("exit", "")
+			labtest.Eventually(t, 20*time.Second, func() error { return os.Remove(dir + "/shared") })
+		}
 	})
 
 	t.Run("a writer that has had an error may exit", func(t *testing.T) {
@@ -134,7 +167,13 @@ func wantReset(t *testing.T, cluster *local.Cluster, holdUp string) {
 	wantErrno(t, os.WriteFile(cluster.MountPath(0)+"/done", nil, 0o644), syscall.EIO)
 	_, err = admin.Reset(t.Context(), network, cluster.MetaAddresses(), stuck.Session)
 	check(t, err)
-	labtest.Eventually(t, 20*time.Second, func() error { return os.WriteFile(cluster.MountPath(0)+"/next", nil, 0o644) })
+	wantChanges(t, cluster.MountPath(0))
+}
+
+// wantChanges waits until a mount takes changes again.
+func wantChanges(t *testing.T, dir string) {
+	t.Helper()
+	labtest.Eventually(t, 20*time.Second, func() error { return os.WriteFile(dir+"/next", nil, 0o644) })
 }
 
 const closedUnheard = " lost writes, and was closed with no program told"
@@ -168,6 +207,78 @@ func TestAnErrorThatNoProgramReceivesReportsNoLoss(t *testing.T) {
 	})
 }
 
+// The kernel writes a page back through the handle that was mapped last, whoever has stored to it.
+func TestTheLossOfAStoreIsReportedToEachProcessThatMayHaveMadeIt(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	dir := cluster.MountPath(0)
+	prepare := func(writers ...writer) {
+		for _, w := range writers {
+			w.do("sync", fine) // It has truncated the file.
+		}
+		for _, w := range writers {
+			w.do("half", fine)
+			w.do("map", fine)
+			w.do("sync", fine)
+		}
+	}
+	t.Run("another process's error does not count", func(t *testing.T) {
+		first, last := startWriter(t, dir+"/shared"), startWriter(t, dir+"/shared")
+		prepare(first, last)
+		fenceAll(t, cluster)
+		last.do("sync", eio)
+		first.do("store only", fine)
+		first.do("exit", "")
+		wantReset(t, cluster, "/shared"+closedUnheard)
+	})
+	t.Run("one error is enough for all mappings of a process", func(t *testing.T) {
+		w := startWriter(t, dir+"/twice")
+		prepare(w)
+		w.do("map another descriptor", fine)
+		fenceAll(t, cluster)
+		w.do("store", eio)
+		w.do("exit", "")
+		wantChanges(t, dir)
+	})
+}
+
+// awaitDirty waits until the first mount has accepted so many bytes that it cannot commit.
+func awaitDirty(t *testing.T, cluster *local.Cluster, bytes int64) {
+	t.Helper()
+	labtest.Eventually(t, 30*time.Second, func() error {
+		counters, err := control.Counters(cluster.MountPath(0))
+		if err == nil && counters.DirtyBytes < bytes {
+			err = errors.New("the write has not begun")
+		}
+		return err
+	})
+}
+
+// Each script loses a write, waits for the end of its input, and has status 0.
+func TestACloseInAScriptReportsNoLoss(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	for _, c := range []struct{ name, shell, script string }{
+		{"numbered", "sh", `{ echo lost >&3; cat; } 3>"$0"`},
+		{"explicit", "bash", `exec >"$0"; echo lost; read; exec >&-`},
+		// On one core, the kernel gives the next process the number by which it knew the writer.
+		{"successors", "sh", `taskset -cp $(cut -d' ' -f39 /proc/$$/stat) $$
+			{ sh -c 'echo lost'; for i in 1 2 3 4 5; do cat; done; true; } >"$0"`},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			eachStore(t, cluster, cluster.Pause)
+			job := exec.Command(c.shell, "-c", c.script, cluster.MountPath(0)+"/"+c.name)
+			input, _ := job.StdinPipe()
+			check(t, job.Start())
+			awaitDirty(t, cluster, 1)
+			fenceAll(t, cluster)
+			eachStore(t, cluster, cluster.Resume)
+			check(t, errors.Join(input.Close(), job.Wait()))
+			wantReset(t, cluster, "/"+c.name+closedUnheard)
+		})
+	}
+}
+
 func TestAShortWriteReportsNoLoss(t *testing.T) {
 	t.Parallel()
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
@@ -175,13 +286,7 @@ func TestAShortWriteReportsNoLoss(t *testing.T) {
 	w.do("sync", fine)
 	eachStore(t, cluster, cluster.Pause) // So that the write cannot end.
 	fmt.Fprintln(w.orders, "pour")
-	labtest.Eventually(t, 30*time.Second, func() error {
-		counters, err := control.Counters(cluster.MountPath(0))
-		if err == nil && counters.DirtyBytes < 1<<20 {
-			err = errors.New("the write has not begun")
-		}
-		return err
-	})
+	awaitDirty(t, cluster, 1<<20)
 	fenceAll(t, cluster)
 	eachStore(t, cluster, cluster.Resume)
 	if w.answers.Scan(); w.answers.Text() != io.ErrShortWrite.Error() {
