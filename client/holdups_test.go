@@ -100,3 +100,22 @@ func TestARefusedWriteBackStopsALaterSessionUntilItIsHeardOf(t *testing.T) {
 		w.ok(later.Close(w.ctx))
 	})
 }
+
+// The kernel writes a page back through any one handle, whichever process has stored to it.
+func TestAWriteBackThatIsLostWithItsSessionMustBeHeardOfByEachProcess(t *testing.T) {
+	run(t, func(w *world) {
+		w.save(w.a, "f", []byte("old!"))
+		storer, carrier := w.open(w.a, "f", os.O_RDWR), w.open(w.a, "f", os.O_RDWR)
+		spare := w.open(w.a, "f", os.O_RDWR)
+		storer.MappedBy(1)
+		carrier.MappedBy(2)
+		spare.MappedBy(2)
+		w.ok(second(carrier.Write(w.ctx, client.Write{Data: []byte("page"), WriteBack: true})))
+		w.fence(w.a)
+		time.Sleep(3 * time.Second)
+		w.fails(carrier.Sync(w.ctx), syscall.EIO)
+		w.fails(w.a.FS().Mkdir(w.ctx, "done", 0o755), syscall.EIO)
+		w.fails(storer.Sync(w.ctx), syscall.EIO)
+		w.mkdir(w.a, "done")
+	})
+}

@@ -83,13 +83,18 @@ func (f *File) refuseWriteBackLocked(err error) error {
 	}
 	// What a fence has cost a mapping shows only now, since the kernel had kept the stores.
 	if slices.Contains([]error{errFenced, errLost, errLocks, errStuck}, err) {
-		for _, mapper := range append([]*File{f}, f.inode.mappers...) {
-			if !mapper.heard {
-				f.client.holdUpLocked(mapper).stores = true
-			}
-		}
+		f.client.holdUpForStoresLocked(append([]*File{f}, f.inode.mappers...))
 	}
 	return f.tellKernelLocked(err)
+}
+
+// holdUpForStoresLocked holds the loss of stores against the handles that may have made them.
+func (c *Client) holdUpForStoresLocked(mappers []*File) {
+	for _, f := range mappers {
+		if !f.heard {
+			c.holdUpLocked(f).stores = true
+		}
+	}
 }
 
 // MappedBy names the process that may store through a mapping of this handle. The kernel writes a page

@@ -254,6 +254,9 @@ func (c *Client) abandonLocked(s *session) {
 	failure := errAgain
 	for _, n := range c.inodes {
 		c.loseLocksLocked(n)
+		if n.hasMappedChanges() { // Their authors have only carried the pages.
+			c.holdUpForStoresLocked(n.mappers)
+		}
 		for _, ch := range n.changes {
 			failure = errLost
 			for _, author := range ch.Authors {

@@ -13,4 +13,5 @@ Conversely, a program's own `close` did not count if a thread that had ended had
 
 **Cost** One look at procfs whenever another thread than the last writes through a handle; that was not measured.
 
-**Attack** It was found by attacking [an earlier fix](bug-mount-done-marker-without-frame.md). This fix has had no second reader.
+**Attack** It was found by attacking [an earlier fix](bug-mount-done-marker-without-frame.md). A second reader read the fix and ran its tests, and found no fault.
+By reading, the load's writers are still known by their process when they open through io_uring, change threads or start a child.

@@ -14,4 +14,6 @@ A mount that cannot see its callers, as in a container, still goes by the one ha
 
 **Cost** A process that has the file open for reading and writing must have an error too, though it has mapped nothing.
 
-**Attack** It was found by attacking [an earlier fix](bug-mount-done-marker-without-frame.md). This fix has had no second reader.
+**Attack** It was found by attacking [an earlier fix](bug-mount-done-marker-without-frame.md). A second reader found that it missed
+[stores that were written back before the fence](bug-mount-accepted-store-is-reported-to-the-wrong-process.md). By reading, the load of `realmfs torture` always frees its mount:
+one process has all handles of a mapped file, and its last `close` follows the last write-back.

@@ -12,4 +12,5 @@
 
 **Cost** Every reader that has the file open at that moment gets EIO from its `close`.
 
-**Attack** It was found by attacking [an earlier fix](bug-mount-done-marker-without-frame.md). This fix has had no second reader.
+**Attack** It was found by attacking [an earlier fix](bug-mount-done-marker-without-frame.md). A second reader read the fix and ran its test, and found no fault.
+By reading, a reader's error frees the mount of no writer's loss.

@@ -13,4 +13,5 @@ One of another name is like any program that ignores the error of its `close`.
 
 **Cost** Such a script leaves the mount needing a reset, as does any program that is a part of BusyBox.
 
-**Attack** It was found by attacking [an earlier fix](bug-mount-done-marker-without-frame.md). This fix has had no second reader.
+**Attack** It was found by attacking [an earlier fix](bug-mount-done-marker-without-frame.md). A second reader read the fix and ran its test, and found no fault.
+The only shell in the load of `realmfs torture` is a child, whose close never counted.

@@ -290,6 +290,13 @@ A second reader checked each of these, and found them as strict, with these rema
 - `fenceAll` in `internal/e2e/mounts` also fenced sessions that had ended, and would have failed if one left the list just then. It now skips them. One case there
   waits for the mount to take changes, and no longer counts on a release coming within 1 s; a mount that stayed stuck would still fail it.
 
+Another reader checked the three changes among those remarks, by reading:
+
+- The simulation's rule is stricter. The flush of a fenced handle never waits, so noting the handles earlier misses none that the old rule was sure to see.
+- `fenceAll` is as strict. The timeline never lists a live session as stuck, and the function still waits until the mount has lost one.
+- The case of `TestFencedWriters` still demands that the mount carries on with no reset. It no longer demands that of the very next change;
+  the case "the close by a child reports no loss" still does.
+
 ## What a recovery finds lies one level deeper
 
 `TestShardThatIsForcedBackPastForgottenEventsServesAgain` looked for the found directory in the top one. It now looks in `/lost+found.ERA`, makes
