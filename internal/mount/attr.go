@@ -77,7 +77,7 @@ func (t *table) tellLocked(n *node, attr client.Attr, out *fuse.Attr) time.Durat
 		return max(tickSlack, time.Until(attr.Expires)) - tickSlack
 	}
 	n.length.tell(attr)
-	n.pages.steadyMtime(out)
+	n.pages.steadyMtime(out, n.length.mayExceed(attr.Size))
 	if t.mayHaveStoresLocked(n.id) {
 		out.Blocks = (out.Size + 511) / 512 // With fewer, tools would skip what they take for holes.
 	}
@@ -136,7 +136,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		return r.status(err)
 	}
 	handle := in.Fh() // It is 0 for a stat.
-	r.prepareAnswer(r.node, attr, handle)
+	if err := r.prepareAnswer(r.node, attr, handle); err != nil {
+		return r.status(err)
+	}
 	defer r.node.length.depart(in.Pid, true)
 	f.table.answer(r.node, attr, out)
 	if handle == 0 {

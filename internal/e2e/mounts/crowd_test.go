@@ -69,6 +69,17 @@ func testReadsBesideTruncations(t *testing.T, d dirs, readAll func(string) ([]by
 	})
 }
 
+func mapOnce(mode int) func(path string) error {
+	return func(path string) error {
+		file, err := os.OpenFile(path, mode, 0)
+		if err != nil {
+			return err
+		}
+		memory, err := unix.Mmap(int(file.Fd()), 0, page, unix.PROT_READ, unix.MAP_SHARED)
+		return errors.Join(err, unix.Munmap(memory), file.Close())
+	}
+}
+
 // testReadIntoMapping copies a file by direct reads, which pin the pages that they fill.
 func testReadIntoMapping(t *testing.T, d dirs, meanwhile func(path string) error) {
 	const size, piece = 64 << 20, 1 << 20
@@ -77,6 +88,7 @@ func testReadIntoMapping(t *testing.T, d dirs, meanwhile func(path string) error
 	source, target := open(t, d.a+"/source", os.O_RDWR), open(t, d.a+"/copy", os.O_CREATE|os.O_RDWR)
 	check(t, target.Truncate(size))
 	memory := mapShared(t, target, size)
+	wantLoad(t, memory, 0, 0)
 	beside(t, func() (err error) {
 		for at := 0; at < size && err == nil; at += piece {
 			_, err = source.ReadAt(memory[at:][:piece], int64(at))
@@ -90,4 +102,32 @@ func testReadIntoMapping(t *testing.T, d dirs, meanwhile func(path string) error
 	if lost := size - strings.Count(read(t, d.b+"/copy"), "x"); lost > 0 {
 		t.Fatalf("%d bytes of the copy are lost", lost)
 	}
+}
+
+// Each step makes the kernel discard what else it hears of the size.
+func testLastPageOfAShrunkFile(t *testing.T, d dirs, step func(*os.File) error) {
+	write(t, d.a+"/cache", strings.Repeat("x", 5*page))
+	file := open(t, d.a+"/cache", os.O_RDWR)
+	memory := mapShared(t, file, 5*page)
+	wantLoad(t, memory, 0, 'x')
+	check(t, errors.Join(os.Truncate(d.b+"/cache", page+100), unix.Flock(int(file.Fd()), unix.LOCK_EX)))
+	giveUp := time.Now().Add(30 * time.Second) // Then the steps stop, which ends a hang.
+	beside(t, func() error {
+		time.Sleep(30 * time.Millisecond) // So that the steps have begun, as a rule.
+		last, err := load(memory, page+99)
+		if err == nil && last != 'x' {
+			err = fmt.Errorf("the last byte is %q", last)
+		}
+		return err
+	}, func() error {
+		if time.Now().After(giveUp) {
+			return errors.New("the load has not ended")
+		}
+		return step(file)
+	})
+}
+
+func writeFirstByte(file *os.File) error {
+	_, err := file.WriteAt([]byte("x"), 0)
+	return err
 }
