@@ -121,6 +121,9 @@ func (c *Client) checkRollback(ctx context.Context, at Place, to Snapshot, job *
 				return err
 			}
 			holders, err := c.Snapshots(ctx, Node{Ino: e.Ino})
+			if errors.Is(err, syscall.ESTALE) {
+				return nil // It has just been removed, or has left the credential's subtrees.
+			}
 			for _, holder := range holders {
 				if holder.Dir == e.Ino {
 					return &InTheWay{e.Path}

@@ -13,4 +13,4 @@ other caller takes a name from a person.
 
 **Cost** An empty diff of a file needs the right to search its directory in the snapshot.
 
-**Attack** Not attacked yet.
+**Attack** A second reader only read it, and found no fault. An error other than ENOENT on either side is passed on, so no doubt ends in "No changes."

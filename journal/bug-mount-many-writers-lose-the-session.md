@@ -15,4 +15,5 @@ again, and the rest of a split write never waits.
 
 **Cost** Such writers wait for the long `write()` to end, as later ones did already.
 
-**Attack** Not attacked yet.
+**Attack** A second reader only read it, and found no fault. The new wait is for a condition that `HasRoom` already waits for, and the split write that
+ends it is exempt. The test's one sleep is on the simulated clock.

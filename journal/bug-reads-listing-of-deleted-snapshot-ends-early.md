@@ -17,4 +17,7 @@ gives ESTALE.
 **Cost** A directory that another mount removes between two pages, or on a limited mount between the open and the first read, gives ESTALE where a
 local disk would end the listing.
 
-**Attack** Not attacked yet.
+**Attack** A second reader found that `.snap` of a directory that had just left a limited mount's subtree was listed as empty, without an error. The
+shard left out the snapshots that the caller may not see, and the directory's attributes came from the cache. It now refuses the whole list with ESTALE,
+as it does the directory's names. `TestWhatHasLeftAMountsSubtreeIsNotTakenForAbsent` failed without that. By reading: `torture` cannot meet the new
+ESTALE on a first page of the live tree, since its credentials are for the root.

@@ -17,4 +17,6 @@ rarer, and would make the first name of a large directory slow.
 
 **Cost** A new field in directories' inodes, within wire 4 and meta disk 7. Such a listing fails, and must be repeated.
 
-**Attack** Not attacked yet.
+**Attack** A second reader only read it. A listing of one page is never disturbed, the rollback breaks the lease on the directory whose number it changes,
+and the directories that `torture` lists beside a rollback are far smaller than a page. The survey of frames ignores the number, but sees the live tree only
+while `snapshot create` waits for frames, which then checks the snapshot itself before it keeps it.

@@ -16,4 +16,5 @@ passes.
 
 **Cost** Each lookup inside a deleted snapshot asks a shard again.
 
-**Attack** Not attacked yet.
+**Attack** A second reader read `Lookup`, reran the test, and found no other absence that the kernel keeps there. The listing of `.snap` had a like fault:
+see [the listing that ended early](bug-reads-listing-of-deleted-snapshot-ends-early.md).

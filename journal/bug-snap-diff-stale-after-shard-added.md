@@ -15,4 +15,5 @@ reproducer passes.
 
 **Cost** A new field in a shard's totals, within meta disk 7.
 
-**Attack** Not attacked yet.
+**Attack** A second reader only read it. The empty answer is true, since a diff asks for the inodes of the old tree, and the shard has none. A shard that
+was added before this fix has no `joined`, so with snapshots that are older than it, the error stays.

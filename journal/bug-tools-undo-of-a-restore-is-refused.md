@@ -14,4 +14,8 @@ original reproducer passes.
 
 **Cost** None known.
 
-**Attack** Not attacked yet.
+**Attack** A second reader found no way to destroy anything. The cluster judges a removal by the same rights as a replacement, whatever the snapshot's
+name, and takes the undo snapshot first. With a forged `before-rollback-` name, the owner could not remove root's tree that was moved in (the end of
+the script). A removal that the loss of either crew tears ends with the name gone (`TestARecoveryLeavesNoHalfOfARemovedShot`): the mend removes
+it, what is left of the tree goes to `lost+found`, and `status` still names the rollback as stopped. By reading: a `before-recovery-` snapshot is no undo,
+so a name that it lacks is refused, and must be removed by hand.

@@ -28,6 +28,9 @@ func TestWhatHasLeftAMountsSubtreeIsNotTakenForAbsent(t *testing.T) {
 	shot, err := os.Open(limited + "/heron/sq12")
 	check(t, err)
 	defer shot.Close()
+	snapshots, err := os.Open(limited + "/heron/sq12/.snap")
+	check(t, err)
+	defer snapshots.Close()
 	review, err := os.OpenRoot(limited + "/heron/sq12/.snap/review")
 	check(t, err)
 	defer review.Close()
@@ -36,6 +39,9 @@ func TestWhatHasLeftAMountsSubtreeIsNotTakenForAbsent(t *testing.T) {
 	// The C library would take ENOENT for the end of an empty directory.
 	if names, err := shot.Readdirnames(0); !errors.Is(err, syscall.ESTALE) {
 		t.Errorf("the listing of a directory outside gave %d names, %v", len(names), err)
+	}
+	if names, err := snapshots.Readdirnames(0); !errors.Is(err, syscall.ESTALE) {
+		t.Errorf("the listing of its snapshots gave %q, %v", names, err)
 	}
 	if _, err := review.Lstat("2"); err == nil {
 		t.Error("a frame outside the subtree was found")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 	"testing"
 
 	"github.com/realmfs/realmfs/client"
@@ -45,6 +46,37 @@ func TestARecoveryRepeatsAHalfDoneRollback(t *testing.T) {
 				if !hasBelow(ctx, viewer, kept, "later") {
 					t.Errorf("what was saved after the rollback is not in %s", kept)
 				}
+				must(c.acceptRecovery(ctx))
+				must(Await(ctx, c.Tidy))
+			})
+		})
+	}
+}
+
+// The rollback that is torn is an undo, which removes the shot that another had brought back.
+func TestARecoveryLeavesNoHalfOfARemovedShot(t *testing.T) {
+	for crew := range 2 {
+		t.Run(fmt.Sprint("crew=", crew), func(t *testing.T) {
+			directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+				render := c.Connect("render")
+				fs, place := render.FS(), client.Place{Dir: client.Root, Name: "shot"}
+				must(errors.Join(fs.MkdirAll(ctx, "/shot/take", 0o755), fs.WriteFile(ctx, "/beside", []byte("beside"))))
+				must(errors.Join(fs.WriteFile(ctx, "/shot/frame", []byte("frame")), fs.WriteFile(ctx, "/shot/take/frame", []byte("frame"))))
+				good, err := render.CreateSnapshot(ctx, client.Root, "good", client.SnapshotOptions{})
+				must(errors.Join(err, fs.RemoveAll(ctx, "/shot")))
+				undo, err := render.Rollback(ctx, place, good, client.RestoreOptions{})
+				must(err)
+				saved := c.backUp(crew)
+				_, err = render.Rollback(ctx, place, undo, client.RestoreOptions{})
+				must(errors.Join(err, saved.restore(ctx)))
+				_, err = c.awaitRecovery(ctx)
+				must(err)
+
+				viewer := c.Connect("viewer").FS()
+				if _, err := viewer.Stat(ctx, "/shot"); !errors.Is(err, syscall.ENOENT) {
+					t.Errorf("the shot was not removed: %v", err)
+				}
+				must(errors.Join(holds(ctx, viewer, "/beside", "beside"), holds(ctx, viewer, "/.snap/good/shot/take/frame", "frame")))
 				must(c.acceptRecovery(ctx))
 				must(Await(ctx, c.Tidy))
 			})

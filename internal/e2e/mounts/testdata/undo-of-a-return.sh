@@ -27,3 +27,10 @@ done
 touch new
 fails 'did not exist then' realmfs snapshot rollback new monday --yes
 is new ls "$B/shot"
+
+# Anybody can give a snapshot such a name, which gives no right to what is moved in afterwards.
+mkdir ../theirs .snap/before-rollback-forged
+echo one >../theirs/frame
+mv ../theirs .
+fails 'moved there since' as 1001 "$T/realmfs" snapshot rollback theirs before-rollback-forged --yes
+is one cat theirs/frame
