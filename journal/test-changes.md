@@ -330,7 +330,12 @@ with the same demands and the same wait.
 A second reader compared both with 34e1abb, and agrees: the new test has the old case's three versions, 5 s and three checks, and the old case now also forbids any refill.
 
 In the engine's tests of rebuilds, `loseIndex` and `checkWhole` now call `Reassure`, as a store does that has caught up. Without that the engine would delete nothing after
-a rebuild, and those tests could no longer see it delete too much. Their demands are unchanged. This has had no second reader.
+a rebuild, and those tests could no longer see it delete too much. Their demands are unchanged.
+
+A second reader agrees that they are as strict: after `Reassure` the upkeep runs just as it did at 34e1abb, and every check is still there.
+
+Since a start after a crash is wary too, that rig's `crash` now calls `Reassure`, for the same reason. Three simulation tests lost their marks as known bugs, and fail where they skipped:
+`TestIdleStoreWithADeadDiskIsNoticed` (one minute for fifteen), `TestFsckIsNotCleanWithTwoDisks` (it also counts the copies) and `TestAStoreOutlivesAMissingSegment` (without its control, a plain restart). This paragraph has had no second reader.
 
 ## The load rehearses rollbacks
 
@@ -380,11 +385,13 @@ A third reader found that stricter: the old cases of 0, 2 and 3 empty stores rem
 
 `testTwoMappings` unmapped a mapping, and its cleanup unmapped the same addresses again. By then another test could have them, which once got ENOMEM from `msync`.
 It now lays inaccessible memory over the mapping, which ends it in the same way. The pruner's test gives a node its record of pages directly, since `pagesOf` is gone. Neither demands less.
+A second reader agrees: `MAP_FIXED` closes the mapping just as `munmap` does, and the pruner asks only whether a node has that record.
+`TestAKilledReaderCostsAMappingNothing` and `testReadIntoMapping` now load a page first, and demand the same. The marked test of a read beside an `mmap` now maps through `O_RDWR`; its `O_RDONLY` form must pass.
 
 ## The race in frame-ranges.sh
 
-`ln -f` goes by way of a random name. When that had a digit, the check rightly took it for a frame that it cannot read, and refused the snapshot: five of six runs failed.
-The script now links under a hidden name and renames that. The frame is still replaced atomically, as fast as a shell can, and every snapshot must have the good one.
+`ln -f` goes by way of a random name. When that had a digit, the check took it for a frame that it cannot read, and refused the snapshot: five of six runs failed.
+For a while the script linked under a hidden name, which hid a bug: `--when-complete` must wait for a temporary name to go. That is fixed, so a second reader put `ln -f` back. Six runs of six passed.
 
 ## The undo snapshot's name is reserved
 
