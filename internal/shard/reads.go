@@ -337,7 +337,9 @@ func (l *leader) snapshots(ctx context.Context, request *pb.SnapshotsRequest) (r
 		if request.For != nil && wire.Trusted(s.Holder) {
 			s.Holder = wire.DecodeHolder(request.For)
 		}
-		if request.Sequence == 0 && len(request.Name) == 0 && !s.seesDir(dir, realm.Live) {
+		// Nothing can leave the root, so there a directory that is not inside has been removed.
+		outside := !s.seesDir(dir, realm.Live) && !slices.Contains(s.Subtrees, realm.Root)
+		if outside && request.Sequence == 0 && len(request.Name) == 0 {
 			return errHidden // The part that the caller may see would pass for the whole list.
 		}
 		var holders []*pb.Snapshot
