@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -117,5 +118,28 @@ func TestAWriteBackThatIsLostWithItsSessionMustBeHeardOfByEachProcess(t *testing
 		w.fails(w.a.FS().Mkdir(w.ctx, "done", 0o755), syscall.EIO)
 		w.fails(storer.Sync(w.ctx), syscall.EIO)
 		w.mkdir(w.a, "done")
+	})
+}
+
+// An exec keeps a process's id, and a later process can get it again.
+func TestALaterProgramWithTheSameProcessIDDoesNotHearForTheStorer(t *testing.T) {
+	known.Bug(t, "mount-lost-store-is-reported-by-process-id", func(t *testing.T) {
+		run(t, func(w *world) {
+			w.save(w.a, "f", []byte("old!"))
+			storer, carrier := w.open(w.a, "f", os.O_RDWR), w.open(w.a, "f", os.O_RDWR)
+			storer.MappedBy(1)
+			carrier.MappedBy(2)
+			w.ok(second(carrier.Write(w.ctx, client.Write{Data: []byte("page"), WriteBack: true})))
+			w.fence(w.a)
+			time.Sleep(3 * time.Second)
+			w.fails(carrier.Sync(w.ctx), syscall.EIO)
+			w.fails(storer.Release(w.ctx), syscall.EIO)
+			w.fails(w.a.FS().Mkdir(w.ctx, "done", 0o755), syscall.EIO)
+
+			later := w.open(w.a, "f", os.O_RDWR)
+			later.MappedBy(1)
+			w.fails(second(later.Write(w.ctx, client.Write{Data: []byte("next")})), syscall.EIO)
+			w.fails(w.a.FS().Mkdir(w.ctx, "done", 0o755), syscall.EIO)
+		})
 	})
 }

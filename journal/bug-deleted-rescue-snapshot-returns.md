@@ -17,4 +17,8 @@ be added late, as when an earlier recovery had deleted it with its directory. So
 
 **Cost** Each group keeps a key for good for each such snapshot that is deleted, and a shard's standing lists them.
 
-**Attack** Not yet.
+**Attack** A second reader broke it with two crews that went back one after the other. The first recovery deleted the snapshot without passing on why, so the second brought it back,
+unreadable. Each era now begins with all groups knowing all such deletions. `TestARecoveryPassesOnThatARescueWasDeleted` in `internal/lab/sim/rescue_test.go` failed first, in either order.
+
+By reading, not tested: a new shard learns of earlier deletions only at its first recovery, which matters only if all older crews go back at once. A dismissed sequence can be
+a later rescue's only if two histories begin the same era, which takes a wrong clock (see [eras](eras.md)).

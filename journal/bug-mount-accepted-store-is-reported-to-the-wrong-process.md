@@ -15,4 +15,6 @@ The case above was run once on a real mount without the fix and once with it. It
 
 **Cost** As for the earlier fix: a process that has the file open for reading and writing must have an error too, though it has stored nothing.
 
-**Attack** It was found by attacking that fix. This fix has had no second reader.
+**Attack** It was found by attacking that fix. A second reader read it for ways to stay stuck. Each handle that it holds up is fenced, so each can get the error that frees it.
+The cost is new, though: if such a process is killed or exits untold, the mount needs a reset, where the carrier's error used to free it. That was not tested.
+[A later program with the same process id](bug-mount-lost-store-is-reported-by-process-id.md) can free it too early.

@@ -21,3 +21,6 @@ local disk would end the listing.
 shard left out the snapshots that the caller may not see, and the directory's attributes came from the cache. It now refuses the whole list with ESTALE,
 as it does the directory's names. `TestWhatHasLeftAMountsSubtreeIsNotTakenForAbsent` failed without that. By reading: `torture` cannot meet the new
 ESTALE on a first page of the live tree, since its credentials are for the root.
+
+A third reader read that refusal and its callers, and found no fault. The cluster's own questions name a sequence, and a directory inside a snapshot asks no shard, so neither meets it.
+Where the client's check of a rollback now passes over ESTALE, it used to get a list without the hidden snapshots. Nothing was run for this.

@@ -14,4 +14,6 @@ by which a later recovery finds it torn.
 
 **Cost** A list of numbers in that event. A rollback that one recovery had to leave half done is not tried again by the next, unless old disks bring its trace back.
 
-**Attack** Not yet.
+**Attack** A second reader read it, and found no fault with a target that spreads to a new shard between two recoveries: only the shards of the undo snapshot are asked for a trace,
+and a repeat's snapshot lists its own. That was not tested. Two neighbouring cases were, and both are bugs: a [repeat to the remains of a snapshot](bug-recovery-repeats-a-rollback-to-remains.md),
+and a [recovery that begins again after its repeat](bug-recovery-that-begins-again-names-the-wrong-snapshot.md).

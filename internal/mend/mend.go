@@ -33,7 +33,7 @@ type Timeline struct {
 	Position  uint64
 	Dirs      map[uint64]*pb.TimelineDir
 	Snapshots []*pb.Snapshot
-	Dismissed []uint64 // As in pb.ShardStanding.
+	Dismissed []uint64 // As in pb.EraStart.
 }
 
 // Job is one try at mending.

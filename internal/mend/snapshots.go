@@ -60,7 +60,7 @@ func (j *Job) sortSnapshots(plan *plan, held []map[uint64]*pb.Snapshot) (kept, r
 	rescues := map[uint64]*pb.Snapshot{}
 	for _, snapshots := range held {
 		for sequence, snapshot := range snapshots {
-			if snapshot.Rescue && plan.hasDir(snapshot.Dir) && !j.isDismissed(sequence) {
+			if snapshot.Rescue && plan.hasDir(snapshot.Dir) && !slices.Contains(j.Timeline.Dismissed, sequence) {
 				rescues[sequence] = snapshot
 			}
 		}
@@ -76,15 +76,15 @@ func (j *Job) sortSnapshots(plan *plan, held []map[uint64]*pb.Snapshot) (kept, r
 	}
 	for _, sequence := range slices.Sorted(maps.Keys(rescues)) {
 		rest := proto.CloneOf(rescues[sequence])
-		rest.Name = fmt.Appendf(nil, "before-recovery-%d-remains-%d", j.Timeline.Era, sequence)
+		rest.Name = RemainsName(j.Timeline.Era, sequence)
 		remains = append(remains, rest)
 	}
 	return kept, remains, deleted
 }
 
-func (j *Job) isDismissed(sequence uint64) bool {
-	knows := func(shard *pb.ShardStanding) bool { return slices.Contains(shard.Dismissed, sequence) }
-	return slices.Contains(j.Timeline.Dismissed, sequence) || slices.ContainsFunc(j.Standings, knows)
+// RemainsName is what the recovery of an era calls a rescue of which it finds a part lost.
+func RemainsName(era, sequence uint64) []byte {
+	return fmt.Appendf(nil, "before-recovery-%d-remains-%d", era, sequence)
 }
 
 // isWhole reports whether one of the timeline's snapshots still shows what it always did (P3).

@@ -164,6 +164,9 @@ func (u *update) enterEra(start *pb.EraStart) {
 	for _, quota := range start.Quotas {
 		u.setQuota(quota)
 	}
+	for _, sequence := range start.Dismissed {
+		kv.Set(u.state, u.keys.dismissed.Uint(sequence), nil)
+	}
 }
 
 // mend applies an event. A shard that is lost skips it, since it was planned for other

@@ -76,7 +76,17 @@ func (m *Machine) eraStart(state pebble.Reader) *pb.EraStart {
 	for _, value := range kv.Under(state, quotaKeys) {
 		start.Quotas = append(start.Quotas, kv.Decode[pb.Quota](value))
 	}
+	start.Dismissed = dismissed(state)
 	return start
+}
+
+// dismissed returns the sequences of the rescues that somebody has deleted. Each era
+// begins with all groups knowing the same ones, since any may be the next to go back.
+func dismissed(state pebble.Reader) (sequences []uint64) {
+	for key := range kv.Under(state, dismissedKeys) {
+		sequences = append(sequences, key.LastUint())
+	}
+	return sequences
 }
 
 // stepRecovery replaces the description of the recovery, since replies share it.
@@ -161,6 +171,9 @@ func (u update) beginEra(begin *pb.RecoveryStep_Begin) {
 			delete(u.restores, number)
 			kv.Delete(u.state, restoreKeys.Uint(number))
 		}
+	}
+	for _, sequence := range begin.Dismissed {
+		kv.Set(u.state, dismissedKeys.Uint(sequence), nil)
 	}
 	u.totals.Position, u.totals.Forgotten, u.totals.Reshuffled, u.totals.Frozen = begin.Era, begin.Era, begin.Era, begin.Era
 	u.totals.Restores = begin.Restores
@@ -341,6 +354,9 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 	}
 	era := realm.NextEra(time.Now(), used)
 	begin := &pb.RecoveryStep_Begin{Era: era, Restores: realm.RestoresInEra(era, restores), Map: cluster.Renewed(), Resumed: resumed, Stopped: stopped}
+	for _, shard := range standings {
+		begin.Dismissed = slices.Compact(slices.Sorted(slices.Values(append(begin.Dismissed, shard.Dismissed...))))
+	}
 	if _, err = l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Begin_{Begin: begin}}); err == nil {
 		l.log.Warn("a new era begins", "era", era)
 		l.endSeeding()
@@ -439,9 +455,7 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 		for _, value := range kv.Under(state, snapshotKeys) {
 			job.Timeline.Snapshots = append(job.Timeline.Snapshots, kv.Decode[pb.Snapshot](value))
 		}
-		for key := range kv.Under(state, dismissedKeys) {
-			job.Timeline.Dismissed = append(job.Timeline.Dismissed, key.LastUint())
-		}
+		job.Timeline.Dismissed = dismissed(state)
 	})
 	if err := job.Run(l.ctx); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/realmfs/realmfs/internal/compare"
 	"github.com/realmfs/realmfs/internal/kv"
+	"github.com/realmfs/realmfs/internal/mend"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -103,6 +105,9 @@ func (u update) repeat(recovery *pb.Recovery, job *pb.Restore) {
 	name := fmt.Appendf(nil, "before-recovery-%d-%d", recovery.Era, job.Number)
 	job.Undo, job.Wide, job.Levels = &pb.Snapshot{Name: name, Created: u.time, Uid: job.Undo.Uid, Rescue: true}, false, 0
 	recovery.Stopped[i].Tried = true
+	if source := storedSnapshot(u.state, job.Snapshot); bytes.Equal(source.GetName(), mend.RemainsName(recovery.Era, job.Snapshot.Sequence)) {
+		return // It no longer shows what the rollback went back to.
+	}
 	if u.beginRestore(&pb.RestoreRequest{Ticket: &pb.Ticket{}, Restore: job}).Errno == 0 {
 		// The era has ended every session, so there is no writer whose lease must be void first.
 		u.createSnapshot(job.Undo)

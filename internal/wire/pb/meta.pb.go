@@ -2960,9 +2960,10 @@ type EraStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
 	Time          int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`                 // The whole map.
-	Quotas        []*Quota               `protobuf:"bytes,4,rep,name=quotas,proto3" json:"quotas,omitempty"`           // All of them.
-	Resumed       []uint64               `protobuf:"varint,5,rep,packed,name=resumed,proto3" json:"resumed,omitempty"` // The rollbacks and clones that go on.
+	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`                       // The whole map.
+	Quotas        []*Quota               `protobuf:"bytes,4,rep,name=quotas,proto3" json:"quotas,omitempty"`                 // All of them.
+	Resumed       []uint64               `protobuf:"varint,5,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`       // The rollbacks and clones that go on.
+	Dismissed     []uint64               `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"` // As in ShardStanding: all that any group knows of.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3028,6 +3029,13 @@ func (x *EraStart) GetQuotas() []*Quota {
 func (x *EraStart) GetResumed() []uint64 {
 	if x != nil {
 		return x.Resumed
+	}
+	return nil
+}
+
+func (x *EraStart) GetDismissed() []uint64 {
+	if x != nil {
+		return x.Dismissed
 	}
 	return nil
 }
@@ -4609,10 +4617,11 @@ func (x *ShardCommand_Delivered_Stretch) GetThrough() uint64 {
 type RecoveryStep_Begin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Era           uint64                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
-	Restores      uint64                 `protobuf:"varint,2,opt,name=restores,proto3" json:"restores,omitempty"`      // Later rollbacks and clones are numbered above this.
-	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`                 // The whole of the newest that any group has.
-	Resumed       []uint64               `protobuf:"varint,4,rep,packed,name=resumed,proto3" json:"resumed,omitempty"` // The rollbacks and clones that go on.
-	Stopped       []*RestoreTrace        `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`       // Those that do not, and may be half done.
+	Restores      uint64                 `protobuf:"varint,2,opt,name=restores,proto3" json:"restores,omitempty"`            // Later rollbacks and clones are numbered above this.
+	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`                       // The whole of the newest that any group has.
+	Resumed       []uint64               `protobuf:"varint,4,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`       // The rollbacks and clones that go on.
+	Stopped       []*RestoreTrace        `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`             // Those that do not, and may be half done.
+	Dismissed     []uint64               `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"` // As in ShardStanding: all that any shard knows of.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4678,6 +4687,13 @@ func (x *RecoveryStep_Begin) GetResumed() []uint64 {
 func (x *RecoveryStep_Begin) GetStopped() []*RestoreTrace {
 	if x != nil {
 		return x.Stopped
+	}
+	return nil
+}
+
+func (x *RecoveryStep_Begin) GetDismissed() []uint64 {
+	if x != nil {
+		return x.Dismissed
 	}
 	return nil
 }
@@ -4950,7 +4966,7 @@ const file_meta_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
 	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
 	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\x12!\n" +
-	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\x92\x04\n" +
+	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\xb1\x04\n" +
 	"\fRecoveryStep\x12\x14\n" +
 	"\x04halt\x18\x01 \x01(\x04H\x00R\x04halt\x123\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1b.realmfs.RecoveryStep.BeginH\x00R\x05begin\x12#\n" +
@@ -4960,20 +4976,22 @@ const file_meta_proto_rawDesc = "" +
 	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x12*\n" +
 	"\x06repeat\x18\b \x01(\v2\x10.realmfs.RestoreH\x00R\x06repeat\x12-\n" +
 	"\awitness\x18\a \x01(\v2\x11.realmfs.LogPointH\x00R\awitness\x12+\n" +
-	"\x06untold\x18\t \x01(\v2\x11.realmfs.LogPointH\x00R\x06untold\x1a\xa7\x01\n" +
+	"\x06untold\x18\t \x01(\v2\x11.realmfs.LogPointH\x00R\x06untold\x1a\xc6\x01\n" +
 	"\x05Begin\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brestores\x18\x02 \x01(\x04R\brestores\x12$\n" +
 	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x18\n" +
 	"\aresumed\x18\x04 \x03(\x04R\aresumed\x120\n" +
-	"\astopped\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\astoppedB\x06\n" +
-	"\x04what\"\x98\x01\n" +
+	"\astopped\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\astopped\x12\x1d\n" +
+	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissedB\x06\n" +
+	"\x04what\"\xb7\x01\n" +
 	"\bEraStart\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12$\n" +
 	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12&\n" +
 	"\x06quotas\x18\x04 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12\x18\n" +
-	"\aresumed\x18\x05 \x03(\x04R\aresumed\"\xf9\x01\n" +
+	"\aresumed\x18\x05 \x03(\x04R\aresumed\x12\x1d\n" +
+	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissed\"\xf9\x01\n" +
 	"\x04Mend\x12%\n" +
 	"\x04tree\x18\x01 \x03(\v2\x11.realmfs.TreeEditR\x04tree\x12+\n" +
 	"\adeleted\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\adeleted\x12+\n" +
