@@ -199,4 +199,6 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A test script sometimes exited with 141](bug-scripts-die-of-sigpipe.md) | Fixed |
 | [Ten seeds of the simulation failed with "a flush counted as the report of a loss"](bug-sim-flush-counted-as-report.md) | No bug |
 | [The fault test's final reading ran out of its two minutes](bug-slow-final-reading.md) | No bug |
+| [A store that died while it was full kept a cluster of three full, whatever was deleted](bug-store-died-full-keeps-the-cluster-full.md) | Fixed |
+| [While a file is lost, stores that have crashed do not free the space of deleted files](bug-store-lost-file-holds-space-after-a-crash.md) | Open |
 | [CI refused a sound tree, because the fault test saw fewer than three rollbacks](bug-too-few-rollbacks.md) | Fixed |

@@ -21,4 +21,5 @@ Both were seen to fail without the fix.
 
 **Cost** An idle store whose disk has become read-only now counts as dead, as it would at its next write. The probe only writes, so a disk that fails only reads is still left to the scrub.
 
-**Attack** None yet.
+**Attack** A second reader read the change, and found nothing. It takes four failed probes in a row, and probes go on while the store is silent. If many idle stores turn read-only at once,
+all count as dead, but clients still ask such stores for what they hold. No new case was run.

@@ -13,4 +13,4 @@
 **Cost** One CRC for each block that is moved. A segment with real rot is not freed until the scrub has had that copy replaced, and compaction warns of it meanwhile.
 
 **Attack** A second reader left real rot in eight segments. They were the best victims, and took every turn, so a sound segment was never compacted.
-Now the segments that have failed least go first. `TestRottenSegmentsDoNotKeepOthersFromBeingCompacted` was seen to fail without that.
+Now the segments that have failed least go first. `TestRottenSegmentsDoNotKeepOthersFromBeingCompacted` was seen to fail without that. Another reader read that change, and found nothing.

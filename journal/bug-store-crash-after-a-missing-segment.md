@@ -18,4 +18,4 @@
 
 **Cost** None known.
 
-**Attack** None yet.
+**Attack** A second reader took a segment from all three stores in the simulation, and then filled them. None exited, but that segment stayed in use, so this was a neighbouring case. Reading found nothing.

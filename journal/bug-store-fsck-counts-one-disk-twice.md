@@ -20,4 +20,4 @@ The map is unchanged, so `status` still gives a poor reason for the dead store's
 
 **Cost** A new field in `InventoryRequest`.
 
-**Attack** None yet.
+**Attack** A second reader read the change, and found nothing. A store that refuses counts as silent, and a removed store does not make its address ambiguous. No new case was run.

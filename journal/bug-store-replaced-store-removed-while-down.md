@@ -17,3 +17,4 @@ A refusal takes 5 s, since the command waits out reports of versions that had no
 **Attack** A second reader drained and removed a dead store in the simulation while four clients overwrote files. It went through at once, three times of three.
 But members that are still listing their group, as on new disks, do not know yet what they lack, and the store could be removed meanwhile. Now each group must also have a member that is up and not behind.
 `TestAStoreThatIsDownIsNotRemovedBeforeAGroupKnowsWhatItLacks` was seen to fail without that. So a dead store cannot be removed just after all members of a group have restarted.
+Another reader read that change, and found nothing.

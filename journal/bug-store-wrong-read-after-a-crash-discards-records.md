@@ -18,4 +18,6 @@ it keeps all old segments until the store has caught up. Keeping only the replay
 and a version that nobody has until it is deleted or given up. Meanwhile the planner still counts that garbage as room. A stop takes two more syncs, and a start one.
 The limits of wariness apply here too.
 
-**Attack** None yet.
+**Attack** A second reader filled three stores in the simulation, crashed them, and deleted everything. The space came back, also with one store dead for good, which brought out [an older bug](bug-store-died-full-keeps-the-cluster-full.md).
+With one lost file it does not until that is given up: [a new bug](bug-store-lost-file-holds-space-after-a-crash.md). The fix stays, since that needs a loss first, loses nothing more, and one command ends it.
+By reading: a store with no groups is reassured before its first report, and a start that fails leaves no `closed`. If an older `index` is put back beside `closed`, its replay is not wary; remove `closed` with it.

@@ -335,7 +335,11 @@ a rebuild, and those tests could no longer see it delete too much. Their demands
 A second reader agrees that they are as strict: after `Reassure` the upkeep runs just as it did at 34e1abb, and every check is still there.
 
 Since a start after a crash is wary too, that rig's `crash` now calls `Reassure`, for the same reason. Three simulation tests lost their marks as known bugs, and fail where they skipped:
-`TestIdleStoreWithADeadDiskIsNoticed` (one minute for fifteen), `TestFsckIsNotCleanWithTwoDisks` (it also counts the copies) and `TestAStoreOutlivesAMissingSegment` (without its control, a plain restart). This paragraph has had no second reader.
+`TestIdleStoreWithADeadDiskIsNoticed` (one minute for fifteen), `TestFsckIsNotCleanWithTwoDisks` (it also counts the copies) and `TestAStoreOutlivesAMissingSegment` (without its control, a plain restart).
+
+A second reader agrees with all four: the three tests keep their faults and demand as much or more. The control that went, a plain restart, showed nothing of the bug.
+But `TestPowerCutWhileBlobsAreSetAside` cuts the power without `crash`, so its upkeep after each cut had silently stopped touching the old segments. It now calls `Reassure` too, and passes.
+A run of the engine's tests that logged each `idle` of a wary engine showed no other, apart from the tests of wariness.
 
 ## The load rehearses rollbacks
 

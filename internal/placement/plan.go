@@ -99,6 +99,8 @@ func planFlags(m *Map, health map[uint32]Health) (changed []*pb.Store) {
 		if h.Silent >= DownAfter {
 			// Nobody expects a draining store back, so repair need not wait.
 			down, out = true, out || h.Silent >= OutAfter || store.Draining
+			// It cannot say that it has room again, and where nobody can replace it, writes would fail for ever.
+			full = full && !out
 		} else if h.Status.GetIncarnation() == store.Incarnation {
 			down, full = false, h.Status.Full
 			// Some file systems tell a slightly different size each time.

@@ -492,6 +492,7 @@ func TestPowerCutWhileBlobsAreSetAside(t *testing.T) {
 			after.model, after.count = c.model, 1<<20
 			after.create(10)
 			after.dropStrays()
+			after.Reassure() // Or the upkeep would leave the old segments alone.
 			after.idle(2 * settleFor)
 			after.check()
 			after.close()
