@@ -8,7 +8,7 @@
 
 **Fix** The record keeps all 64 bits, as in that work.
 
-**Test** The story "retention goes by names after the clock was set back" in `internal/lab/history/judge_reels_test.go` now has the sequence 2^32, which the old record could not hold. Those runs were not repeated.
+**Test** In `TestJudgeReels`, the story "retention goes by names after the clock was set back" now has the sequence 2^32, which the old record could not hold. Those runs were not repeated.
 
 **Cost** Records of the load from before this change lack the sequences, so their snapshots are ordered by name.
 
