@@ -12,4 +12,4 @@
 
 **Cost** What is written meanwhile has two copies, as with any dead store. One that comes back counts as having room until its first report.
 
-**Attack** None yet. A second reader made this fix.
+**Attack** A second reader made this fix. A third brought the full store back beside a writer (`TestAStoreThatDiedFullComesBackBesideWriters`): it caught up, and then served every new file alone.

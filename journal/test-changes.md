@@ -345,7 +345,7 @@ Since a start after a crash is wary too, that rig's `crash` now calls `Reassure`
 `TestIdleStoreWithADeadDiskIsNoticed` (one minute for fifteen), `TestFsckIsNotCleanWithTwoDisks` (it also counts the copies) and `TestAStoreOutlivesAMissingSegment` (without its control, a plain restart).
 
 A second reader agrees with all four: the three tests keep their faults and demand as much or more. The control that went, a plain restart, showed nothing of the bug.
-But `TestPowerCutWhileBlobsAreSetAside` cuts the power without `crash`, so its upkeep after each cut had silently stopped touching the old segments. It now calls `Reassure` too, and passes.
+But `TestPowerCutWhileBlobsAreSetAside` cuts the power without `crash`, so its upkeep after each cut had silently stopped touching the old segments. It now calls `Reassure` too, and passes. A third reader found that stricter.
 A run of the engine's tests that logged each `idle` of a wary engine showed no other, apart from the tests of wariness.
 
 ## The load rehearses rollbacks

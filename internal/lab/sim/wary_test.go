@@ -97,6 +97,37 @@ func TestAStoreThatDiedFullDoesNotKeepTheClusterFull(t *testing.T) {
 	})
 }
 
+// It counts as having room until its first report, so writes are sent to a disk that has none.
+func TestAStoreThatDiedFullComesBackBesideWriters(t *testing.T) {
+	t.Parallel()
+	inBrimful(t, func(b *brimful) {
+		b.fill()
+		b.Stores[2].Kill()
+		b.deleteAll()
+		var saved []string
+		for i := range 20 {
+			if i == 10 {
+				b.Stores[2].Start()
+			}
+			name := fmt.Sprint("new", i)
+			if err := b.save(name); err == nil {
+				saved = append(saved, name)
+			} else if !errors.Is(err, syscall.ENOSPC) {
+				t.Errorf("saving %s gives %v", name, err)
+			}
+		}
+		b.must(Await(b.ctx, b.Tidy))
+		b.Stores[0].Kill()
+		b.Stores[1].Kill()
+		reader := b.Connect("reader").FS()
+		for _, name := range saved {
+			if data, err := reader.ReadFile(b.ctx, "/"+name); err != nil || bytes.Count(data, []byte{1}) != 300<<10 {
+				t.Errorf("the store that came back gives %d bytes of %s (%v)", len(data), name, err)
+			}
+		}
+	})
+}
+
 func TestCrashedStoresFreeSpaceWhileOneOfThreeStaysDead(t *testing.T) {
 	t.Parallel()
 	inBrimful(t, func(b *brimful) {
