@@ -22,7 +22,7 @@ answer can lower its size. A file's last page cannot be refused on suspicion eit
 | Taking two equal answers in a row as accepted | Still 450 KB of zeros: in a crowd both are discarded. Only one thread's successive requests prove anything. |
 | Telling a smaller size with the old pages in place | The kernel clears the rest of the last page while a pipe still refers to it. |
 
-The mount answers `copy_file_range` itself (`copy.go`), which takes `cp` off the cache, unless the target is mapped or has `O_SYNC`.
+The mount answers `copy_file_range` itself (`copy.go`), which takes `cp` off the cache, unless the target is mapped, has `O_SYNC`, or [has bytes in the pages that the copy touches](bug-mount-copy-loses-mapped-stores.md).
 
 **Test** `TestRacesWithTheKernelsCache` ("a file that is saved again has no zeros") in `internal/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
 `TestPagesEndShortOnlyWhereTheKernelWillKnow` in `internal/mount/length_test.go` has the rules for the cache. `TestCachedReadsOfShrinkingFiles` in `internal/e2e/mounts/known_test.go` is expected to fail now and then.
@@ -37,4 +37,5 @@ Direct reads also bring [one new bug](bug-mount-asynchronous-read-ends-early.md)
 **Attack** A second reader read the fix and reran the reproducer, which says "right". Crowds with `copy_file_range` had no zeros in three runs, once the mount answered it ("a copy goes past the kernel's pages" in `TestReadsOfChangingFiles` fails without that).
 Crowds with `sendfile` still got up to 3,104 zeros in the middle of a file, in 5 of 42 runs at a load near 170. Dating a short page by the attributes after its read, and voiding a `stat`
 that a truncation had overtaken, did not lower that, and were taken out again. The likely cause is the page that is given on suspicion after 250 ms. Not tried: refusing that page where procfs shows that the caller is in no page fault.
+A third reader ran the crowd with plain reads of a file that was mapped for writing, which are cached. Six runs at a load above 180 had no zeros, which is too few to rule them out.
 No fix can give `sendfile` both no zeros and no errors: the kernel reads its size after the page is filled and makes no request in between, no notification lowers that size, and nothing tells the mount whether an answer did.

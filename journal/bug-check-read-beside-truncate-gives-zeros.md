@@ -15,6 +15,7 @@ The last two cases of `TestPagesEndShortOnlyWhereTheKernelWillKnow` cover the wa
 
 **Cost** That of direct reads. A truncation can take 250 ms longer while somebody reads the file through the cache.
 
-**Known issue** If a program that truncates a file gets no processor for 250 ms just then, a `sendfile` or `splice` of that file on the same machine (or, before Linux 6.6, a read) can get zeros. Don't truncate files that are being copied.
+**Known issue** If a program that truncates a file gets no processor for 250 ms just then, a `sendfile` or `splice` of that file on the same machine (or a read, before Linux 6.6 or if the file is mapped for writing there) can get zeros. Don't truncate files that are being copied.
 
 **Attack** A second reader read the fix and reran the reproducer, which says "right". `cp` no longer [uses the cache](bug-check-read-beside-overwrite-gives-zeros.md) as a rule. One more run of the marked test showed nothing.
+Nor did six runs with plain reads of a file that was mapped for writing, though those are cached.

@@ -13,4 +13,5 @@ A session may have 65,536 such files on a shard. The real client stops telling o
 
 **Cost** A close that reaches the shard after its session's end always leaves the file unfinished. Before, that depended on whether the sweep had come to it.
 
-**Attack** The fix has had no second reader.
+**Attack** A second reader found nothing, by reading only. The check and the note share one view of the state, so a close in flight counts before the session's end or not at all, and then its file is only taken
+for unfinished. A session that leaves has its marks taken away before it is answered. A poll also tells of closes, but is refused once the session has ended, so only one that is under way can still add some.

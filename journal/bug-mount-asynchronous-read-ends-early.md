@@ -19,4 +19,4 @@ hundreds of thousands of calls a second. So it does it for those that were opene
 
 **Known issue** A program that follows a growing file by io_uring or `io_submit` may not see what another mount appends, if another process opened the file for it, or the mount is in a container. Call `fstat` before reading at the end.
 
-**Attack** A second reader made this fix. Nobody else has attacked it.
+**Attack** A second reader made this fix. A third read it, and found no wrong answer that it adds. The processes are looked at in turn, so one whose memory map stays locked delays the others' sizes. That was not run.

@@ -12,4 +12,4 @@
 
 **Cost** None known. The kernel also drops pages in the caller when only the mtime has changed. That case was not tried, and this does not change it.
 
-**Attack** A second reader found and fixed this. Nobody else has attacked it.
+**Attack** A second reader found and fixed this. A third read it, reran its test, and found nothing.

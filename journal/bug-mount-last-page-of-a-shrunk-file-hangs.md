@@ -15,4 +15,4 @@
 
 **Known issue** If another mount shortens a mapped file while this machine writes to it without a pause, a load from its last page can hang or get SIGBUS, on a mount that is not root's or is in a container. Publish by renaming.
 
-**Attack** A second reader found and fixed this. Nobody else has attacked it.
+**Attack** A second reader found and fixed this. A third read it, reran its tests, and found nothing.

@@ -387,6 +387,8 @@ A third reader found that stricter: the old cases of 0, 2 and 3 empty stores rem
 It now lays inaccessible memory over the mapping, which ends it in the same way. The pruner's test gives a node its record of pages directly, since `pagesOf` is gone. Neither demands less.
 A second reader agrees: `MAP_FIXED` closes the mapping just as `munmap` does, and the pruner asks only whether a node has that record.
 `TestAKilledReaderCostsAMappingNothing` and `testReadIntoMapping` now load a page first, and demand the same. The marked test of a read beside an `mmap` now maps through `O_RDWR`; its `O_RDONLY` form must pass.
+A third reader finds the first two as strict in what they were written for. The load does spare `testReadIntoMapping` a reader who opens before the mapping's first use, which the known issue names.
+`TestAnAsynchronousReadSeesAFileGrow` lost its mark, and waits up to 30 s where it slept 1.1 s. So it shows that the size arrives, and not that it does within a second.
 
 ## The race in frame-ranges.sh
 

@@ -7,6 +7,10 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
+// maxCopy bounds one call, and programs call again for the rest. The kernel keeps the target locked
+// meanwhile, so its rename would wait with the directory locked, and hold up every snapshot there.
+const maxCopy = 8 << 20
+
 // CopyFileRange keeps cp away from the kernel's pages, in which a shrinking file can have false
 // zeros (shortread.go). After ENOTSUP the kernel makes the copy through those pages by itself.
 func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
@@ -18,6 +22,12 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 	if frozen || f.table.mayHaveStores(r.node.id) || !r.node.pages.isDirect(in.FhOut) {
 		return 0, fuse.ENOTSUP
 	}
+	// A mapping may come into use meanwhile, so those pages must hold none of the target's other bytes.
+	if target, err := r.client.Stat(r.ctx, r.node.id, client.Recent); err != nil {
+		return 0, r.status(err)
+	} else if in.OffOut%pageSize != 0 || in.OffOut < target.Size {
+		return 0, fuse.ENOTSUP
+	}
 	if in.Uid != 0 { // The kernel has no flag for this.
 		r.dropPrivileges()
 	}
@@ -25,14 +35,15 @@ func (f *fileSystem) CopyFileRange(interrupt <-chan struct{}, in *fuse.CopyFileR
 	if copied == 0 && err != nil {
 		return 0, r.status(err)
 	}
-	return uint32(copied), fuse.OK // The kernel asks for less than 4 GiB.
+	return uint32(copied), fuse.OK
 }
 
 // copyRange makes a write() of each piece that it reads.
 func (r *request) copyRange(source *client.File, in *fuse.CopyFileRangeIn) (copied uint64, err error) {
-	buffer := make([]byte, min(in.Len, device.MaxWrite-pageSize)) // After a full piece, the client would wait for more.
-	for copied < in.Len {
-		n, err := source.ReadAt(r.ctx, buffer[:min(uint64(len(buffer)), in.Len-copied)], int64(in.OffIn+copied))
+	length := min(in.Len, maxCopy)
+	buffer := make([]byte, min(length, device.MaxWrite-pageSize)) // After a full piece, the client would wait for more.
+	for copied < length {
+		n, err := source.ReadAt(r.ctx, buffer[:min(uint64(len(buffer)), length-copied)], int64(in.OffIn+copied))
 		if err != nil || n == 0 {
 			return copied, err
 		}
