@@ -76,6 +76,8 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [`rollback` and `frames` silently used the newest ancestor's snapshot of a name, which anybody could plant](bug-tools-name-picks-another-snapshot.md) | Fixed |
 | [After a directory was swapped in by renaming, `rollback`, `diff` and `frames` answered for the wrong directory](bug-tools-swapped-directory-wrong-source.md) | Fixed |
 | [One truncation by a render node stopped a shard on all its replicas, and a restart did not help](bug-security-one-truncation-stops-a-shard.md) | Fixed |
+| [A snapshot that an operator had deleted returned after a recovery, with files that nobody could read](bug-deleted-rescue-snapshot-returns.md) | Fixed |
+| [A store that had been written back before a fence was lost in silence if another process that maps the file had an error](bug-mount-accepted-store-is-reported-to-the-wrong-process.md) | Fixed |
 | [After a fence, the close of a later program counted as the report of an earlier one's loss](bug-mount-later-process-passes-for-the-writer.md) | Fixed |
 | [After a fence, a mapping's stores were lost in silence if another process that maps the file had had an error](bug-mount-lost-store-is-reported-to-the-wrong-process.md) | Fixed |
 | [An fsync through another descriptor succeeded, though the mapped stores that it wrote back were refused](bug-mount-readers-fsync-confirms-a-refused-store.md) | Fixed |
@@ -129,6 +131,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [An asynchronous read at a file's old end finds nothing, though another mount has lengthened it](bug-mount-asynchronous-read-ends-early.md) | Partly fixed |
 | [A file that was closed just before an unmount stays "still being written"](bug-mount-unmount-leaves-closed-file-unfinished.md) | Open |
 | [On a busy mount, a command's proof failed now and then with EIO](bug-proof-fails-on-a-busy-mount.md) | Fixed |
+| [A recovery rolled back a shot again, and took later work out of it, though the shot's own crews had lost nothing](bug-recovery-repeats-a-whole-rollback.md) | Fixed |
 | [A rollback that had succeeded was repeated, and gave EEXIST or the wrong undo snapshot](bug-rollback-repeated-after-success.md) | Fixed |
 
 | Hangs and crashes | State |
