@@ -78,6 +78,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [One truncation by a render node stopped a shard on all its replicas, and a restart did not help](bug-security-one-truncation-stops-a-shard.md) | Fixed |
 | [A snapshot that an operator had deleted returned after a recovery, with files that nobody could read](bug-deleted-rescue-snapshot-returns.md) | Fixed |
 | [A store that had been written back before a fence was lost in silence if another process that maps the file had an error](bug-mount-accepted-store-is-reported-to-the-wrong-process.md) | Fixed |
+| [A store through a mapping was lost beside a copy_file_range to other bytes of the file](bug-mount-copy-loses-mapped-stores.md) | Fixed |
 | [After a fence, the close of a later program counted as the report of an earlier one's loss](bug-mount-later-process-passes-for-the-writer.md) | Fixed |
 | [After a fence, a mapping's stores were lost in silence if another process that maps the file had had an error](bug-mount-lost-store-is-reported-to-the-wrong-process.md) | Fixed |
 | [An fsync through another descriptor succeeded, though the mapped stores that it wrote back were refused](bug-mount-readers-fsync-confirms-a-refused-store.md) | Fixed |
@@ -161,6 +162,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A meta that lost power during its first start never started again](bug-meta-stopped-in-its-first-start.md) | Fixed |
 | [A stat or an open of a file that had grown could not be killed while the stores were away](bug-mount-killed-stat-waits-for-a-page.md) | Fixed |
 | [A load from the last page of a file that another mount had shortened hung, beside fstat or write](bug-mount-last-page-of-a-shrunk-file-hangs.md) | Partly fixed |
+| [A snapshot waited for a whole cp, if its target was renamed meanwhile](bug-mount-long-copy-holds-up-snapshots.md) | Fixed |
 | [A file with links below very many directories holds up its shard at each change](bug-one-search-is-never-split.md) | Open |
 | [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md) | Fixed |
 | [A drain never ended if its spare had once been given a dead meta's seat, and lost it](bug-raft-former-heir-never-copies-again.md) | Fixed |
