@@ -13,4 +13,4 @@ The mount left the copy to the kernel if a mapping was in use, but one can come 
 
 **Cost** Other copies go through the kernel's pages again, and can get zeros from a shrinking source as rarely as `sendfile` does.
 
-**Attack** A second reader found and fixed this. Nobody else has attacked it.
+**Attack** A second reader found and fixed this. A third copied into a target that another mount had extended since it was opened, over old bytes, at the end and with holes, and found every copy right.

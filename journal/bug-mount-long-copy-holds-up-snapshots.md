@@ -13,4 +13,4 @@ and a rename waits for that with the directory locked.
 
 **Cost** A program must call again after a short count, as the manual demands and `cp` does.
 
-**Attack** A second reader found and fixed this, and found nothing wrong with a copy within one file, from a mapped file or a snapshot, with a huge length, or by a caller that is killed. Nobody else has attacked the fix.
+**Attack** A second reader found and fixed this, and found nothing wrong with a copy within one file, from a mapped file or a snapshot, with a huge length, or by a caller that is killed. A third ran `cp`, `cat` and Python's `copyfile` with sizes on both sides of the bound, and found every copy whole.
