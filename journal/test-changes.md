@@ -342,7 +342,11 @@ a rebuild, and those tests could no longer see it delete too much. Their demands
 A second reader agrees that they are as strict: after `Reassure` the upkeep runs just as it did at 34e1abb, and every check is still there.
 
 Since a start after a crash is wary too, that rig's `crash` now calls `Reassure`, for the same reason. Three simulation tests lost their marks as known bugs, and fail where they skipped:
-`TestIdleStoreWithADeadDiskIsNoticed` (one minute for fifteen), `TestFsckIsNotCleanWithTwoDisks` (it also counts the copies) and `TestAStoreOutlivesAMissingSegment` (without its control, a plain restart). This paragraph has had no second reader.
+`TestIdleStoreWithADeadDiskIsNoticed` (one minute for fifteen), `TestFsckIsNotCleanWithTwoDisks` (it also counts the copies) and `TestAStoreOutlivesAMissingSegment` (without its control, a plain restart).
+
+A second reader agrees with all four: the three tests keep their faults and demand as much or more. The control that went, a plain restart, showed nothing of the bug.
+But `TestPowerCutWhileBlobsAreSetAside` cuts the power without `crash`, so its upkeep after each cut had silently stopped touching the old segments. It now calls `Reassure` too, and passes. A third reader found that stricter.
+A run of the engine's tests that logged each `idle` of a wary engine showed no other, apart from the tests of wariness.
 
 ## The load rehearses rollbacks
 
@@ -394,6 +398,8 @@ A third reader found that stricter: the old cases of 0, 2 and 3 empty stores rem
 It now lays inaccessible memory over the mapping, which ends it in the same way. The pruner's test gives a node its record of pages directly, since `pagesOf` is gone. Neither demands less.
 A second reader agrees: `MAP_FIXED` closes the mapping just as `munmap` does, and the pruner asks only whether a node has that record.
 `TestAKilledReaderCostsAMappingNothing` and `testReadIntoMapping` now load a page first, and demand the same. The marked test of a read beside an `mmap` now maps through `O_RDWR`; its `O_RDONLY` form must pass.
+A third reader finds the first two as strict in what they were written for. The load does spare `testReadIntoMapping` a reader who opens before the mapping's first use, which the known issue names.
+`TestAnAsynchronousReadSeesAFileGrow` lost its mark, and waits up to 30 s where it slept 1.1 s. So it shows that the size arrives, and not that it does within a second.
 
 ## The race in frame-ranges.sh
 
