@@ -80,6 +80,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A store that had been written back before a fence was lost in silence if another process that maps the file had an error](bug-mount-accepted-store-is-reported-to-the-wrong-process.md) | Fixed |
 | [A store through a mapping was lost beside a copy_file_range to other bytes of the file](bug-mount-copy-loses-mapped-stores.md) | Fixed |
 | [After a fence, the close of a later program counted as the report of an earlier one's loss](bug-mount-later-process-passes-for-the-writer.md) | Fixed |
+| [An error to a later program with the same process id counted as the report of a lost store](bug-mount-lost-store-is-reported-by-process-id.md) | Open |
 | [After a fence, a mapping's stores were lost in silence if another process that maps the file had had an error](bug-mount-lost-store-is-reported-to-the-wrong-process.md) | Fixed |
 | [An fsync through another descriptor succeeded, though the mapped stores that it wrote back were refused](bug-mount-readers-fsync-confirms-a-refused-store.md) | Fixed |
 | [After a fence, a script that closed its own redirection left a done marker without its frame](bug-mount-shells-close-counts-as-a-report.md) | Fixed |
@@ -132,7 +133,9 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [An asynchronous read at a file's old end finds nothing, though another mount has lengthened it](bug-mount-asynchronous-read-ends-early.md) | Partly fixed |
 | [A file that was closed just before an unmount stays "still being written"](bug-mount-unmount-leaves-closed-file-unfinished.md) | Open |
 | [On a busy mount, a command's proof failed now and then with EIO](bug-proof-fails-on-a-busy-mount.md) | Fixed |
+| [A recovery rolled a shot back to a snapshot of which a part was lost, and reported the rollback as repeated](bug-recovery-repeats-a-rollback-to-remains.md) | Fixed |
 | [A recovery rolled back a shot again, and took later work out of it, though the shot's own crews had lost nothing](bug-recovery-repeats-a-whole-rollback.md) | Fixed |
+| [After a recovery that began again, `status` named snapshots that did not have the later saves](bug-recovery-that-begins-again-names-the-wrong-snapshot.md) | Open |
 | [A rollback that had succeeded was repeated, and gave EEXIST or the wrong undo snapshot](bug-rollback-repeated-after-success.md) | Fixed |
 
 | Hangs and crashes | State |
