@@ -13,4 +13,5 @@ and one from before the first rollback, and `status` did not say that it might b
 
 **Cost** The repeat is also left out where the remains happen to have everything.
 
-**Attack** It was found by attacking [an earlier fix](bug-recovery-repeats-a-whole-rollback.md). This fix has had no second reader.
+**Attack** It was found by attacking [an earlier fix](bug-recovery-repeats-a-whole-rollback.md). A second reader read the fix, and ran no test of their own. A rollback that somebody makes to remains on purpose is still repeated, as it should be.
+By reading, a recovery that begins again in a new era just after renaming the rescue would not know the name, and would repeat. Its undo snapshot then keeps what was live.
