@@ -1,5 +1,3 @@
-//go:build heavy || knownbugs
-
 package sim
 
 import (
