@@ -211,3 +211,53 @@ These were short runs on a machine with a load of 50 to 160. None gave a wrong a
 In the first and the third, the median deletion of a snapshot took 0.4 s, and 250 to 320 snapshots were left. A mount that had just read a snapshot
 waited for the timeline's promise to that very mount. Since 5415fb6 it gives that promise up, and the median at c647eaf was 40 to 76 ms.
 We took that for the whole cause, and were wrong: in runs of seven minutes the snapshots piled up again, because reading them is slow too.
+
+## The check of c647eaf
+
+The commit that was checked is **c647eaf**. The checker had written none of it, except for a fix of two lines and some stricter rules of the judge.
+Nothing gave a wrong answer or lost a confirmed write. **Four of the nine runs failed on a time limit, and both causes were open then:**
+
+- **The final reading ran out of its two minutes in three of eight clusters** (seeds 2002, 2003 and 2007). The load reads each snapshot before it
+  deletes it, and that fell behind, so 210 to 360 were left. Three mounts then read them all, one name at a time, at a steady 1.2 to 1.4 ms a name. That
+  took 134 to 175 s. All of those readings were judged, but those clusters skipped `fsck` and the checks of the audit and of leaks. The machine
+  was crowded, with a load of 90 to 135 on 32 cores, and we have no run of this commit on a quiet one. The kernel now asks the mount about every step of
+  the path to a snapshot, which makes about nine requests for each file that the load reads.
+- **On separate machines, removing a tree broke the 5 s limit nine times.** Each removal spent 5.0 to 6.1 s while neither a server nor its mount was faulted. The load
+  removes one name at a time, and the median `unlink` took 108 ms on those busy mounts. Two of the nine count against P5, since another mount was cut off
+  meanwhile, but they took no longer than the others. *Reading* a tree, which took up to 6.2 s at the last check, broke no limit this time.
+
+| Where | Faults | Snapshots | Rollbacks | Clones | Violations |
+|---|--:|--:|--:|--:|---|
+| Eight clusters on one machine | 1,024 | 20,726 | 3,780 | 665 | 3, all of them the final reading |
+| One cluster on 11 machines | 14 | 3,518 | 565 | 106 | 9, all of them those removals |
+| Simulation, 300 seeds of `TestFaults` | 2,132 | 5,467 | 477 | 266 | 0 |
+| Simulation, 410 seeds of its eight other tests | | | | | 0 |
+
+That does not show that no bug is left. This check is smaller than [the last](#the-check-of-9d65fb2), and much of the code is only hours old.
+One earlier bug came once in 17,000 links.
+
+**On one machine**, four clusters at a time. Each line is `realmfs torture --duration 7m` with these options, and was run once:
+
+| Seed | Options | Faults | Snapshots | Final reading | Violations |
+|--:|---|--:|--:|--:|--:|
+| 2001 | | 180 | 2,076 | 102 s | 0 |
+| 2002 | `--tls --operator --crowds` | 172 | 1,786 | 175 s | 1 |
+| 2003 | `--harsh --crowds --metas 5 --disk-cache` | 196 | 2,088 | 167 s | 1 |
+| 2004 | `--harsh --tls --operator --metas 4` | 218 | 2,417 | 54 s | 0 |
+| 2005 | `--rounds full,wake,clients --disk-cache` | 94 | 2,088 | 33 s | 0 |
+| 2006 | `--rounds sick,stuck-drain --tls` | 18 | 4,476 | 17 s | 0 |
+| 2007 | `--rounds crew-outage,forced-recovery --metas 6` | 134 | 955 | 134 s | 1 |
+| 2008 | `--rounds hung-store,full-newcomers` | 12 | 4,840 | 20 s | 0 |
+
+They checked 823,292 calls by writers, 51,867 readings of snapshots, 252,992 of live files, 417,724 of libraries by path and 36,599 of
+mapped files. There were 62 writers that woke after a fence, and 38 forced recoveries. While only other clients were faulted, 3,056 snapshots were
+made, the slowest in 516 ms.
+
+**On 11 virtual machines**, 1 to 3 ms apart, with TLS: three metas with 2 cores, five stores with 1, and three machines with 4
+cores and two mounts each. In six minutes there were six power cuts that dropped unsynced writes (two followed by an empty disk,
+one of all machines), three partitions (one long enough to fence two mounts), two spells of delayed, lost and reordered packets, two slow disks and a
+paused meta. The metas' clocks also jumped by two hours and back, which excused nothing. Delays were judged, with `--skew 10ms`.
+The load left about 1,000 snapshots. We stopped a final reading of one at a time after more than 200 s, and one with `--readers 16` took 55 s. Both were judged.
+`fsck` was clean, and all space was back 6 s after everything was deleted.
+
+The simulation's seeds start at 30001.
