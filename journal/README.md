@@ -76,6 +76,9 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [`rollback` and `frames` silently used the newest ancestor's snapshot of a name, which anybody could plant](bug-tools-name-picks-another-snapshot.md) | Fixed |
 | [After a directory was swapped in by renaming, `rollback`, `diff` and `frames` answered for the wrong directory](bug-tools-swapped-directory-wrong-source.md) | Fixed |
 | [One truncation by a render node stopped a shard on all its replicas, and a restart did not help](bug-security-one-truncation-stops-a-shard.md) | Fixed |
+| [A snapshot that an operator had deleted returned after a recovery, with files that nobody could read](bug-deleted-rescue-snapshot-returns.md) | Fixed |
+| [A store that had been written back before a fence was lost in silence if another process that maps the file had an error](bug-mount-accepted-store-is-reported-to-the-wrong-process.md) | Fixed |
+| [A store through a mapping was lost beside a copy_file_range to other bytes of the file](bug-mount-copy-loses-mapped-stores.md) | Fixed |
 | [After a fence, the close of a later program counted as the report of an earlier one's loss](bug-mount-later-process-passes-for-the-writer.md) | Fixed |
 | [After a fence, a mapping's stores were lost in silence if another process that maps the file had had an error](bug-mount-lost-store-is-reported-to-the-wrong-process.md) | Fixed |
 | [An fsync through another descriptor succeeded, though the mapped stores that it wrote back were refused](bug-mount-readers-fsync-confirms-a-refused-store.md) | Fixed |
@@ -129,6 +132,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [An asynchronous read at a file's old end finds nothing, though another mount has lengthened it](bug-mount-asynchronous-read-ends-early.md) | Partly fixed |
 | [A file that was closed just before an unmount stays "still being written"](bug-mount-unmount-leaves-closed-file-unfinished.md) | Open |
 | [On a busy mount, a command's proof failed now and then with EIO](bug-proof-fails-on-a-busy-mount.md) | Fixed |
+| [A recovery rolled back a shot again, and took later work out of it, though the shot's own crews had lost nothing](bug-recovery-repeats-a-whole-rollback.md) | Fixed |
 | [A rollback that had succeeded was repeated, and gave EEXIST or the wrong undo snapshot](bug-rollback-repeated-after-success.md) | Fixed |
 
 | Hangs and crashes | State |
@@ -158,12 +162,15 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A meta that lost power during its first start never started again](bug-meta-stopped-in-its-first-start.md) | Fixed |
 | [A stat or an open of a file that had grown could not be killed while the stores were away](bug-mount-killed-stat-waits-for-a-page.md) | Fixed |
 | [A load from the last page of a file that another mount had shortened hung, beside fstat or write](bug-mount-last-page-of-a-shrunk-file-hangs.md) | Partly fixed |
+| [A snapshot waited for a whole cp, if its target was renamed meanwhile](bug-mount-long-copy-holds-up-snapshots.md) | Fixed |
 | [A file with links below very many directories holds up its shard at each change](bug-one-search-is-never-split.md) | Open |
 | [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md) | Fixed |
 | [A drain never ended if its spare had once been given a dead meta's seat, and lost it](bug-raft-former-heir-never-copies-again.md) | Fixed |
 | [Two dead metas of a crew of five were never replaced, though two spares had their seats](bug-raft-two-heirs-wait-for-each-other.md) | Fixed |
 | [A rollback of one name could freeze a whole tree above it, and void its writers' leases](bug-rollback-of-a-name-freezes-a-tree.md) | Fixed |
 | [Removing a small tree from a busy mount can take more than 5 s](bug-slow-removal-of-a-tree.md) | Open |
+| [A store that died while it was full kept a cluster of three full, whatever was deleted](bug-store-died-full-keeps-the-cluster-full.md) | Fixed |
+| [While a file is lost, stores that have crashed do not free the space of deleted files](bug-store-lost-file-holds-space-after-a-crash.md) | Open |
 | [One version that a peer never delivered held up all of a store's repair](bug-store-slow-peer-holds-up-repair.md) | Fixed |
 | [One store with another cluster's disk could keep a working cluster from serving new mounts](bug-stray-store-stops-new-mounts.md) | Fixed |
 
