@@ -165,6 +165,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A snapshot waited for a whole cp, if its target was renamed meanwhile](bug-mount-long-copy-holds-up-snapshots.md) | Fixed |
 | [A file with links below very many directories holds up its shard at each change](bug-one-search-is-never-split.md) | Open |
 | [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md) | Fixed |
+| [Mounts that share an address and use up its budget wait minutes for a `stat`](bug-paced-calls-starve.md) | Open |
 | [A drain never ended if its spare had once been given a dead meta's seat, and lost it](bug-raft-former-heir-never-copies-again.md) | Fixed |
 | [Two dead metas of a crew of five were never replaced, though two spares had their seats](bug-raft-two-heirs-wait-for-each-other.md) | Fixed |
 | [A rollback of one name could freeze a whole tree above it, and void its writers' leases](bug-rollback-of-a-name-freezes-a-tree.md) | Fixed |
