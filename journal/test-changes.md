@@ -414,3 +414,7 @@ errors and the same files. The planted bug `r16-snapshot-holds-half` removes the
 ## CI runs the fault tests alone
 
 They judge time, and used to share the machine with every other package. `scripts/test` and `.ci/run` now run them after the others. The tests themselves are unchanged by that.
+
+## The output of a script
+
+The scripts of `TestMounts` [no longer write to a pipe of the test's process](bug-script-fails-on-a-late-pipe.md). Their contents, exit codes and time limit are unchanged.

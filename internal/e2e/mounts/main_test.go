@@ -152,15 +152,20 @@ func shell(t *testing.T, d dirs, metas, script string) {
 	scratch := labtest.Dir(t)
 	examples, err := filepath.Abs("../../../docs/examples")
 	check(t, err)
-	cmd := exec.CommandContext(ctx, "bash", "-c", "eval \"$PRELUDE\"; "+script)
+	// The pipe waits for all that the script leaves behind. One of our own would also wait
+	// for other scenarios, whose children inherit it, and may be slow to close a mount's files.
+	cmd := exec.CommandContext(ctx, "bash", "-o", "pipefail", "-c", `setpriv --pdeathsig KILL bash -c "$0" 2>&1 | cat`, "eval \"$PRELUDE\"; "+script)
 	cmd.Env = []string{
 		"A=" + d.a, "B=" + d.b, "T=" + scratch, "METAS=" + metas, "EXAMPLES=" + examples,
 		"HOME=" + scratch, "PRELUDE=" + prelude, "LC_ALL=C", "GORACE=" + os.Getenv("GORACE"),
 		"PATH=" + filepath.Dir(labtest.Binary(t)) + ":" + os.Getenv("PATH"),
 	}
-	cmd.Dir, cmd.WaitDelay = scratch, time.Second
-	if output, err := cmd.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
+	output, err := os.CreateTemp(t.TempDir(), "")
+	check(t, err)
+	defer output.Close()
+	cmd.Dir, cmd.Stdout, cmd.Stderr = scratch, output, output
+	if err := cmd.Run(); err != nil {
+		t.Fatalf("%v\n%s", err, read(t, output.Name()))
 	}
 }
 
