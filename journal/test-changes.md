@@ -418,3 +418,6 @@ They judge time, and used to share the machine with every other package. `script
 ## The output of a script
 
 The scripts of `TestMounts` [no longer write to a pipe of the test's process](bug-script-fails-on-a-late-pipe.md). Their contents, exit codes and time limit are unchanged.
+A process that a script leaves behind with its output open now has the rest of the three minutes to end, and not one second. No script uses that as a check.
+A second reader found the checks of the file system as strict, and saw in a shell that a failing script still fails and that one out of time is killed. They think a stall of the test's own process the likelier cause,
+since another test pauses a meta while it has a file mapped.

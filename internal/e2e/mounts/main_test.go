@@ -147,6 +147,7 @@ func scripts(t *testing.T, cluster *local.Cluster) (all []scenario) {
 
 func shell(t *testing.T, d dirs, metas, script string) {
 	t.Helper()
+	labtest.NeedTool(t, "setpriv")
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	scratch := labtest.Dir(t)
