@@ -421,3 +421,8 @@ The scripts of `TestMounts` [no longer write to a pipe of the test's process](bu
 A process that a script leaves behind with its output open now has the rest of the three minutes to end, and not one second. No script uses that as a check.
 A second reader found the checks of the file system as strict, and saw in a shell that a failing script still fails and that one out of time is killed. They think a stall of the test's own process the likelier cause,
 since another test pauses a meta while it has a file mapped.
+
+## A copy that was cut short
+
+The new test "a store beside the range stays" failed once with a copy of three times 64 KiB. It ignored the count of `copy_file_range`, and the kernel ends its own copy early when a signal comes. A timer
+did the same to a copy on a local file system. The test now calls again until the source ends, and makes the same demands of the result. Its first call, which the fix is about, is unchanged.

@@ -26,8 +26,11 @@ func testStoreBesideACopy(t *testing.T, d dirs) {
 	check(t, target.Truncate(1))
 	memory, done := mapShared(t, target, page), make(chan error, 1)
 	go func() {
-		to := int64(offset)
-		_, err := unix.CopyFileRange(int(source.Fd()), nil, int(target.Fd()), &to, size, 0)
+		var err error
+		// The kernel cuts its own copy short for any signal, and Go's scheduler sends some.
+		for to, n := int64(offset), 1; n > 0 && err == nil; {
+			n, err = unix.CopyFileRange(int(source.Fd()), nil, int(target.Fd()), &to, size, 0)
+		}
 		done <- err
 	}()
 	for first := []byte{0}; first[0] == 0 && len(done) == 0; {
