@@ -426,3 +426,7 @@ since another test pauses a meta while it has a file mapped.
 
 The new test "a store beside the range stays" failed once with a copy of three times 64 KiB. It ignored the count of `copy_file_range`, and the kernel ends its own copy early when a signal comes. A timer
 did the same to a copy on a local file system. The test now calls again until the source ends, and makes the same demands of the result. Its first call, which the fix is about, is unchanged.
+A second reader found it as strict.
+
+That reader also saw that `TestAKilledReaderCostsAMappingNothing` holds a changed file open while its meta is paused for two seconds. A program that another test starts then must wait, which could
+spoil the timing of `TestPausedWriters`, and may have made [the late pipe](bug-script-fails-on-a-late-pipe.md). As they proposed, it now runs alone, and is otherwise unchanged.

@@ -81,8 +81,8 @@ func testStoresAreData(t *testing.T, d dirs) {
 	}
 }
 
+// It runs alone: a program that another test started during the pause would wait to close its copy of the file.
 func TestAKilledReaderCostsAMappingNothing(t *testing.T) {
-	t.Parallel()
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
 	mine, theirs := cluster.MountPath(0)+"/frame", cluster.MountPath(1)+"/frame"
 	write(t, theirs, "......")
