@@ -269,6 +269,9 @@ func (f *File) confirmLocked(ctx context.Context, done bool) error {
 		return err
 	}
 	c.reviewLocked(n)
+	if c.session.log.InSplitWrite(f) {
+		writes-- // Another thread's write() may be under way, and then the barrier passes it.
+	}
 	began := time.Now()
 	err := c.barrierLocked(ctx)
 	f.waited += time.Since(began)
@@ -281,7 +284,7 @@ func (f *File) confirmLocked(ctx context.Context, done bool) error {
 
 // Flush does what close(2) must. If the handle has unconfirmed writes, it commits
 // them and all before them, and gives up the lease. The handle stays usable,
-// and another thread may be writing through it, so a write() that may continue is waited for.
+// and another thread may be writing through it, so a write() that may continue is not ended.
 // Its error does not count as the report of a loss.
 func (f *File) Flush(ctx context.Context) error {
 	f.client.mu.Lock()

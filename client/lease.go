@@ -142,7 +142,7 @@ func (c *Client) reviewLocked(n *inode) {
 	if l.state != held || !l.used && l.waiters > 0 || !l.yield && !n.record.LeaseVoid && n.writers > 0 {
 		return
 	}
-	if !c.session.log.HasSplitWrite(n) {
+	if !c.session.log.KeepsLease(n) {
 		c.releaseLocked(n)
 	}
 }

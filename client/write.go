@@ -13,11 +13,25 @@ import (
 )
 
 const (
-	// MaxWholeWrite is the longest write, or run of continued writes, that is sure
-	// to be committed, and so to be in a snapshot, whole or not at all.
+	// MaxWholeWrite is the longest write that is sure to be committed, and so
+	// to be in a snapshot, whole or not at all. Linux allows none longer.
 	MaxWholeWrite = writelog.MaxSplitWrite
 	// smallWrite is the size below which writes share buffers.
 	smallWrite = 32 << 10
+)
+
+// Call is one write() whose end can be observed, and Progress is what a look at it shows.
+type (
+	Call     = writelog.Call
+	Progress = writelog.Progress
+)
+
+// The kinds of Progress.
+const (
+	Hidden   = writelog.Hidden
+	Unclear  = writelog.Unclear
+	UnderWay = writelog.UnderWay
+	Returned = writelog.Returned
 )
 
 // Write is one request to write.
@@ -29,10 +43,12 @@ type Write struct {
 	// Appends, if set, has the last word on Append. It is asked only if Offset is not that end.
 	Appends func() bool
 	// More says that the same write() may continue in the handle's next request.
-	// Until it has, or clearly won't, nothing is committed and the lease stays. Any
+	// Until it has, or clearly won't, none of it is committed and the lease stays. Any
 	// other write to the file, a truncation or a Sync of it shows that it won't.
 	More bool
-	// Patience is the silence after which it clearly won't. Zero means 100 ms.
+	// Call, if set, shows whether it will. Without that, all other commits wait to find out.
+	Call Call
+	// Patience is the silence after which it clearly won't, if nothing else tells. Zero means 100 ms.
 	Patience time.Duration
 	// Caller names the calling thread, for Returned.
 	Caller uint64
@@ -105,7 +121,7 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	c, n := f.client, f.inode
 	piece := writelog.Piece{
 		Inode: n, Handle: f, Caller: w.Caller, Offset: uint64(w.Offset), Bytes: len(w.Data),
-		Append: w.Append, More: w.More, Patience: w.Patience,
+		Append: w.Append, More: w.More, Call: w.Call, Patience: w.Patience,
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -148,11 +164,15 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		err = ErrOtherBasis
 	default:
 		was := n.size()
-		ch := s.log.Write(n, f, offset, w.Data, copies)
+		var ch *writelog.Change
+		if w.WriteBack {
+			ch = s.log.Write(n, f, offset, w.Data, copies)
+		} else {
+			ch = s.log.WritePiece(piece, offset, w.Data, copies)
+		}
 		ch.DropPrivileges(privilegesToDrop(ctx))
 		ch.Mapped = ch.Mapped || w.WriteBack
 		f.noteChangeLocked(s, was)
-		s.log.PieceLogged(piece, offset)
 		c.splitWrites.Store(int64(s.log.SplitWrites()))
 		s.log.CutIfLong()
 	}

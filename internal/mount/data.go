@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"syscall"
 	"time"
 
@@ -10,13 +11,21 @@ import (
 	"github.com/realmfs/realmfs/internal/mount/device"
 )
 
-// How long the mount waits for the next piece of a write(). The kernel does not mark the
-// last piece, so a wrong guess holds up the mount's commits for this long.
+// How long the mount waits for the next piece of a write() that it cannot watch (calls.go). The
+// kernel does not mark the last piece, so a wrong guess holds up the mount's commits for this long.
 const (
 	// afterFullPiece can be long, since few writes are a multiple of device.MaxWrite.
 	afterFullPiece = time.Second
 	// afterShortPiece is less, since the guess is wrong more often.
 	afterShortPiece = 100 * time.Millisecond
+)
+
+const (
+	// minScattered is the shortest piece of a direct write that can have a successor. It has a
+	// byte from each of the pages that a request can refer to.
+	minScattered = 256
+	// maxBuffers is the most that a writev has.
+	maxBuffers = 1024
 )
 
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
@@ -83,8 +92,16 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 	}
 	piece.Appends = func() bool { return r.appends(piece.Append) }
 	synchronous, direct := in.Flags&syscall.O_DSYNC != 0, r.node.pages.isDirect(in.Fh)
+	var call *writeCall
+	if len(data) >= minScattered || !direct {
+		call = r.callOf(len(data))
+	}
 	switch size := uint64(len(data)); {
-	case synchronous && direct: // No fsync follows, so any piece must be confirmed as the last.
+	case synchronous && direct: // No fsync follows, so any piece that may be the last must be confirmed.
+		if call == nil || !r.continues(call, in.Offset+size) {
+			return piece
+		}
+		piece.More, piece.Patience = true, afterFullPiece
 	case size == device.MaxWrite:
 		piece.More, piece.Patience = true, afterFullPiece
 	case synchronous: // The kernel marks the end with an fsync.
@@ -92,6 +109,10 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 	case !direct && size < pageSize && (in.Offset+size)%pageSize == 0:
 		// The kernel also ends a piece at a page that it has filled only in part.
 		piece.More, piece.Patience = true, afterShortPiece
+	}
+	if call != nil {
+		call.likely.Store(piece.More)
+		piece.More, piece.Call = true, call
 	}
 	return piece
 }
@@ -101,9 +122,10 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 func (r *request) write(in *fuse.WriteIn, data []byte) error {
 	r.node.length.arrive(in.Pid)
 	r.node.length.awaitReaders(r.ctx)
+	piece := r.pieceOf(in, data)
 	file, nodes := r.files.get(in.Fh), r.holdWriteBacks()
 	basis := file.Basis()
-	at, err := file.Write(r.ctx, r.pieceOf(in, data))
+	at, err := file.Write(r.ctx, piece)
 	written := span{uint64(at), uint64(at) + uint64(len(data))}
 	var outdated []*node
 	var doubtful spans
@@ -116,6 +138,11 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 		}
 		n.pages.order.Unlock()
 	}
+	// This is pwritev2's RWF_DSYNC.
+	confirms := in.Flags&syscall.O_DSYNC != 0 && r.node.pages.isDirect(in.Fh)
+	if err != nil && confirms && client.Errno(err) != syscall.EIO {
+		err = cmp.Or(file.Sync(r.ctx), err) // The kernel will give its caller the count of the earlier pieces.
+	}
 	if err != nil {
 		return err
 	}
@@ -127,7 +154,7 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 	if written.start > in.Offset && in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
 		r.catchUp(r.node, client.Recent) // Or the offsets after all later appends would be too small as well.
 	}
-	if in.Flags&syscall.O_DSYNC != 0 && r.node.pages.isDirect(in.Fh) { // This is pwritev2's RWF_DSYNC.
+	if confirms && !piece.More {
 		return file.Sync(r.ctx)
 	}
 	return nil

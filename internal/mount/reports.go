@@ -174,11 +174,11 @@ func inOneProcess(thread, other uint32) bool {
 	return err == nil
 }
 
-// systemCall is what a thread waits in. The count is its third argument, and the flags its sixth.
+// systemCall is what a thread waits in. Its arguments are named as for pwritev2.
 type systemCall struct {
-	number int
-	count  uint64
-	flags  uint64
+	number                     int
+	descriptor, address, count uint64 // The first three.
+	flags                      uint64 // The sixth.
 }
 
 var (
@@ -226,10 +226,12 @@ func parseSystemCall(text string) systemCall {
 		return unknownCall
 	}
 	number, err := strconv.Atoi(fields[0])
-	count, countErr := strconv.ParseUint(fields[3], 0, 64)
-	flags, flagsErr := strconv.ParseUint(fields[6], 0, 64)
-	if err != nil || countErr != nil || flagsErr != nil {
+	var arguments [6]uint64
+	for i := 0; i < len(arguments) && err == nil; i++ {
+		arguments[i], err = strconv.ParseUint(fields[1+i], 0, 64)
+	}
+	if err != nil {
 		return unknownCall
 	}
-	return systemCall{number, count, flags}
+	return systemCall{number, arguments[0], arguments[1], arguments[2], arguments[5]}
 }

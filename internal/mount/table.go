@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -42,7 +43,8 @@ type node struct {
 	used       time.Time          // When it was last looked up, or picked (prune.go).
 	picked     bool
 
-	length length
+	length  length
+	writing atomic.Pointer[writeCall] // The latest.
 
 	// The kernel holds no attributes that are older than floor, and will accept none.
 	floorMu sync.Mutex

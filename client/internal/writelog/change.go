@@ -37,6 +37,8 @@ func (c Changes) Staging() bool {
 // Open reports whether the file has a change in the open stretch.
 func (c Changes) Open() bool { return len(c) > 0 && !c[len(c)-1].sealed }
 
+func (c Changes) last() *Change { return c[len(c)-1] }
+
 // Size returns a file's size with its uncommitted changes.
 func Size(inode Inode) uint64 {
 	if changes := *inode.Uncommitted(); len(changes) > 0 {
@@ -107,6 +109,7 @@ func (l *Log) Truncate(inode Inode, author Handle, size uint64) *Change {
 func (l *Log) openChange(inode Inode, author Handle) *Change {
 	changes, open, now := inode.Uncommitted(), &l.open, time.Now()
 	open.writes++
+	l.tieSplitWrites(inode)
 	if !changes.Open() {
 		ch := &Change{
 			Delta: oplog.NewDelta(Size(inode)), Inode: inode, jobs: map[uint64]*Job{},

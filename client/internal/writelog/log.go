@@ -71,7 +71,7 @@ type Log struct {
 	open stretch
 	// queue is the rest of the log, oldest first. An entry stays in it while its commit is in flight.
 	queue []*Entry
-	// splitWrites has the write() calls that may continue. While it has any, nothing is cut.
+	// splitWrites has the write() calls that may continue. Their pieces are all in the open stretch.
 	splitWrites map[Handle]*splitWrite
 
 	// commits is the number of the latest commit. A shard has at most one in flight.
@@ -147,11 +147,24 @@ func (l *Log) CutIfLong() {
 // Cut moves the open stretch to the queue, as soon as that would divide no split write.
 func (l *Log) Cut() {
 	l.open.cutWanted = true
-	if len(l.splitWrites) > 0 || l.ended {
+	if l.ended {
 		return
 	}
+	ended, settled := l.settleSplitWrites()
+	if settled {
+		l.cut()
+	}
+	for _, inode := range ended {
+		l.host.SplitWriteEnded(inode)
+	}
+}
+
+func (l *Log) cut() {
 	open := l.open
 	l.open = stretch{}
+	for handle, w := range l.splitWrites {
+		l.carry(w, handle, &open)
+	}
 	spans := make([]oplog.Span, len(open.changes))
 	for i, ch := range open.changes {
 		ch.sealed, spans[i] = true, ch.span

@@ -156,8 +156,7 @@ func TestASplitWritePutsOffTheCutUntilItEnds(t *testing.T) {
 			run(t, func(h *host) {
 				f, other := newFile(1), newFile(2)
 				piece := writelog.Piece{Inode: f, Handle: f, Caller: 1, Bytes: 10, More: true}
-				h.write(f, 0, 10)
-				h.PieceLogged(piece, 0)
+				h.WritePiece(piece, 0, make([]byte, 10), nil)
 				h.PieceAnswered(piece, false)
 				h.chmod(1)
 				h.EndSplitWritesBy(2)

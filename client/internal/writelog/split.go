@@ -7,88 +7,232 @@ import (
 
 // The kernel sends a long write() in pieces, and does not mark the last. A snapshot should
 // hold all of the write or none. So from a piece that may not be the last until the write
-// is known to be over, it is a split write, and the log is not cut.
+// is known to be over, it is a split write, and no cut may divide it.
+//
+// A cut first looks at each split write. One that has returned goes before the cut, since what
+// follows in the stretch may have been issued after it. One that is still under way is
+// concurrent with all of that, so it moves behind the cut (carry.go), and holds up nothing.
+// Only one of which neither is known puts the cut off.
 
 const (
-	// MaxSplitWrite is the length at which a split write ends, whether more follows or not.
-	MaxSplitWrite = 32 << 20
+	// MaxSplitWrite is the most that Linux takes in one write().
+	MaxSplitWrite = 0x7ffff000
+	// longWrite is the length beyond which a split write heeds the backlog. One that cannot be
+	// watched ends there, since it may be any number of calls in a row.
+	longWrite = 32 << 20
 	// defaultPatience stands in for a Piece.Patience of 0.
 	defaultPatience = 100 * time.Millisecond
+
+	// A split write is ended once its caller has kept others waiting for so long in all: for a
+	// cut, or for its file or its memory. The second must leave time to commit before a fence (R14).
+	maxCutDelay = 3 * time.Second
+	maxDelay    = 15 * time.Second
+	// While others wait for a split write, it is looked at again after a pause between these.
+	minPause, maxPause = 200 * time.Microsecond, 50 * time.Millisecond
 )
+
+// Progress is what can be seen of a write() from outside.
+type Progress int
+
+const (
+	// Hidden says that looking is of no use, so that silence has to tell.
+	Hidden Progress = iota
+	// Unclear says that another look may tell.
+	Unclear
+	// UnderWay says that the call had not returned when the look began.
+	UnderWay
+	// Returned says that no more pieces will come.
+	Returned
+)
+
+// Call is one write(). All of its pieces have the same Call, and no other's has.
+type Call interface {
+	// Progress is called with the host's lock held.
+	Progress() Progress
+}
 
 // Piece describes one request of a write().
 type Piece struct {
 	Inode  Inode
 	Handle Handle
 	Caller uint64 // The calling thread.
+	Call   Call   // Nil if it is not known.
 	Offset uint64
 	Bytes  int
 	Append bool // The piece goes to the file's end, wherever Offset points.
 	More   bool // The write may continue in the handle's next request.
-	// Patience is the silence after which it clearly won't.
+	// Patience is the silence after which a hidden write clearly won't.
 	Patience time.Duration
 }
 
 // splitWrite is a write() that may continue. A handle has at most one.
 type splitWrite struct {
-	inode  Inode
-	caller uint64
-	next   uint64 // Where the next piece would start.
-	bytes  int    // Of its pieces so far.
-	// busy says that the next piece has come and waits for room, so silence means nothing.
-	busy bool
-	// due is when silence ends it. The timer fires no later than that.
-	due      time.Time
+	inode       Inode
+	caller      uint64
+	call        Call
+	start, next uint64 // Its pieces so far lie between these.
+	cost        int64  // Their share of their change's.
+	// before is what the file's open change was without them. It is nil if they are all of that change.
+	before *earlierState
+	// tied says that the file has had another change since, so that the pieces cannot be taken out.
+	tied bool
+
+	last   bool // The last piece has been logged, and is about to be answered.
+	busy   bool // The next piece has come, so silence means nothing.
+	queued bool // That piece waits for a longer write to end.
+	wanted bool // Somebody waits for its file's lease, or for its memory.
+
 	patience time.Duration
-	timer    *time.Timer
+	// These count only the time that the timer was set for, which leaves out a pause of this process.
+	silence, cutDelay, delay time.Duration
+	pause                    time.Duration // What the timer is set for,
+	due                      time.Time     // and when that is over.
+	timer                    *time.Timer
+}
+
+func (w *splitWrite) progress() Progress {
+	if w.call == nil {
+		return Hidden
+	}
+	return w.call.Progress()
+}
+
+// continuedBy reports whether a piece of the same handle belongs to the write.
+func (w *splitWrite) continuedBy(p Piece) bool {
+	switch {
+	case !p.Append && w.next != p.Offset:
+		return false
+	case p.Call != nil && w.call != nil:
+		return p.Call == w.call
+	}
+	return w.progress() != Returned
 }
 
 // PieceArrived must precede any wait for room. A piece that continues no split write shows
 // that those of its file are over, since the kernel lets a file have one write() at a time.
 func (l *Log) PieceArrived(p Piece) {
-	if w := l.splitWrites[p.Handle]; w != nil && (p.Append || w.next == p.Offset) {
+	if w := l.splitWrites[p.Handle]; w != nil && w.continuedBy(p) {
 		w.busy = true
 	} else {
 		l.EndSplitWritesTo(p.Inode)
 	}
 }
 
-// PieceLogged must follow Write, before any cut, with the offset at which the piece was put.
-func (l *Log) PieceLogged(p Piece, offset uint64) {
-	if !p.More {
-		return
-	}
+// WritePiece is Write for a piece that has arrived. The offset is where it truly goes.
+func (l *Log) WritePiece(p Piece, offset uint64, data []byte, copies [][]byte) *Change {
 	w, patience := l.splitWrites[p.Handle], cmp.Or(p.Patience, defaultPatience)
-	if w == nil {
-		w = &splitWrite{inode: p.Inode}
-		w.timer = l.host.After(patience, func() { l.expire(p.Handle, w) })
-		l.splitWrites[p.Handle] = w
-	} else if patience < w.patience {
-		w.timer.Reset(patience)
+	if w == nil && !p.More {
+		return l.Write(p.Inode, p.Handle, offset, data, copies)
 	}
-	w.caller, w.next, w.bytes = p.Caller, offset+uint64(p.Bytes), w.bytes+p.Bytes
-	w.patience, w.due, w.busy = patience, time.Now().Add(patience), false
+	if w == nil {
+		w = &splitWrite{inode: p.Inode, call: p.Call, start: offset, next: offset, before: stateOf(p.Inode)}
+		w.pause, w.due = defaultPatience, time.Now().Add(defaultPatience)
+		w.timer = l.host.After(w.pause, func() { l.review(p.Handle, w) })
+		l.splitWrites[p.Handle] = w
+	}
+	tied, cost := w.tied || offset != w.next, l.open.cost
+	w.before.save(p.Inode, offset, offset+uint64(len(data)))
+	ch := l.Write(p.Inode, p.Handle, offset, data, copies)
+	w.tied, w.cost, w.next = tied, w.cost+l.open.cost-cost, offset+uint64(len(data))
+	w.caller, w.last, w.busy, w.queued = p.Caller, !p.More, false, false
+	// The pause that is running began before this piece.
+	w.patience, w.silence = patience, max(time.Until(w.due), 0)-w.pause
+	return ch
 }
 
 // PieceAnswered ends the handle's split write, unless another piece may follow.
 func (l *Log) PieceAnswered(p Piece, failed bool) {
-	if w := l.splitWrites[p.Handle]; w != nil && (failed || !p.More || p.Bytes == 0 || w.bytes >= MaxSplitWrite) {
+	w := l.splitWrites[p.Handle]
+	if w == nil {
+		return
+	}
+	length := w.next - w.start
+	if failed || !p.More || p.Bytes == 0 || length >= MaxSplitWrite || length >= longWrite && w.progress() == Hidden {
 		l.EndSplitWrite(p.Handle)
 	}
 }
 
-func (l *Log) expire(handle Handle, w *splitWrite) {
-	switch late := time.Since(w.due); {
-	case l.splitWrites[handle] != w:
-	case late < 0:
-		w.timer.Reset(-late)
-	case w.busy || late > defaultPatience/4:
-		// If this process was held up, the next piece may be waiting to be read.
-		w.due = time.Now().Add(defaultPatience)
-		w.timer.Reset(defaultPatience)
-	default:
-		l.EndSplitWrite(handle)
+// review is a split write's timer.
+func (l *Log) review(handle Handle, w *splitWrite) {
+	if l.splitWrites[handle] != w {
+		return
 	}
+	// If this process was held up, the next piece may be waiting to be read.
+	if (!w.busy || w.queued) && time.Since(w.due) <= defaultPatience/4 {
+		w.silence += w.pause
+		if w.wanted || w.queued {
+			w.delay += w.pause
+		}
+	}
+	progress := w.progress()
+	if l.open.cutWanted && !w.busy && (progress != UnderWay || !l.mayCarry(w)) {
+		w.cutDelay += w.pause
+	}
+	silent := progress == Hidden && !w.busy && w.silence >= w.patience
+	if progress == Returned || silent || w.cutDelay >= maxCutDelay || w.delay >= maxDelay {
+		l.EndSplitWrite(handle)
+		return
+	}
+	pause := defaultPatience
+	if w.wanted || l.open.cutWanted {
+		pause = min(2*w.pause, maxPause)
+	}
+	if rest := w.patience - w.silence; progress == Hidden && rest > 0 {
+		pause = min(pause, rest)
+	}
+	w.reviewAfter(pause)
+	if l.open.cutWanted {
+		l.Cut()
+	}
+}
+
+func (w *splitWrite) reviewAfter(pause time.Duration) {
+	w.pause, w.due = pause, time.Now().Add(pause)
+	w.timer.Reset(pause)
+}
+
+// hurry follows the beginning of a wait for the write.
+func (w *splitWrite) hurry() {
+	if rest := time.Until(w.due); rest > maxPause && w.call != nil {
+		w.silence += w.pause - rest
+		w.reviewAfter(minPause)
+	}
+}
+
+func (w *splitWrite) want() {
+	w.wanted = true
+	w.hurry()
+}
+
+// settleSplitWrites forgets those that have returned, and gives their files. It reports whether
+// all the others can move behind a cut.
+func (l *Log) settleSplitWrites() (ended []Inode, settled bool) {
+	settled = true
+	for handle, w := range l.splitWrites {
+		if w.last {
+			settled = false
+		} else if progress := w.progress(); progress == Returned {
+			l.forgetSplitWrite(handle)
+			ended = append(ended, w.inode)
+		} else if progress != UnderWay {
+			settled = false
+		}
+	}
+	for _, w := range l.splitWrites {
+		settled = settled && l.mayCarry(w)
+	}
+	if !settled {
+		for _, w := range l.splitWrites {
+			w.hurry()
+		}
+	}
+	return ended, settled
+}
+
+func (l *Log) forgetSplitWrite(handle Handle) {
+	l.splitWrites[handle].timer.Stop()
+	delete(l.splitWrites, handle)
+	l.host.Progressed()
 }
 
 // EndSplitWrite lets a handle's last write be committed.
@@ -97,11 +241,12 @@ func (l *Log) EndSplitWrite(handle Handle) {
 	if w == nil {
 		return
 	}
-	w.timer.Stop()
-	delete(l.splitWrites, handle)
+	l.forgetSplitWrite(handle)
 	l.host.SplitWriteEnded(w.inode)
 	if l.open.cutWanted {
 		l.Cut()
+	} else if !l.ended {
+		l.CutIfLong()
 	}
 }
 
@@ -132,12 +277,14 @@ func (l *Log) SplitWrites() int { return len(l.splitWrites) }
 // InSplitWrite reports whether a handle's last write may continue.
 func (l *Log) InSplitWrite(handle Handle) bool { return l.splitWrites[handle] != nil }
 
-// HasSplitWrite reports whether a write to a file may continue. Its lease must stay meanwhile.
-func (l *Log) HasSplitWrite(inode Inode) bool {
+// KeepsLease reports whether a write to a file may continue, so that its lease must stay.
+// If so, Host.SplitWriteEnded follows as soon as it can.
+func (l *Log) KeepsLease(inode Inode) (keeps bool) {
 	for _, w := range l.splitWrites {
 		if w.inode == inode {
-			return true
+			w.want()
+			keeps = true
 		}
 	}
-	return false
+	return keeps
 }
