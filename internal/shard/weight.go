@@ -23,7 +23,8 @@ import (
 //
 //   - A commit, or a batch of the timeline's events, is cut off at maxCommandWeight. The
 //     rest goes into later commands.
-//   - A step that changes several files cannot be cut. Above wire.MaxStepWeight it is refused.
+//   - A step that changes several files cannot be cut. Above wire.MaxStepWeight it is refused, unless it
+//     keeps to wire.SureStepFiles. Those files share one search of the tree (see records.Writer.Foresee).
 //   - What is left is an operation on one file or one name, or one event. The limits on
 //     depth, links, extended attributes, locks and open files bound those. A truncation and
 //     the end of a session leave what is too much to the sweep (see sweep.go).
@@ -126,15 +127,18 @@ func (s *scale) addChanges(changes *pb.Changes) bool {
 	if max(len(changes.GetFiles()), len(changes.GetReleases()), len(changes.GetUnfinished())) > wire.MaxStepFiles {
 		return false
 	}
-	before := s.weight
+	before, objects := s.weight, 0
 	for _, change := range changes.GetFiles() {
 		s.addInode(change.Ino)
-		s.weight += wire.RecordWeight * len(change.Objects)
+		objects += len(change.Objects)
 	}
+	s.weight += wire.RecordWeight * objects
 	for _, ino := range changes.GetReleases() {
 		s.addInode(ino)
 	}
-	return s.weight-before <= wire.MaxStepWeight || isOneFile(changes)
+	// What the client has chosen counts against it. What its files have become does not.
+	sure := max(len(changes.GetFiles()), len(changes.GetReleases())) <= wire.SureStepFiles && wire.RecordWeight*objects <= wire.MaxStepWeight
+	return sure || s.weight-before <= wire.MaxStepWeight
 }
 
 // isOneFile reports whether changes, which may be nil, are the ordinary save of a file or less.

@@ -152,6 +152,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 	wire.Witness.Handle(s.node, func(context.Context, *pb.Empty) (*pb.LogPoint, error) {
 		return cmp.Or(witness.seen(timelineGroup), &pb.LogPoint{}), nil
 	})
+	s.node.Consult(config.Metas)
 	stop, err := s.node.Listen(config.Listen)
 	if err != nil {
 		return err

@@ -60,6 +60,9 @@ var (
 	// Method 3 passes another call on: see Router.ServeRelay.
 )
 
+// ClockMethod is answered by a transport with TLS itself. The reply is Unix time in milliseconds, as 8 big-endian bytes.
+const ClockMethod = 9
+
 // Served by the timeline's leader.
 var (
 	OpenSession    = Method[pb.OpenSessionRequest, pb.OpenSessionReply]{ID: 20, Who: Everyone, Work: timelineWork}

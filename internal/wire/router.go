@@ -64,7 +64,8 @@ func NewRouter(node *Node, seeds []string, known *pb.Cluster) *Router {
 		contacts: map[string]contact{}, attempts: map[uint64]*attempt{},
 	}
 	r.roster.Store(known)
-	r.revoke(known)
+	node.Consult(seeds)
+	r.tellNetwork(known)
 	return r
 }
 
@@ -74,12 +75,13 @@ func (r *Router) Cluster() *pb.Cluster { return r.roster.Load() }
 // Learn takes a roster if it is news. It may be nil.
 func (r *Router) Learn(news *pb.Cluster) {
 	for known := r.Cluster(); roster.Supersedes(news, known); known = r.Cluster() {
-		r.revoke(news)
+		r.tellNetwork(news)
 		r.roster.CompareAndSwap(known, news)
 	}
 }
 
-func (r *Router) revoke(news *pb.Cluster) {
+func (r *Router) tellNetwork(news *pb.Cluster) {
+	r.Node.Consult(news.GetMetas())
 	if network, ok := r.Node.network.(Revoker); ok {
 		network.Revoke(news.GetRevoked())
 	}

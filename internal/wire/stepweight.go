@@ -8,15 +8,17 @@ import (
 
 // The weight of a step estimates what applying it costs a shard: a unit stands for at most
 // about 10 ns of work, and for a few bytes of memory. A shard's leader weighs steps before
-// it proposes them, and a client keeps its own well below the limits, since a refused step
-// loses its writes.
+// it proposes them. A refused step loses its writes, and others can make its files heavier after
+// those were accepted. So a client keeps to SureStepFiles, which no weight can make a shard refuse.
 const (
 	// WeightWork is what a unit costs a client's budget.
 	WeightWork = 10 * time.Nanosecond
-	// MaxStepWeight is the most for a step that changes several files.
+	// MaxStepWeight is the most for a step that changes more than SureStepFiles.
 	MaxStepWeight = 64 << 20
 	// MaxStepFiles bounds each list of files in a step.
 	MaxStepFiles = 2048
+	// SureStepFiles is how many files a step may change, and how many release, whatever they weigh.
+	SureStepFiles = 256
 
 	// RecordWeight is for rewriting one small record, such as an inode or an entry.
 	RecordWeight = 2 << 10

@@ -65,6 +65,19 @@ type Network interface {
 // directions, and ends their connections.
 type Revoker interface{ Revoke(serials []uint64) }
 
+// Consulter is a Network on which credentials expire.
+type Consulter interface {
+	// Consult names the nodes whose clocks must agree before a caller is refused for that.
+	Consult(metas []string)
+}
+
+// Consult tells the node's network of the meta nodes. A server must do so before it listens.
+func (n *Node) Consult(metas []string) {
+	if network, ok := n.network.(Consulter); ok {
+		network.Consult(metas)
+	}
+}
+
 // Node is one process's end of the network: what it calls through, and what it
 // serves. It refuses calls from other clusters once it knows its own.
 type Node struct {

@@ -35,9 +35,8 @@ const (
 
 	// maxStretchCost keeps a step within wire.MaxCommitBytes.
 	maxStretchCost = 16 << 20
-	// maxStepFiles and maxStepInodes keep it well within wire.MaxStepFiles and
-	// wire.MaxStepWeight, however deep the files are. The second is a weight.
-	maxStepFiles  = 256
+	// maxStepFiles keeps it from being refused. maxStepInodes is a weight, and only keeps it brief.
+	maxStepFiles  = wire.SureStepFiles
 	maxStepInodes = 4 << 20
 	// recordBytes bounds the encoding of a file or an object in a step.
 	recordBytes = 192

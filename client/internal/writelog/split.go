@@ -169,7 +169,7 @@ func (l *Log) review(handle Handle, w *splitWrite) {
 		w.cutDelay += w.pause
 	}
 	silent := progress == Hidden && !w.busy && w.silence >= w.patience
-	if progress == Returned || silent || w.cutDelay >= maxCutDelay || w.delay >= maxDelay {
+	if progress == Returned || silent || w.cutDelay >= max(maxCutDelay, w.patience) || w.delay >= maxDelay {
 		l.EndSplitWrite(handle)
 		return
 	}

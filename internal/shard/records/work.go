@@ -1,7 +1,10 @@
 package records
 
 import (
+	"slices"
+
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -38,6 +41,13 @@ type moment struct {
 type searches struct {
 	inodes  map[moment]realm.Position // Holders of live inodes, from Foresee.
 	objects map[moment]realm.Position // The newest snapshot that had held the file by then.
+	chains  map[moment]chain          // Of directories. A move clears it.
+}
+
+// chain is what lies on the way from a directory up to the root.
+type chain struct {
+	placed realm.Position // Since when all of it has been where it is.
+	newest realm.Position // The newest snapshot of any of it, or 0.
 }
 
 // Foresee does the search that editing a live inode will need, and changes nothing.
@@ -58,7 +68,50 @@ func (w *Writer) liveHolder(inode *pb.Inode, v value) realm.Position {
 	if known && v.born() < w.Now { // Or it has been stored since.
 		return holder
 	}
-	return w.inodeHolder(inode, w.until(v))
+	life := w.until(v)
+	if len(inode.Parents) <= 1 || !w.table.Any(life) {
+		return w.inodeHolder(inode, life)
+	}
+	// The files of a step can have links below any number of directories, and must not each visit them all.
+	var all chain
+	for _, parent := range inode.Parents {
+		all = all.join(w.chainOf(realm.Ino(parent)))
+	}
+	switch {
+	case all.placed > life.Born:
+		return w.inodeHolder(inode, life)
+	case all.newest <= life.Born:
+		return 0
+	}
+	return all.newest
+}
+
+func (c chain) join(other chain) chain {
+	return chain{max(c.placed, other.placed), max(c.newest, other.newest)}
+}
+
+// chainOf climbs from each directory only once.
+func (w *Writer) chainOf(dir realm.Ino) chain {
+	if w.found.chains == nil {
+		w.found.chains = map[moment]chain{}
+	}
+	var climbed []realm.Ino
+	above, known := w.found.chains[moment{dir, w.Now}]
+	for ; !known && dir != 0; above, known = w.found.chains[moment{dir, w.Now}] {
+		climbed, dir = append(climbed, dir), w.Parent(dir, realm.Live)
+	}
+	for _, dir := range slices.Backward(climbed) {
+		w.count(wire.AncestorWeight)
+		own := chain{newest: w.table.Own(dir, realm.Span{Died: w.Now})}
+		if l := w.link(dir); l.TreeLink != nil {
+			own.placed = l.born
+		} else if dir != realm.Root {
+			own.placed = realm.Forever
+		}
+		above = above.join(own)
+		w.found.chains[moment{dir, w.Now}] = above
+	}
+	return above
 }
 
 // sharedObjectHolder is objectHolder, with one search for all of a file's objects that died together.

@@ -157,6 +157,7 @@ func (w *Writer) Move(move *pb.Decision_Move) {
 		w.put(linkKind, id, &pb.TreeLink{Parent: move.Parent, Name: move.Name, Moved: v != nil || w.hasOldLinks(id)})
 	}
 	delete(w.links, realm.Ino(move.Dir))
+	w.found.chains = nil
 }
 
 // hasOldLinks is true of a directory that was removed from a snapshot's tree, and that a recovery now puts back.

@@ -54,6 +54,9 @@ func (n *Network) Listen(address string, handler wire.Handler) (stop func(), err
 		return nil, err
 	}
 	s := &server{ctx: ctx, trust: n.trust, handler: func(ctx context.Context, request wire.Request) wire.Reply {
+		if request.Method == wire.ClockMethod && n.trust != nil {
+			return n.trust.tellTime()
+		}
 		n.Served.Add(request.Method)
 		return handler(ctx, request)
 	}}

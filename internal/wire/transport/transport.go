@@ -68,6 +68,7 @@ type Network struct {
 var _ interface {
 	wire.Network
 	wire.Revoker
+	wire.Consulter
 } = (*Network)(nil)
 
 type peer struct {
@@ -110,7 +111,7 @@ func Open(path string) (*Network, error) {
 		return nil, fmt.Errorf("reading the credential: %w", err)
 	}
 	n := New()
-	n.trust = &trust{own: own, revoked: map[uint64]bool{}, open: map[*context.CancelCauseFunc]uint64{}}
+	n.trust = &trust{own: own, clock: time.Now, witnesses: witnesses{network: n}, revoked: map[uint64]bool{}, open: map[*context.CancelCauseFunc]uint64{}}
 	return n, nil
 }
 

@@ -29,6 +29,8 @@ func (d distrust) Unwrap() error { return d.error }
 var (
 	errPlain  = distrust{errors.New("it does not use TLS, and this end does: give both a --credential, or neither")}
 	errSecure = distrust{errors.New("it requires TLS, and this end has no credential: give one with --credential")}
+
+	errLoneClock = errors.New("its credential has expired by this node's clock, and no meta node is there to confirm the time")
 )
 
 // verdict is the first byte that a server sends inside TLS. An alert could not tell
@@ -58,7 +60,9 @@ var lapses = map[verdict]syscall.Errno{revoked: syscall.EKEYREVOKED, expired: sy
 
 // trust is a network's credential, and what it knows of other people's.
 type trust struct {
-	own *credential.Credential
+	own       *credential.Credential
+	clock     func() time.Time
+	witnesses witnesses
 
 	mu      sync.Mutex
 	revoked map[uint64]bool
@@ -87,7 +91,7 @@ func (t *trust) dial(ctx context.Context, end context.CancelCauseFunc, establish
 		if err == nil && peer.Role != credential.Server {
 			err = fmt.Errorf("its credential, %q, is not a server's", peer.Name)
 		} else if err == nil {
-			err = t.admit(ctx, end, peer).about(peer)
+			err = t.admit(ctx, end, peer, t.clock()).about(peer)
 		}
 		if err != nil {
 			return distrust{err}
@@ -106,7 +110,11 @@ func (t *trust) accept(ctx context.Context, end context.CancelCauseFunc, establi
 	outcome := unknown
 	peer, err := t.own.Verify(c.sealer.tls.ConnectionState().PeerCertificates[0])
 	if err == nil {
-		outcome = t.admit(ctx, end, peer)
+		now, known := t.timeFor(peer)
+		if !known {
+			return nil, credential.Holder{}, distrust{errLoneClock} // With no verdict, the caller tries again.
+		}
+		outcome = t.admit(ctx, end, peer, now)
 		err = outcome.about(peer)
 	}
 	_, failure := c.socket.Write(c.sealer.seal(nil, []byte{byte(outcome)}))
@@ -114,6 +122,15 @@ func (t *trust) accept(ctx context.Context, end context.CancelCauseFunc, establi
 		return nil, credential.Holder{}, distrust{err}
 	}
 	return c, peer.Holder, failure
+}
+
+// timeFor returns the time by which to judge a caller (clock.go). A server needs no second opinion,
+// since it takes no verdict for final, and the witnesses' own calls must not wait for one.
+func (t *trust) timeFor(peer credential.Grant) (now time.Time, known bool) {
+	if now = t.clock(); peer.Role == credential.Server || peer.Expires.IsZero() || !now.After(peer.Expires) {
+		return now, true
+	}
+	return t.witnesses.now(t.clock)
 }
 
 // about is a verdict on the other end. It does not wrap the verdict, which would
@@ -126,17 +143,17 @@ func (v verdict) about(peer credential.Grant) error {
 }
 
 // admit judges a peer, and goes on doing so until ctx ends.
-func (t *trust) admit(ctx context.Context, end context.CancelCauseFunc, peer credential.Grant) verdict {
+func (t *trust) admit(ctx context.Context, end context.CancelCauseFunc, peer credential.Grant, now time.Time) verdict {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.revoked[peer.Serial] {
 		return revoked
 	}
 	if !peer.Expires.IsZero() {
-		if time.Now().After(peer.Expires) {
+		if now.After(peer.Expires) {
 			return expired
 		}
-		timer := time.AfterFunc(time.Until(peer.Expires), func() { end(errClosed) })
+		timer := time.AfterFunc(peer.Expires.Sub(now), func() { end(errClosed) })
 		context.AfterFunc(ctx, func() { timer.Stop() })
 	}
 	t.open[&end] = peer.Serial
