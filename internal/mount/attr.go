@@ -153,6 +153,11 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	_, resizes := in.GetSize()
+	if !resizes {
+		if err := r.awaitStores(); err != nil {
+			return r.status(err)
+		}
+	}
 	defer r.node.length.stir()()
 	attr, err := r.setAttr(in)
 	if err != nil {

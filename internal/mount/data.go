@@ -48,6 +48,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 // readPages fills pages of a live file.
 func (r *request) readPages(file *client.File, buffer []byte, offset uint64) (int, error) {
 	p, basis := r.node.pages, file.Basis()
+	r.noteMapper()
 	p.fill(span{offset, offset + uint64(len(buffer))})
 	n, err := r.readWithoutFalseZeros(file, buffer, offset)
 	if err == nil {
@@ -120,9 +121,12 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 // write takes a piece of a write(), and drops the pages that it outdates before it returns.
 // If the file is open as several nodes, each has pages of its own.
 func (r *request) write(in *fuse.WriteIn, data []byte) error {
+	piece := r.pieceOf(in, data)
+	if err := r.awaitStoresBefore(in, piece); err != nil {
+		return err
+	}
 	r.node.length.arrive(in.Pid)
 	r.node.length.awaitReaders(r.ctx)
-	piece := r.pieceOf(in, data)
 	file, nodes := r.files.get(in.Fh), r.holdWriteBacks()
 	basis := file.Basis()
 	at, err := file.Write(r.ctx, piece)

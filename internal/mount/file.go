@@ -37,6 +37,9 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 
 // Flush is close(2), which does not wait for Release.
 func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	if in.Fh == ownHandle { // Before Linux 5.16 the kernel sends it anyway.
+		return fuse.OK
+	}
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	file := f.files.get(in.Fh)
@@ -68,6 +71,9 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 }
 
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	if in.Fh == ownHandle {
+		return
+	}
 	n := f.table.node(in.NodeId)
 	f.table.countOpens(n, -1)
 	n.pages.release(in.Fh)

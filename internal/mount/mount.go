@@ -56,6 +56,8 @@ type fileSystem struct {
 	dirs   handles[listing]
 	copies allowance // For originals.
 
+	mappings mappings
+
 	audiences   sync.Map // Has an *audience for the number of each open file (reports.go).
 	interrupted sync.Map // Has a key for each *client.File whose latest fsync or lock gave up.
 }
@@ -86,6 +88,7 @@ func Run(ctx context.Context, config Config) error {
 	if f.kernel, err = device.Mount(dir, entrance, options(config), config.Log); err != nil {
 		return fmt.Errorf("cannot mount %s (that takes /dev/fuse, and root or fusermount3): %w", dir, err)
 	}
+	f.mappings.device, f.mappings.files = deviceOf(dir), map[*node]*mapping{}
 	owned.Go(func() { f.prune(config.TableBytes) })
 	go f.followGrowth() // It may be waiting in procfs for a process that waits for this mount.
 	unmounted := make(chan error, 1)

@@ -28,6 +28,9 @@ var errWalkAgain = errors.New("the open must start again")
 // Open is where a writer waits for another client's lease, since the kernel holds no lock here.
 // An open for reading and writing may never write, so as a rule it waits for nobody.
 func (f *fileSystem) Open(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if f.mappings.opensOwn(in, out) {
+		return fuse.OK
+	}
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	if r.node.claim != nil {

@@ -53,6 +53,8 @@ type access struct {
 	direct   bool   // Its reads and writes go past the cache.
 	mappable bool   // It allows a shared mapping that can be stored to.
 	reader   uint32 // The process that has opened it, if it is direct and can read (growth.go).
+
+	opener, user uint32 // The process that has opened it and its user, if it is mappable (stores.go).
 }
 
 // accessFor makes a live file's handle direct, with three exceptions. Before Linux 6.6 the kernel
@@ -68,6 +70,9 @@ func (r *request) accessFor(flags uint32) access {
 	how := access{direct: !cached, mappable: mode == syscall.O_RDWR}
 	if how.direct && mode != syscall.O_WRONLY {
 		how.reader = processOf(r.caller.Pid)
+	}
+	if how.mappable {
+		how.opener, how.user = processOf(r.caller.Pid), r.caller.Uid
 	}
 	return how
 }

@@ -38,7 +38,11 @@ func (f *fileSystem) begin(interrupt <-chan struct{}, header *fuse.InHeader) req
 	if op == opRmdir { // It may delete a snapshot, which is recorded.
 		ctx.inner = client.AsUser(f.ctx, header.Uid)
 	}
-	return request{fileSystem: f, ctx: ctx, life: ctx, caller: caller{Caller: header.Caller}, node: f.table.node(header.NodeId)}
+	r := request{fileSystem: f, ctx: ctx, life: ctx, caller: caller{Caller: header.Caller}, node: f.table.node(header.NodeId)}
+	if followsStores(op) {
+		_ = r.awaitStores() // It fails only once ctx has ended, and then so does the operation.
+	}
+	return r
 }
 
 func (r *request) end() { r.life.end() }

@@ -138,7 +138,7 @@ func (s *scale) addChanges(changes *pb.Changes) bool {
 	}
 	// What the client has chosen counts against it. What its files have become does not.
 	sure := max(len(changes.GetFiles()), len(changes.GetReleases())) <= wire.SureStepFiles && wire.RecordWeight*objects <= wire.MaxStepWeight
-	return sure || s.weight-before <= wire.MaxStepWeight
+	return sure || s.weight-before <= s.maxStepWeight
 }
 
 // isOneFile reports whether changes, which may be nil, are the ordinary save of a file or less.

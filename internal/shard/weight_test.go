@@ -2,10 +2,12 @@ package shard
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -36,5 +38,43 @@ func TestASessionHoldsOnlyWhatOneCommandCanFree(t *testing.T) {
 	w.advance()
 	if m := w.shards[1]; len(m.leases)+len(m.leased) > 0 {
 		t.Errorf("after the fence, the shard has leases %v and %v", m.leases, m.leased)
+	}
+}
+
+// Others can add links after a client has accepted the writes.
+func TestAClientsStepIsTakenHoweverDeepItsFilesLinksAre(t *testing.T) {
+	const depth = 40
+	w := newWorld(t)
+	w.mkdir("/shot", "/deep")
+	bottom := "/deep"
+	for range depth {
+		bottom += "/d"
+		w.mkdir(bottom)
+	}
+	var versions []*pb.Version
+	for i := range wire.SureStepFiles {
+		path := fmt.Sprint("/shot/", i)
+		versions = append(versions, w.write(path))
+		w.do(&pb.Step{Op: &pb.Step_Link{Link: &pb.Link{Ino: uint64(w.ino(path)), Place: w.place(fmt.Sprint(bottom, "/", i))}}})
+	}
+	all := &pb.Changes{}
+	for i := range versions {
+		one, _ := w.writing(fmt.Sprint("/shot/", i))
+		all.Files = append(all.Files, one.GetChanges().Files...)
+	}
+	step, m := &pb.Step{Op: &pb.Step_Changes{Changes: all}}, w.shards[w.ino("/shot").Shard()]
+	snapshot := w.snapshot("/deep")
+	w.advance()
+
+	// As if the way up from each link were far longer.
+	m.maxStepWeight = 4 * depth * wire.AncestorWeight
+	if !m.newScale(w.db).addChanges(step.GetChanges()) {
+		t.Error("the leader would refuse the step")
+	}
+	if done, _ := w.offer(w.next(), step).(*answer); done == nil || done.outcomes[0].Errno != 0 {
+		t.Fatalf("the files did not share their search: %v", done)
+	}
+	for i, version := range versions {
+		w.holds(snapshot, fmt.Sprint(strings.TrimPrefix(bottom, "/deep"), "/", i), version)
 	}
 }

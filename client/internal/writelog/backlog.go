@@ -51,6 +51,7 @@ func (l *Log) HasRoom(inode Inode, author Handle, splits bool) bool {
 	if w := l.splitWrites[author]; w != nil {
 		// The rest of a split write must not wait for a commit, which may wait for it.
 		if w.queued = full && w.cost < longest.cost && w.next-w.start >= longWrite && !l.open.cutWanted; w.queued {
+			longest.want()
 			return false
 		}
 	} else if full {

@@ -160,7 +160,7 @@ func (l *Log) review(handle Handle, w *splitWrite) {
 	// If this process was held up, the next piece may be waiting to be read.
 	if (!w.busy || w.queued) && time.Since(w.due) <= defaultPatience/4 {
 		w.silence += w.pause
-		if w.wanted || w.queued {
+		if w.wanted {
 			w.delay += w.pause
 		}
 	}

@@ -6,7 +6,7 @@
 // every 20 µs. Here one goroutine at a time waits, in the poller that also serves the
 // sockets, and the calls that cannot block are made without telling the scheduler.
 //
-// The process must not open a file in its own mount: package os would add it to that
+// The process must not use package os to open a file in its own mount: that would add it to the
 // poller, which asks the file system and waits.
 package device
 
