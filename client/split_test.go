@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 )
 
@@ -81,6 +82,18 @@ func TestAWriteLargerThanTheBacklogStopsNoOther(t *testing.T) {
 		w.holds(w.b, "f", nil)
 		call.returned.Store(true)
 		w.ok(f.Close(w.ctx))
+	})
+}
+
+func TestAWriteThatCannotBeWatchedIsWhole(t *testing.T) {
+	known.Bug(t, "mount-write-cut-in-half", func(t *testing.T) {
+		run(t, func(w *world) {
+			f := w.open(w.a, "f", create)
+			w.ok(second(f.Write(w.ctx, client.Write{Data: []byte("first piece"), More: true, Patience: time.Second})))
+			time.Sleep(2 * time.Second) // Its source is slow.
+			w.mkdir(w.b, ".snap/s")
+			w.holds(w.b, ".snap/s/f", nil)
+		})
 	})
 }
 

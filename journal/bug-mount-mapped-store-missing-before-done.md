@@ -1,6 +1,6 @@
 # A snapshot has a client's done marker without the mapped stores that came before it
 
-**State** Open.
+**State** Partly fixed.
 
 **Kind** Broken promise.
 
@@ -12,11 +12,20 @@
 
 **Cause** The mount hears of a store only at write-back (internal/mount/data.go:124), and nothing asks the kernel for it before a later write is committed. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Before a commit that follows any other change, and before this mount's own snapshot, make the kernel write back every file for which `mayBeMapped` holds, and put those bytes into the same step.
-Mounts without mappings pay nothing. That puts each store before all that was issued after it. The order among stores that race with the write-back cannot be known, so P2 stays inexact for those.
-Traps: `ForgetPages` does write back, but also drops the pages, which is slow and loses pinned ones (mount-read-into-mapping-lost); a helper's `sync_file_range` does neither.
-The write-back needs the file's lease, so a paused client could then hold up this mount's saves. Not tried.
+**Fix** Before a direct write, a change of a name or an attribute, or a snapshot enters the log, the mount has the kernel write back the files that the caller's user has mapped, or all of them for root (`internal/mount/stores.go`).
+It opens each through `/proc/PID/map_files` and calls `sync_file_range`, which drops no page. The change waits before it holds anything in the log. Waiting at the commit, as first proposed, would let two mounts wait for each other's leases.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/mount-mapped-store-missing-before-done/run`. It is expected to fail.
+What remains:
+- A user's mount, and a mapper in another pid namespace. Nothing else gives the mount a descriptor. Dropping the pages loses pinned ones, and `NOTIFY_RETRIEVE` also returns pages that are only half filled.
+- A truncation, also by `O_TRUNC` of an existing file, and a write under `O_SYNC`. The kernel blocks that file's write-backs until they are answered, so two of them could wait for each other.
+- Another user's later change. Otherwise any user could slow down all others with thousands of mappings.
+- A child that has inherited the mapping from a parent that has ended, and reads no page itself. Kernels before 6.16, where `sync_file_range` does not wait for the mount's answer.
+- The order among stores. The kernel does not record it, so no fix is possible for that.
 
-**Known issue** A snapshot can have a later file without earlier stores to a mapping. Call `msync` before writing a `done` marker.
+**Test** "mapped stores precede later changes" in `TestMounts`. The original reproducer passes unchanged. `internal/e2e/reproducers/testdata/mount-mapped-store-missing-before-done/run` now makes its marker by a truncation, and is expected to fail.
+
+**Cost** While a user has files mapped for writing, each of that user's changes, and each of root's, opens them all and saves their dirty pages. If that needs a paused client's lease, the change waits up to 30 s: P2 goes before the limit of 5 s. Other mounts pay nothing.
+
+**Known issue** A snapshot can have a later change without earlier stores to a mapping: on a user's mount, from another pid namespace, or if the change is a truncation, a write under `O_SYNC` or another user's. Call `msync` before writing a `done` marker.
+
+**Attack** Not yet. Try renames and writes of the mapped file itself beside truncations, a fence or a full cluster with dirty pages, and killing the mount during the wait.

@@ -1,6 +1,6 @@
 # One unprivileged writer stops all saves and snapshots on a healthy mount, and gets it fenced
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Hang, and loss of other users' accepted writes and locks. Any local user can cause it.
 
@@ -12,10 +12,12 @@
 
 **Cause** Each full piece renews the split write's patience (client/internal/writelog/split.go:70), up to 32 MiB, so for about 60 s. Meanwhile the log is not cut at all (log.go:150), not even for earlier writes of other files, or for a release. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. A split write should hold back only what was issued after it. Keep its pieces outside the stretch, visible to reads, and put them into the log as one write when it ends. Other calls are concurrent with it, so P2 allows that.
-Its own file's lease is still held (client/lease.go:145), so it also needs a bound in time, well under 30 s, or the client must tell the shard that it is busy.
-The trap is to use only such a bound, which cuts real writes (mount-write-cut-in-half). Not tried.
+**Fix** The mount now [sees that each `write` has returned](bug-mount-write-cut-in-half.md), so the run is no split write at all. A write that truly is under way holds back nothing: a cut takes its pieces out of the file's change, puts back what they had overwritten,
+and moves them to the next stretch (`client/internal/writelog/carry.go`). Reads still see them, and whole objects are not staged twice. The longest such write does not count against the backlog of the others.
+A caller that cannot be watched may keep a cut waiting for 3 s in all, and any caller may keep a wanted lease for 15 s. Only time in which the mount waits for the caller counts, so an outage cuts no write.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/mount-slow-writer-gets-mount-fenced/run`. It is expected to fail.
+**Test** `TestASlowWriterGetsNobodyFenced`, `TestASnapshotPassesAWriteThatIsUnderWayAndHoldsAllBeforeIt`, `TestAWriteLargerThanTheBacklogStopsNoOther`, and "a stalled write holds up nothing" in `TestMounts`. The original reproducer passes unchanged.
 
-**Known issue** A program that slowly writes multiples of 508 KiB stops its mount's saves, and gets the mount fenced. Use another block size.
+**Cost** Beside a slow writer that cannot be watched, each commit can still take 3 s. A cut in the middle of a write stages up to two of its objects again, and whatever it had overwritten in the same stretch.
+
+**Attack** Not yet. Try hundreds of stalled writers, and a slow writer in another pid namespace while other mounts want several of this mount's files.

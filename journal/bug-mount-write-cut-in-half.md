@@ -1,6 +1,6 @@
 # Snapshots hold part of a single write()
 
-**State** Open.
+**State** Partly fixed.
 
 **Kind** Broken promise.
 
@@ -13,12 +13,26 @@
 
 **Cause** FUSE does not mark the last piece, so internal/mount/data.go:68-78 guesses. In (1), writes that end on a full piece are counted as one (client/internal/writelog/split.go:69), and cut at 32 MiB (:75). (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. The kernel holds the inode's lock for the whole `write()`, on every version, so the end can be observed and need not be guessed.
-Before a cut, let a helper process make a call that takes that lock, such as an `fsync` of a descriptor of the same kernel inode. When its request arrives, no write is under way, and the next cannot start until it is answered.
-Do that only for files whose last piece may have a successor: a full one, or one of 256 bytes or more, if (3) is to be covered. That cures (1), (3) and (5). Not tried.
-Case (2) also needs staged objects to leave memory, and steps of any size, up to the kernel's 2 GiB. Case (4) cannot be cured on a direct handle, since each piece may be the last and must be confirmed; a cached handle gets an fsync at the end.
-Traps: a helper costs a round trip through the kernel for each cut, and a stalled write must not hold up other files (mount-slow-writer-gets-mount-fenced).
+**Fix** All five cases are fixed wherever the mount can watch the caller: root's mount, with the caller in its pid namespace, on a kernel that has `/proc/PID/io`.
+The kernel counts each thread's writes as they return. The mount reads that count with every piece that may have a successor (`internal/mount/calls.go`). Pieces with one count are one call, and a greater count shows that it is over.
+An unchanged count shows that it is under way, once the thread has been seen in a `write` of that file. A cut looks at each split write, takes those that have returned, and [leaves out](bug-mount-slow-writer-gets-mount-fenced.md) those that have not.
+The limit of 32 MiB is now the kernel's own, 2 GiB, for the library too. Under `RWF_SYNC` a piece is confirmed unless the caller's buffers have one more byte that can be read and may be written; if the next piece fails, the earlier ones are confirmed then.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/mount-write-cut-in-half/run`. It is expected to fail.
+The first proposal, to wait for the inode's lock, was not built. Such a probe can only say "over", and never "still under way", so a stalled write would hold up all others. It also needs a descriptor of the file.
 
-**Known issue** A snapshot can hold part of one large `write` or `writev` to a file that is still open. The snapshot marks that file as unfinished; trust only closed files.
+What remains:
+- A caller in another pid namespace, one that the mount may not trace, asynchronous writes and `splice` get the old guesses. A user's mount under Yama sees the count and not the call, so it sees every end, but takes a long silence for one too.
+  Their requests look the same whether or not more follow. To hold such a write back until something shows its end would put it behind later writes, which breaks P2 itself, or stop the whole mount.
+- A write whose source stalls for 15 s is cut if another client wants the file, a descriptor of it is closed, or other writes need its memory. The lease must go before a fence, and its pieces have been answered and cannot be taken back.
+  The limit is 3 s if a mapping of the same file was written back meanwhile, or more than 128 writes are under way, since the write cannot be left out then.
+
+"A snapshot may hold B's write without A's earlier one" is no breach of P2, which orders each client's writes by themselves. It cannot be removed: A's write may still be in A's memory when A tells B, and a snapshot may not wait for A (P5).
+For a write that A had confirmed, the window is only while the snapshot is being made. Closing it would make each shard's commits wait for all other shards of every snapshot. That was not tried.
+
+**Test** "the end of a write is observed" and "a stalled write holds up nothing" in `TestMounts`, and `client/split_test.go`. The original reproducer passes unchanged. `TestAWriteThatCannotBeWatchedIsWhole` shows what remains, and is expected to fail.
+
+**Cost** Each write of 256 bytes or more reads a file in procfs. PERF A write stays in memory until all of it is committed, so one may exceed the backlog by 2 GiB. While the backlog is full, only the longest goes beyond 32 MiB. No format changes.
+
+**Known issue** If a mount cannot watch a writer (from another pid namespace, as a user's mount, or for asynchronous writes), or a write stalls for seconds, a snapshot can hold part of one large `write` or `writev`. The snapshot marks that file as unfinished; trust only closed files.
+
+**Attack** Not yet. Try `io_uring` and `splice` beside a `done` marker, `execve` just after a write, overwrites that stall beside cuts, several writes above 64 MiB at once, and `RWF_SYNC` with a buffer that ends early.

@@ -1,6 +1,6 @@
 # One meta with a wrong clock fences every mount whose credential can expire, and status says healthy
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Broken promise: a fault of one node gives errors, and loses unconfirmed writes.
 
@@ -15,9 +15,12 @@ The cluster called itself healthy, and that meta went on leading. With `DAYS=0` 
 **Cause** internal/wire/transport/transport.go:213 turns one server's verdict "expired" into FENCED, which is final, and client/session.go:160 and :175 act on it at once.
 Nothing compares the servers' clocks. By the code, a store's verdict is final for a write too (client/internal/stores/stage.go:159). (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. If the client's own clock says that its credential is valid, take "expired" for UNAVAILABLE. And let the metas compare clocks in their batches, so that one which is
-far from the majority hands its groups over and shows in `status`. The trap: the first change alone only turns the error into a wait, and after 30 s into a fence.
+**Fix** A meta or a store whose own clock says that a client's credential has expired asks up to five other metas for the time, and goes by their median (`internal/wire/transport/clock.go`). So it goes on serving the client, and logs that its clock is ahead.
+If none answers, it gives no verdict, and the client tries again. A clock that is behind prolongs no credential at another node. A lone meta has nobody to ask, and goes by its own clock.
+`realmfs status` still does not compare clocks.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/raft-one-wrong-clock-fences-mounts/run`. It is expected to fail.
+**Test** `TestNoSingleClockExpiresACredentialOrProlongsIt`. The original reproducer passes unchanged.
 
-**Known issue** One meta whose clock is past a credential's end fences the mounts that use it. Keep the clocks right, and renew credentials early.
+**Cost** One new call, which older servers do not answer. A connection with a credential that seems expired waits for one round trip, or for 1 s if a meta is paused. The answer is kept for 1 s.
+
+**Attack** Not yet. Try a store with a wrong clock, a clock that jumps while connections are open, and servers whose own credentials can expire.

@@ -1,6 +1,6 @@
 # One user's writes to her own files end the session of the whole mount
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Security; loss of every other user's unconfirmed writes and locks on that machine.
 
@@ -12,9 +12,12 @@
 
 **Cause** The client weighs a step without the files' ancestors, and allows for one chain of them (client/internal/writelog/log.go:39, change.go:120). The shard counts the ancestors of every link (internal/shard/weight.go:71), and refuses the step for good (line 165). Links and attributes that another client adds meanwhile count too, since they need no lease. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. A shard must never refuse accepted writes for their weight. Bound the weight of one inode when links, attributes and directories are placed, so that any 256 files fit. Or let the shard apply a heavy step in several commands, unseen until the last.
-A better estimate in the client is the trap: others can make the files heavier after the writes were accepted. mount-many-writers-lose-the-session reaches the same refusal in another way.
+**Fix** A shard refuses no step of up to 256 files (`wire.SureStepFiles`) for what those files weigh, and the client never makes a larger one. Only the counts of files and objects remain, which the client chooses.
+To keep such a step short, files with several links share one climb of the tree for each command (`records.Writer.chainOf`). So the search visits each directory once, as it does for one file. A search of the tree's past is still spread over several commands.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/security-user-gets-the-mount-refused/run`. It is expected to fail.
+**Test** `TestAClientsStepIsTakenHoweverDeepItsFilesLinksAre`. The original reproducer passes unchanged.
 
-**Known issue** A user who writes to hundreds of files with very deep hard links costs the whole mount its unconfirmed writes, with EIO. Don't share a mount with users whom you don't trust.
+**Cost** The heaviest step is heavier: 256 inodes with 32,000 links each weigh about 300 MiB, where 64 MiB was the limit. That takes 8 million links to set up, and was not measured. The checks of subtrees and quotas still climb once for each file.
+Accepted writes go before that bound. The count of work for files with several links has changed, and it decides where a very heavy command ends, so all metas of a crew must run the same release.
+
+**Attack** Not yet. Try the same links under a quota or a limited credential, and with directories that keep moving between snapshots.
