@@ -19,13 +19,14 @@ What remains:
 - A user's mount, and a mapper in another pid namespace. Nothing else gives the mount a descriptor. Dropping the pages loses pinned ones, and `NOTIFY_RETRIEVE` also returns pages that are only half filled.
 - A truncation, also by `O_TRUNC` of an existing file, and a write under `O_SYNC`. The kernel blocks that file's write-backs until they are answered, so two of them could wait for each other.
 - Another user's later change. Otherwise any user could slow down all others with thousands of mappings.
+- A file whose write lease another client keeps for more than 0.2 s. The change may have its directory locked, so waiting would let a paused client delay snapshots (P5).
 - A child that has inherited the mapping from a parent that has ended, and reads no page itself. Kernels before 6.16, where `sync_file_range` does not wait for the mount's answer.
 - The order among stores. The kernel does not record it, so no fix is possible for that.
 
 **Test** "mapped stores precede later changes" in `TestMounts`. The original reproducer passes unchanged. `internal/e2e/reproducers/testdata/mount-mapped-store-missing-before-done/run` now makes its marker by a truncation, and is expected to fail.
 
-**Cost** While a user has files mapped for writing, each of that user's changes, and each of root's, opens them all and saves their dirty pages. If that needs a paused client's lease, the change waits up to 30 s: P2 goes before the limit of 5 s. Other mounts pay nothing.
+**Cost** While a user has files mapped for writing, each of that user's changes, and each of root's, opens them all and saves their dirty pages. So a user who maps much can slow down root's changes on that mount. A mount without such mappings pays nothing.
 
-**Known issue** A snapshot can have a later change without earlier stores to a mapping: on a user's mount, from another pid namespace, or if the change is a truncation, a write under `O_SYNC` or another user's. Call `msync` before writing a `done` marker.
+**Known issue** A snapshot can have a later change without earlier stores to a mapping: on a user's mount, from another pid namespace, if another mount writes the same file, or if the change is a truncation, a write under `O_SYNC` or another user's. Call `msync` before writing a `done` marker.
 
 **Attack** Not yet. Try renames and writes of the mapped file itself beside truncations, a fence or a full cluster with dirty pages, and killing the mount during the wait.

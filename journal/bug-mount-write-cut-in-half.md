@@ -25,14 +25,16 @@ What remains:
   Their requests look the same whether or not more follow. To hold such a write back until something shows its end would put it behind later writes, which breaks P2 itself, or stop the whole mount.
 - A write whose source stalls for 15 s is cut if another client wants the file, a descriptor of it is closed, or other writes need its memory. The lease must go before a fence, and its pieces have been answered and cannot be taken back.
   The limit is 3 s if a mapping of the same file was written back meanwhile, or more than 128 writes are under way, since the write cannot be left out then.
+- The fix of (4) has a price. If the mount is fenced or dies in the middle of such a call, the kernel returns the length of the pieces so far, and none of them has been saved. No answer makes it return an error instead.
+  So a `pwritev2` with `RWF_SYNC` that is short confirms its bytes only if the descriptor still works. A write cannot be both whole and confirmed piece by piece.
 
 "A snapshot may hold B's write without A's earlier one" is no breach of P2, which orders each client's writes by themselves. It cannot be removed: A's write may still be in A's memory when A tells B, and a snapshot may not wait for A (P5).
 For a write that A had confirmed, the window is only while the snapshot is being made. Closing it would make each shard's commits wait for all other shards of every snapshot. That was not tried.
 
 **Test** "the end of a write is observed" and "a stalled write holds up nothing" in `TestMounts`, and `client/split_test.go`. The original reproducer passes unchanged. `TestAWriteThatCannotBeWatchedIsWhole` shows what remains, and is expected to fail.
 
-**Cost** Each write of 256 bytes or more reads a file in procfs. PERF A write stays in memory until all of it is committed, so one may exceed the backlog by 2 GiB. While the backlog is full, only the longest goes beyond 32 MiB. No format changes.
+**Cost** Each write of 256 bytes or more reads a file in procfs. On a busy machine, `dd` with blocks of 4 KiB fell from about 100 to 50 MB/s, and blocks of 64 KiB and more showed no difference. A write stays in memory until all of it is committed, so one may exceed the backlog by 2 GiB. While the backlog is full, only the longest goes beyond 32 MiB. No format changes.
 
-**Known issue** If a mount cannot watch a writer (from another pid namespace, as a user's mount, or for asynchronous writes), or a write stalls for seconds, a snapshot can hold part of one large `write` or `writev`. The snapshot marks that file as unfinished; trust only closed files.
+**Known issue** If a mount cannot watch a writer (from another pid namespace, as a user's mount, or for asynchronous writes), or a write stalls for seconds, a snapshot can hold part of one large `write` or `writev`. The snapshot marks that file as unfinished; trust only closed files. A `pwritev2` with `RWF_SYNC` that a fence or the mount's death cuts short has saved none of its bytes.
 
 **Attack** Not yet. Try `io_uring` and `splice` beside a `done` marker, `execve` just after a write, overwrites that stall beside cuts, several writes above 64 MiB at once, and `RWF_SYNC` with a buffer that ends early.

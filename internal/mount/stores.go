@@ -24,6 +24,9 @@ import (
 // Other users' mappings are left alone, or any user could hold up all the others. A truncation
 // and a cached write() cannot wait, since the kernel holds up write-backs until they are answered.
 
+// leasePoll is how often a change that waits for stores looks whether they wait for another client.
+const leasePoll = 50 * time.Millisecond
+
 // followsStores reports whether an operation always waits for them.
 func followsStores(op uint32) bool {
 	// These are from linux/fuse.h.
@@ -108,25 +111,39 @@ func (f *fileSystem) mappedBy(user uint32) map[*node][]uint32 {
 
 // awaitStores returns once the stores that came before the request are in the log, or its caller is dying.
 func (r *request) awaitStores() error {
-	files := r.mappedBy(r.caller.Uid)
-	if len(files) == 0 {
-		return nil
+	for n, processes := range r.mappedBy(r.caller.Uid) {
+		if r.awaitStoresTo(n, processes); r.ctx.Err() != nil {
+			return unix.EINTR
+		}
+	}
+	return nil
+}
+
+// awaitStoresTo gives up on a file whose lease another client does not hand over. The request
+// may have a directory locked, and a paused client must not delay the snapshots of that (P5).
+func (r *request) awaitStoresTo(n *node, processes []uint32) {
+	if r.client.AwaitsOtherWriter(r.ctx, n.id) {
+		return
 	}
 	done, all := make(chan struct{}), &r.mappings
 	go func() {
 		defer close(done)
-		for n, processes := range files {
-			if path, found := all.find(n, processes); found {
-				all.writeBack(path)
-				unix.Close(path)
-			}
+		if path, found := all.find(n, processes); found {
+			all.writeBack(path)
+			unix.Close(path)
 		}
 	}()
-	select {
-	case <-done:
-		return nil
-	case <-r.ctx.Done():
-		return unix.EINTR
+	for {
+		select {
+		case <-done:
+			return
+		case <-r.ctx.Done():
+			return
+		case <-time.After(leasePoll):
+			if r.client.AwaitsOtherWriter(r.ctx, n.id) {
+				return
+			}
+		}
 	}
 }
 
