@@ -103,11 +103,21 @@ func (c *Client) RemoveSchedule(ctx context.Context, id uint64) error {
 
 // Schedules returns all of the cluster's schedules, oldest first.
 func (c *Client) Schedules(ctx context.Context) (schedules []Schedule, _ error) {
-	reply, err := ask(ctx, c, wire.Schedules, realm.Timeline, &pb.Empty{})
-	for _, s := range reply.GetSchedules() {
-		schedules = append(schedules, decodeSchedule(s))
+	for after := uint64(0); ; after = schedules[len(schedules)-1].ID {
+		page, more, err := c.SchedulesAfter(ctx, after)
+		if schedules = append(schedules, page...); !more {
+			return schedules, err
+		}
 	}
-	return schedules, err
+}
+
+// SchedulesAfter is Schedules, a page at a time, for those with a higher ID than the given one.
+func (c *Client) SchedulesAfter(ctx context.Context, id uint64) (page []Schedule, more bool, _ error) {
+	reply, err := ask(ctx, c, wire.Schedules, realm.Timeline, &pb.SchedulesRequest{After: id})
+	for _, s := range reply.GetSchedules() {
+		page = append(page, decodeSchedule(s))
+	}
+	return page, reply.GetMore(), err
 }
 
 // Exclusive returns, for each snapshot, the bytes of file data that nothing else

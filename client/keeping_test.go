@@ -200,6 +200,6 @@ func TestSchedulesAndHoldsSurviveFailover(t *testing.T) {
 }
 
 func (w *world) timelineLeader() string {
-	w.ok(second(wire.Schedules.Ask(w.ctx, w.Router, realm.Timeline, &pb.Empty{})))
+	w.ok(second(wire.Schedules.Ask(w.ctx, w.Router, realm.Timeline, &pb.SchedulesRequest{})))
 	return w.Router.Leader(realm.Timeline)
 }

@@ -55,21 +55,33 @@ func (c *Client) SetQuota(ctx context.Context, dir Node, bytes, files uint64) er
 
 // Quotas returns a directory's own quota and those above it, innermost first, with all
 // that has been committed. It waits for shards that are away or counting.
-func (c *Client) Quotas(ctx context.Context, dir Node) ([]Quota, error) {
-	if err := c.checkLive(dir); err != nil {
-		return nil, err
+func (c *Client) Quotas(ctx context.Context, dir Node) (quotas []Quota, _ error) {
+	for after := uint64(0); ; after = quotas[len(quotas)-1].Dir {
+		page, more, err := c.QuotasAbove(ctx, dir, after)
+		if quotas = append(quotas, page...); !more {
+			return quotas, err
+		}
 	}
-	reply, err := c.exactQuotas(ctx, dir.shard(), &pb.QuotasRequest{Ino: dir.Ino})
-	return decodeQuotas(reply.GetQuotas()), err
+}
+
+// QuotasAbove is Quotas, a page at a time. A page goes on from the quota with the given Dir,
+// unless that is 0, and gives ESTALE if that quota is no longer among them.
+func (c *Client) QuotasAbove(ctx context.Context, dir Node, after uint64) ([]Quota, bool, error) {
+	return c.pageOfQuotas(ctx, dir, &pb.QuotasRequest{After: after})
 }
 
 // QuotasBelow is Quotas for those at or below a directory, a page at a time. They
 // come in the order of Dir, after the given one.
 func (c *Client) QuotasBelow(ctx context.Context, dir Node, after uint64) (_ []Quota, more bool, _ error) {
+	return c.pageOfQuotas(ctx, dir, &pb.QuotasRequest{Below: true, After: after})
+}
+
+func (c *Client) pageOfQuotas(ctx context.Context, dir Node, request *pb.QuotasRequest) (_ []Quota, more bool, _ error) {
 	if err := c.checkLive(dir); err != nil {
 		return nil, false, err
 	}
-	reply, err := c.exactQuotas(ctx, dir.shard(), &pb.QuotasRequest{Ino: dir.Ino, Below: true, After: after})
+	request.Ino, request.Paths = dir.Ino, true
+	reply, err := c.exactQuotas(ctx, dir.shard(), request)
 	return decodeQuotas(reply.GetQuotas()), reply.GetMore(), err
 }
 

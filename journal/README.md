@@ -191,15 +191,15 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [One machine with twenty addresses gets the machines that share its credential fenced](bug-security-one-machine-fences-its-credential.md) | Open |
 | [A read-only client kept a whole shard from ever freeing removed files](bug-security-reader-stops-all-reaping.md) | Fixed |
 | [A render client's writes of one byte all but stop repair while a store is silent](bug-leads-made-up-bases-starve-repair.md) | Open |
-| [A render node can stop a schedule from ever taking a snapshot, by taking its names first](bug-snap-schedule-name-taken.md) | Open |
+| [A render node can stop a schedule from ever taking a snapshot, by taking its names first](bug-snap-schedule-name-taken.md) | Fixed |
 | [Any user can stop every listing of `.snap`, diff, clone and rollback in the cluster, in half a minute](bug-snap-many-snapshots-block-every-rollback.md) | Open |
-| [Twenty snapshots by any user make `realmfs snapshot list-all` fail for everybody](bug-snap-list-all-fails-on-long-paths.md) | Open |
-| [80 snapshots by an ordinary user put fsck, list-all and the console out of action](bug-security-deep-snapshots-stop-fsck.md) | Open |
-| [One user's long paths make `schedule list`, `schedule remove` and `quota list` fail for everybody](bug-leads-long-paths-break-schedule-and-quota-lists.md) | Open |
+| [Twenty snapshots by any user make `realmfs snapshot list-all` fail for everybody](bug-snap-list-all-fails-on-long-paths.md) | Fixed |
+| [80 snapshots by an ordinary user put fsck, list-all and the console out of action](bug-security-deep-snapshots-stop-fsck.md) | Fixed |
+| [One user's long paths make `schedule list`, `schedule remove` and `quota list` fail for everybody](bug-leads-long-paths-break-schedule-and-quota-lists.md) | Fixed |
 | [A forced recovery showed the contents of private directories to every user](bug-raft-lost-found-shows-private-files.md) | Fixed |
-| [A limited credential learns names from outside its subtrees](bug-security-names-leak-from-outside-a-subtree.md) | Open |
+| [A limited credential learns names from outside its subtrees](bug-security-names-leak-from-outside-a-subtree.md) | Fixed |
 | [Whoever deletes a snapshot can make `realmfs audit` show another name in place of their credential](bug-tools-audit-hides-who-deleted.md) | Fixed |
-| [`realmfs up` takes a directory that another user may write to through an ACL](bug-security-up-trusts-a-directory-with-an-acl.md) | Open |
+| [`realmfs up` takes a directory that another user may write to through an ACL](bug-security-up-trusts-a-directory-with-an-acl.md) | Fixed |
 | [Any local user could make everybody's first `realmfs up` hang](bug-leads-any-user-stalls-up.md) | Fixed |
 | [A fenced session could keep its locks for long, by telling of its closes one at a time](bug-fenced-session-keeps-its-locks.md) | Fixed |
 | [After a `chown` on one mount, another let the former owner change the mode, and refused the new one](bug-former-owner-can-chmod.md) | Partly fixed |

@@ -1,6 +1,6 @@
 # One user's long paths make `schedule list`, `schedule remove` and `quota list` fail for everybody
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Security (denial of service), and a broken promise.
 
@@ -12,9 +12,11 @@
 
 **Cause** As in snap-list-all-fails-on-long-paths, replies carry whole paths of up to 512 KiB and pass the limit of 8 MiB. Schedules (internal/timeline/keeping.go:144) have no pages, and quotas (internal/shard/quotas.go:45) have pages of 64 by count. Removing a schedule lists them all first. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. End both pages by bytes, and remove a schedule by its name without listing. Not tried.
-The trap: the quotas *above* a file have no pages at all, and can be nested as deep as directories.
+**Fix** Schedules come in pages, and pages of schedules and of quotas end once their paths have 1 MiB. That includes the quotas above a directory.
+A client that only asks for its room gets no paths. A mount asks for one page for each answer to a command, where it used to fetch the whole list each time.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/leads-long-paths-break-schedule-and-quota-lists/run`. It is expected to fail.
+**Test** `TestListsAreWholeHoweverLongTheirPathsAre` in `client/long_paths_test.go`, which fails without the fix. The original reproducer says "right".
 
-**Known issue** Schedules or quotas with paths of hundreds of KiB make their lists, and `schedule remove`, fail. Move those directories up.
+**Cost** New fields in protocol 5. `quota get` gives ESTALE if its list has several pages, and the quota at the end of one is removed just then.
+
+**Attack**

@@ -1,6 +1,6 @@
 # 80 snapshots by an ordinary user put fsck, list-all and the console out of action
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Security; broken promise.
 
@@ -12,8 +12,10 @@
 
 **Cause** internal/timeline/overview.go:44 ends a page after 256 snapshots, however long their paths are. One path can have 512 KiB. The list of schedules (internal/timeline/keeping.go:138) has no pages at all, and removing a schedule lists them first; that was not run. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. End every page by bytes as well, and shorten paths that are only for people, as `shortPath` does. Ending the catalog's page at 1 MiB made this reproducer pass. snap-list-all-fails-on-long-paths has the same cause.
+**Fix** The same as for [`list-all`](bug-snap-list-all-fails-on-long-paths.md). `fsck` and the console read the same pages.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/security-deep-snapshots-stop-fsck/run`. It is expected to fail.
+**Test** `TestListsAreWholeHoweverLongTheirPathsAre` in `client/long_paths_test.go`, which fails without the fix. The original reproducer says "right".
 
-**Known issue** Snapshots with paths of over 100 KiB make `fsck` and the console fail. Delete them, or move them up.
+**Cost** None for ordinary paths.
+
+**Attack**

@@ -1,6 +1,6 @@
 # A limited credential learns names from outside its subtrees
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Security (a small leak).
 
@@ -12,8 +12,11 @@
 
 **Cause** internal/timeline/overview.go:45 returns the next key, which has the snapshot's name, before the check of line 49. internal/shard/driver.go:60 returns outcomes without `scope.shown`. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Make places to resume opaque, by sequence number or sealed under the cluster's secret. Pass every inode that leaves a shard through `shown`, in one place. The outcomes belong to the session's replicated record, so copy them first.
+**Fix** A page of the catalog ends behind a snapshot that it has shown, so the place to resume tells nothing new. The server reads on until it has one to show, a few at a time.
+The outcomes of a commit pass through `shown`, as copies. That now also hides the name of a file's only link, if the file was moved out under its writer.
 
-**Test** `TestNoReplyNamesWhatIsOutside` in `internal/lab/hostile/outside_names_test.go`. It is expected to fail.
+**Test** `TestNoReplyNamesWhatIsOutside` in `internal/lab/hostile/outside_names_test.go`, which fails without the fix. The original reproducer says "right".
 
-**Known issue** A hostile client with a subtree can learn names of snapshots and hard links outside it. Keep secrets out of those names.
+**Cost** With a subtree credential, a copy of each outcome, and one more climb to the subtree for each inode in a reply. That was not timed.
+
+**Attack**

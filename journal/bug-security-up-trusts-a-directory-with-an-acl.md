@@ -1,6 +1,6 @@
 # `realmfs up` takes a directory that another user may write to through an ACL
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Security, on one machine.
 
@@ -12,8 +12,10 @@
 
 **Cause** With an ACL, the group's bits are the mask. internal/private/private.go:115 excuses them if the group is the owner's own, and never looks at the ACL, nor at that group's other members. `--cache-dir` uses the same check for the way to its directory. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Excuse the group's write bit only if the directory has no `system.posix_acl_access`, the group has no other members, and the owner is not root.
+**Fix** The group's write bit is excused only if the directory has no ACL, and this machine's own files show the owner as the group's only member. Root's group is never excused, since containers run in it.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/security-up-trusts-a-directory-with-an-acl/run`. It is expected to fail.
+**Test** `TestADirectoryIsSharedIfItsACLLetsAnotherUserWrite` and `TestAGroupIsTheOwnersOnlyIfNobodyElseIsInIt` in `internal/private`. The first fails without the fix. The original reproducer says "right".
 
-**Known issue** `realmfs up` takes a directory that an ACL lets another user write to. Check with `getfacl`.
+**Cost** A directory of mode 775 is now refused if its group is root's, or comes from a directory service. `chmod g-w` cures that.
+
+**Attack**

@@ -1,6 +1,6 @@
 # Twenty snapshots by any user make `realmfs snapshot list-all` fail for everybody
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Security (denial of service), and a broken promise.
 
@@ -14,9 +14,10 @@ It hides their snapshots, and all others, from the command with which an operato
 **Cause** internal/timeline/overview.go:42-54 ends a page after 256 snapshots, whatever its size. Each directory comes with its whole path, of up to 512 KiB.
 The replies to Schedules (timeline/keeping.go:149-155) and Quotas (shard/quotas.go:45) carry whole paths in the same way, and a writer can move those directories down. Those two were not run. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. End each of these pages by bytes too, and give Schedules pages. Shortening the path, as the audit does, was tried, and the reproducer then passed.
-The trap in that: the operator needs the whole path, or else the inode's number, to delete the snapshot.
+**Fix** A page of the catalog also ends once its paths have 1 MiB. Paths stay whole, since an operator needs them to delete a snapshot.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/snap-list-all-fails-on-long-paths/run`. It is expected to fail.
+**Test** `TestListsAreWholeHoweverLongTheirPathsAre` in `client/long_paths_test.go`, which fails without the fix. The original reproducer says "right".
 
-**Known issue** Snapshots with paths of hundreds of KiB make `snapshot list-all` fail. Delete them, or move them up.
+**Cost** None for ordinary paths.
+
+**Attack**

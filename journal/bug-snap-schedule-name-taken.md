@@ -1,6 +1,6 @@
 # A render node can stop a schedule from ever taking a snapshot, by taking its names first
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Security, and a broken promise.
 
@@ -14,10 +14,13 @@
 **Cause** internal/schedule/clock.go:159 makes the name from the time alone. internal/timeline/keeping.go:104-106 refuses the whole chore on EEXIST, so nothing expires either.
 The retry after 5 s (clock.go:83) uses the name of its own second, which is taken too. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Let the timeline choose a free name as it applies the chore, such as the same with its position added. That was tried, and the reproducer then passed.
-Also refuse a person's snapshot whose name has the form of a present schedule's, so that none can pass for a scheduled one in `.snap`.
-The trap: reserving names is not enough alone, since they can be taken before the schedule is added.
+**Fix** The timeline chooses the name as it applies the chore. If somebody else has the usual one, it adds the nanoseconds of the command, which nobody can foresee, and counts on from there if it must.
+A name with the sequence was not taken, since a hostile node could take a long run of those, and one command would have to try them all.
 
-**Test** `TestScheduleCannotBeStoppedByARenderNode` in `internal/lab/sim/schedule_names_test.go`. It is expected to fail.
+Names of that form are not reserved. They can be taken before a schedule is added, and a studio's own scripts may use them. `snapshot list` says which snapshots a schedule took.
 
-**Known issue** A render node can stop a schedule by taking its snapshots' names first. Watch the metas' logs and the audit.
+**Test** `TestScheduleCannotBeStoppedByARenderNode` in `internal/lab/sim/schedule_names_test.go`, which fails without the fix. The original reproducer says "right".
+
+**Cost** One more lookup for each scheduled snapshot.
+
+**Attack**

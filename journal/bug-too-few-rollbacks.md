@@ -29,5 +29,5 @@ The test judges time, so it should not share its machine with much else.
 
 **Cost** The load is a little heavier.
 
-**Attack** A second reader found the test **looser**: three rollbacks of one change each, on a small stage, would do. The judge now counts those of full stages apart, and without the race detector
-the test demands three of them, as it always did. On two cores such a run had 21, of 82 in all. Under the race detector it [is still looser](test-changes.md#the-load-rehearses-rollbacks).
+**Attack** A second reader found the test **looser**: three rollbacks of one change each, on a small stage, would do. The judge now counts those of full stages apart, and
+the test demands three of them, as it always did. On two cores such a run had 21, of 82 in all. Under the race detector it [now does too](test-changes.md#the-load-rehearses-rollbacks).

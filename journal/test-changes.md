@@ -358,6 +358,8 @@ A second reader judged that **looser**, since a small stage has no rollback of a
 the test demands three of those, with the old seed and length. Under the race detector it takes any three, and there it remains looser: the old demand measured how fast the detector is on a busy machine.
 CI runs both, so it passes nothing that lacks the three full rollbacks. Every rollback is judged in both.
 
+That exception has since been removed, so the test is as strict as at 34e1abb, with and without the detector. It now runs alone in CI. One run under the detector, on 32 busy cores, rolled back 30 full stages.
+
 The record also keeps [all 64 bits of a snapshot's sequence](bug-load-cuts-sequences.md). The rule that uses them is unchanged, and a second reader found it as strict.
 
 ## Two mistakes in the simulation's model

@@ -35,11 +35,11 @@ func (visitor) Hold(string, uint64) (client.Snapshot, error)         { return la
 func (visitor) Release(string, uint64) (client.Snapshot, error)      { return largest(1), nil }
 func (visitor) AddSchedule(client.Schedule) (client.Schedule, error) { return client.Schedule{}, nil }
 func (visitor) RemoveSchedule(uint64) error                          { return nil }
-func (visitor) Schedules() ([]client.Schedule, error)                { return nil, nil }
+func (visitor) NextSchedule(uint64) (client.Schedule, error)         { return client.Schedule{}, nil }
 func (visitor) FrameRange(uint64) ([]byte, error)                    { return nil, nil }
 func (visitor) Exclusive([]uint64) ([]uint64, error)                 { return nil, nil }
 func (visitor) SetQuota(uint64, uint64) error                        { return nil }
-func (visitor) Quotas() ([]client.Quota, error)                      { return nil, nil }
+func (visitor) QuotasAbove(uint64) ([]client.Quota, bool, error)     { return nil, false, nil }
 func (visitor) QuotasBelow(uint64) ([]client.Quota, bool, error)     { return nil, false, nil }
 
 func (visitor) List(_ string, limit int) (client.Page, error) {

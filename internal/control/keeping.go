@@ -45,12 +45,12 @@ type Keeper interface {
 	Release(name string, sequence uint64) (client.Snapshot, error)
 	AddSchedule(client.Schedule) (client.Schedule, error)
 	RemoveSchedule(id uint64) error
-	Schedules() ([]client.Schedule, error)
+	NextSchedule(after uint64) (client.Schedule, error) // Its ID is 0 at the end.
 	Exclusive(sequences []uint64) ([]uint64, error)
 	List(after string, limit int) (client.Page, error)
 	FrameRange(sequence uint64) ([]byte, error)
 	SetQuota(bytes, files uint64) error
-	Quotas() ([]client.Quota, error)
+	QuotasAbove(after uint64) (quotas []client.Quota, more bool, err error)
 	QuotasBelow(after uint64) (quotas []client.Quota, more bool, err error)
 }
 
@@ -62,11 +62,7 @@ func serveSchedules(in message, out *message, dir Keeper) (err error) {
 	case opRemoveSchedule:
 		err = dir.RemoveSchedule(in.Schedule.ID)
 	default:
-		var all []client.Schedule
-		all, err = dir.Schedules()
-		if i := slices.IndexFunc(all, func(s client.Schedule) bool { return s.ID > in.Schedule.ID }); i >= 0 {
-			schedule = all[i]
-		}
+		schedule, err = dir.NextSchedule(in.Schedule.ID)
 	}
 	out.setSchedule(schedule)
 	return err

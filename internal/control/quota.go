@@ -1,10 +1,6 @@
 package control
 
-import (
-	"slices"
-
-	"github.com/realmfs/realmfs/client"
-)
+import "github.com/realmfs/realmfs/client"
 
 const (
 	opSetQuota    operation = "set-quota"
@@ -26,8 +22,7 @@ func serveQuotas(in message, out *message, dir Keeper) (err error) {
 	case opSetQuota:
 		return dir.SetQuota(in.Quota.Bytes, in.Quota.Files)
 	case opQuotas:
-		quotas, err = dir.Quotas()
-		quotas = quotas[1+slices.IndexFunc(quotas, func(q client.Quota) bool { return q.Dir == in.Quota.Dir }):]
+		quotas, out.More, err = dir.QuotasAbove(in.Quota.Dir)
 	default:
 		quotas, out.More, err = dir.QuotasBelow(in.Quota.Dir)
 	}

@@ -59,11 +59,11 @@ func (r controlled) AddSchedule(s client.Schedule) (client.Schedule, error) {
 }
 
 func (r controlled) RemoveSchedule(id uint64) error {
-	all, err := r.Schedules()
+	s, err := r.NextSchedule(id - 1)
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(all, func(s client.Schedule) bool { return s.ID == id && r.isRootOr(s.UID) }) {
+	if s.ID == id && r.isRootOr(s.UID) {
 		return r.client.RemoveSchedule(client.AsUser(r.ctx, r.caller.Uid), id)
 	}
 	return syscall.EPERM
@@ -72,23 +72,27 @@ func (r controlled) RemoveSchedule(id uint64) error {
 // hiddenPath stands for the path of a user's own schedule, if that user can no longer walk it.
 const hiddenPath = "(hidden)"
 
-// Schedules leaves out those of other users whose paths the caller could not walk.
-func (r controlled) Schedules() (shown []client.Schedule, _ error) {
-	all, err := r.client.Schedules(r.ctx)
-	finder := r.newPathFinder()
-	for _, s := range all {
-		dir := s.Path
-		if s.Pattern == "" {
-			dir = path.Dir(dir)
+// NextSchedule leaves out those of other users whose paths the caller could not walk.
+func (r controlled) NextSchedule(after uint64) (client.Schedule, error) {
+	for finder := r.newPathFinder(); ; {
+		page, more, err := r.client.SchedulesAfter(r.ctx, after)
+		for _, s := range page {
+			dir := s.Path
+			if s.Pattern == "" {
+				dir = path.Dir(dir)
+			}
+			if s.Path == "" || finder.maySearch(dir) {
+				return s, nil
+			} else if s.UID == r.caller.Uid {
+				s.Path, s.Pattern = hiddenPath, ""
+				return s, nil
+			}
+			after = s.ID
 		}
-		if s.Path == "" || finder.maySearch(dir) {
-			shown = append(shown, s)
-		} else if s.UID == r.caller.Uid {
-			s.Path, s.Pattern = hiddenPath, ""
-			shown = append(shown, s)
+		if !more {
+			return client.Schedule{}, err
 		}
 	}
-	return shown, err
 }
 
 func (r controlled) Exclusive(sequences []uint64) ([]uint64, error) {
@@ -104,7 +108,9 @@ func (r controlled) SetQuota(bytes, files uint64) error {
 	return r.client.SetQuota(r.ctx, r.here(), bytes, files)
 }
 
-func (r controlled) Quotas() ([]client.Quota, error) { return r.client.Quotas(r.ctx, r.node.id) }
+func (r controlled) QuotasAbove(after uint64) ([]client.Quota, bool, error) {
+	return r.client.QuotasAbove(r.ctx, r.node.id, after)
+}
 
 // QuotasBelow leaves out those whose paths the caller could not walk. It returns an empty
 // page only at the end, since the caller goes on from the last quota that it was shown.

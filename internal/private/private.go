@@ -44,7 +44,7 @@ func Resolve(path string, create bool) (reached string, err error) {
 		}
 		if info.Mode()&fs.ModeSymlink == 0 {
 			// In a sticky directory, such as /tmp, others cannot replace what is ours.
-			if reached = next; othersMayWrite(info) && info.Mode()&fs.ModeSticky == 0 {
+			if reached = next; othersMayWrite(next, info) && info.Mode()&fs.ModeSticky == 0 {
 				return "", fmt.Errorf("other users may write to %s: %w", next, ErrShared)
 			}
 			continue
@@ -71,7 +71,7 @@ func CheckContents(dir string) error {
 	if err != nil {
 		return err
 	}
-	if othersMayWrite(info) {
+	if othersMayWrite(dir, info) {
 		return fmt.Errorf("other users may write to %s: %w", dir, ErrShared)
 	}
 	entries, err := os.ReadDir(dir)
@@ -110,13 +110,43 @@ func checkOwner(path string, info fs.FileInfo) error {
 
 func ownerOf(info fs.FileInfo) string { return fmt.Sprint(info.Sys().(*syscall.Stat_t).Uid) }
 
-// othersMayWrite does not count the owner's own group, which many systems give each user
-// together with a umask of 002.
-func othersMayWrite(info fs.FileInfo) bool {
+// othersMayWrite does not count a group that has the owner alone, which many systems give each
+// user together with a umask of 002. With an ACL, the group's bits are the most that any entry allows.
+func othersMayWrite(path string, info fs.FileInfo) bool {
 	if mode := info.Mode(); mode&0o002 != 0 || mode&0o020 == 0 {
 		return mode&0o002 != 0
 	}
-	owner, ownerErr := user.LookupId(ownerOf(info))
-	group, groupErr := user.LookupGroupId(fmt.Sprint(info.Sys().(*syscall.Stat_t).Gid))
-	return ownerErr != nil || groupErr != nil || group.Gid != owner.Gid || group.Name != owner.Username
+	_, err := syscall.Getxattr(path, "system.posix_acl_access", nil)
+	hasNoACL := errors.Is(err, syscall.ENODATA) || errors.Is(err, syscall.EOPNOTSUPP)
+	return !hasNoACL || !isOwnGroup(ownerOf(info), fmt.Sprint(info.Sys().(*syscall.Stat_t).Gid))
+}
+
+// isOwnGroup is false for root's group, in which containers and system accounts often run.
+func isOwnGroup(uid, gid string) bool {
+	owner, ownerErr := user.LookupId(uid)
+	group, groupErr := user.LookupGroupId(gid)
+	if ownerErr != nil || groupErr != nil || gid == "0" || gid != owner.Gid || group.Name != owner.Username {
+		return false
+	}
+	users, usersErr := os.ReadFile("/etc/passwd")
+	groups, groupsErr := os.ReadFile("/etc/group")
+	return usersErr == nil && groupsErr == nil && isOnlyMember(owner, string(users), string(groups))
+}
+
+// isOnlyMember reports whether this machine's own files put a user, and nobody else, in that
+// user's first group. A group that they lack comes from a directory service, and may have anybody.
+func isOnlyMember(owner *user.User, users, groups string) (listed bool) {
+	for line := range strings.Lines(users) {
+		if fields := strings.Split(line, ":"); len(fields) > 3 && fields[3] == owner.Gid && fields[2] != owner.Uid {
+			return false
+		}
+	}
+	for line := range strings.Lines(groups) {
+		if fields := strings.Split(strings.TrimSpace(line), ":"); len(fields) > 3 && fields[2] == owner.Gid {
+			if listed = fields[3] == "" || fields[3] == owner.Username; !listed {
+				return false
+			}
+		}
+	}
+	return listed
 }

@@ -56,7 +56,8 @@ func (l *leader) changedInodes(ctx context.Context, request *pb.ChangesRequest) 
 	pairs, last := r.ChangedInodes(realm.Ino(request.Dir), realm.Position(request.From), realm.Position(request.To), after)
 	s := scopeOf(ctx, r)
 	for _, pair := range pairs {
-		if pair.Was, pair.Now = s.shown(pair.Was), s.shown(pair.Now); !s.has(pair.Now, realm.Position(request.To)) {
+		pair.Was, pair.Now = s.shown(pair.Was, realm.Position(request.From)), s.shown(pair.Now, realm.Position(request.To))
+		if !s.has(pair.Now, realm.Position(request.To)) {
 			pair.Now = nil // It has been moved out.
 		}
 	}

@@ -57,10 +57,12 @@ func (l *leader) commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 			return nil, err
 		}
 	}
-	reply := &pb.CommitReply{Outcomes: done.outcomes}
+	reply := &pb.CommitReply{}
 	l.group.View(func(state pebble.Reader) {
+		r := l.machine.records.Read(state)
+		reply.Outcomes = scopeOf(ctx, r).shownOutcomes(done.outcomes)
 		if reply.Position, reply.Limited = l.machine.totals.Position, l.machine.meter.Any(); reply.Limited {
-			reply.Limits = l.outcomeLimits(l.machine.records.Read(state), done.outcomes)
+			reply.Limits = l.outcomeLimits(r, done.outcomes)
 			l.reviewUsage()
 		}
 	})

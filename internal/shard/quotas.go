@@ -11,6 +11,7 @@ import (
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/shard/quota"
 	"github.com/realmfs/realmfs/internal/shard/records"
+	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
@@ -39,12 +40,24 @@ func (l *leader) quotas(ctx context.Context, request *pb.QuotasRequest) (reply *
 		default:
 			dirs = m.meter.Limits.Over(r, r.Inode(ino, realm.Live).GetParents()...)
 		}
+		if !request.Below && request.After != 0 {
+			last := slices.Index(dirs, request.After)
+			if last < 0 {
+				return wire.Refused(syscall.ESTALE)
+			}
+			dirs = dirs[last+1:]
+		}
+		size := 0
 		for _, dir := range dirs {
+			if size > wire.MaxPathsPerPage {
+				reply.More = true
+				break
+			}
 			described := l.accounts.book.Describe(&m.meter, dir)
-			if scope.seesDir(realm.Ino(dir), realm.Live) { // Another of a file's links may be hidden.
+			if request.Paths && scope.seesDir(realm.Ino(dir), realm.Live) { // Another of a file's links may be hidden.
 				described.Path = r.Path(realm.Ino(dir))
 			}
-			reply.Quotas = append(reply.Quotas, described)
+			reply.Quotas, size = append(reply.Quotas, described), size+len(described.Path)
 		}
 		return nil
 	})

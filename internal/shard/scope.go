@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -106,7 +107,7 @@ func (s scope) stat(session uint64, ino realm.Ino, at realm.Position) (*pb.Inode
 	case err != nil || s.all():
 		return inode, err
 	case s.hasOrWrites(session, inode, at):
-		return s.shown(inode), nil
+		return s.shown(inode, at), nil
 	case s.seesDir(ino, at):
 		inode.Xattrs = nil
 		return inode, nil
@@ -127,12 +128,34 @@ func (s scope) guardOf(dir realm.Ino, at realm.Position) *pb.Inode {
 	return nil
 }
 
-// shown takes from an inode, which may be nil, a name that may be a hidden link's.
-func (s scope) shown(inode *pb.Inode) *pb.Inode {
-	if !s.all() && len(inode.GetParents()) > 1 {
-		inode.Name = nil
+// shown returns an inode, which may be nil, without a name that may be a hidden link's.
+// Even a file's only link can be hidden, if the file was moved out under its writer.
+func (s scope) shown(inode *pb.Inode, at realm.Position) *pb.Inode {
+	if s.all() || len(inode.GetName()) == 0 {
+		return inode
 	}
+	ino := realm.Ino(inode.Ino)
+	if ino.IsDir() && s.seesDir(ino, at) || len(inode.Parents) == 1 && s.hasDir(realm.Ino(inode.Parents[0]), at) {
+		return inode
+	}
+	inode = proto.CloneOf(inode)
+	inode.Name = nil
 	return inode
+}
+
+// shownOutcomes leaves the outcomes themselves as they are, since the session's record has them too.
+func (s scope) shownOutcomes(outcomes []*pb.Outcome) (shown []*pb.Outcome) {
+	if s.all() {
+		return outcomes
+	}
+	for _, outcome := range outcomes {
+		outcome = proto.CloneOf(outcome)
+		for i, inode := range outcome.Inodes {
+			outcome.Inodes[i] = s.shown(inode, realm.Live)
+		}
+		shown = append(shown, outcome)
+	}
+	return shown
 }
 
 // waysOn lists a directory that is on the way, without reading its hidden entries.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -133,6 +134,7 @@ func (u update) chore(chore *pb.Chore) any {
 	}
 	if len(chore.Take) > 0 {
 		snapshot := &pb.Snapshot{Dir: chore.Dir, Name: chore.Take, Created: u.time, Uid: s.Uid, Schedule: s.Id}
+		u.stepAside(snapshot)
 		if errno := u.recorded(pb.Deed_CREATE, nil, u.createSnapshot(snapshot)).Errno; errno != 0 {
 			return wire.Refused(syscall.Errno(errno))
 		}
@@ -146,6 +148,19 @@ func (u update) chore(chore *pb.Chore) any {
 		}
 	}
 	return &pb.Empty{}
+}
+
+// stepAside renames a schedule's new snapshot if somebody else has its name, which anybody can
+// foresee. Nobody can foresee the nanoseconds of the command, so the second name is all but sure to be free.
+func (u update) stepAside(snapshot *pb.Snapshot) {
+	wanted := snapshot.Name
+	for n := u.time % int64(time.Second); ; n++ {
+		other := kv.Get[pb.Snapshot](u.state, snapshotKeys.Uint(snapshot.Dir).Bytes(snapshot.Name))
+		if other.GetSchedule() == snapshot.Schedule || other == nil && !u.isPlannedUndo(snapshot) {
+			return // The schedule's own is from a repeat of this chore.
+		}
+		snapshot.Name = fmt.Appendf(nil, "%s.%09d", wanted, n)
+	}
 }
 
 func (l *leader) keep(ctx context.Context, request *pb.KeepRequest) (*pb.KeepReply, error) {
@@ -176,16 +191,22 @@ func withPath(state pebble.Reader, s *pb.Schedule) *pb.Schedule {
 	return s
 }
 
-func (l *leader) schedules(ctx context.Context, _ *pb.Empty) (*pb.SchedulesReply, error) {
+func (l *leader) schedules(ctx context.Context, request *pb.SchedulesRequest) (*pb.SchedulesReply, error) {
 	if err := l.group.Barrier(ctx); err != nil {
 		return nil, err
 	}
 	reply := &pb.SchedulesReply{}
 	l.group.View(func(state pebble.Reader) {
+		size := 0
 		for _, s := range l.machine.schedules {
-			if inside(state, wire.Caller(ctx), s.Dir) {
-				reply.Schedules = append(reply.Schedules, withPath(state, s))
+			if s.Id <= request.After || !inside(state, wire.Caller(ctx), s.Dir) {
+				continue
 			}
+			if reply.More = size > wire.MaxPathsPerPage; reply.More {
+				return
+			}
+			s = withPath(state, s)
+			reply.Schedules, size = append(reply.Schedules, s), size+len(s.Path)
 		}
 	})
 	return reply, nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -36,27 +37,39 @@ func (l *leader) catalog(ctx context.Context, request *pb.CatalogRequest) (*pb.C
 	if err := l.group.Barrier(ctx); err != nil {
 		return nil, err
 	}
+	// A page ends only behind a snapshot that it shows, since the place to resume has that one's name.
 	reply := &pb.CatalogReply{}
-	l.group.View(func(state pebble.Reader) {
-		var current *pb.CatalogReply_Realm
-		count := 0
-		for key, value := range kv.Range(state, snapshotKeys.Bytes(request.Resume), snapshotKeys.End()) {
-			if count++; count > catalogPage {
-				reply.Resume = bytes.Clone(key[len(snapshotKeys):])
-				return
-			}
-			snapshot := kv.Decode[pb.Snapshot](value)
-			if !inside(state, wire.Caller(ctx), snapshot.Dir) {
-				continue
-			}
-			if current == nil || current.Snapshots[0].Dir != snapshot.Dir {
-				current = &pb.CatalogReply_Realm{Path: pathOf(state, snapshot.Dir)}
-				reply.Realms = append(reply.Realms, current)
-			}
-			current.Snapshots = append(current.Snapshots, snapshot)
+	for from := snapshotKeys.Bytes(request.Resume); from != nil && len(reply.Realms) == 0; {
+		if err := ctx.Err(); err != nil {
+			return nil, err
 		}
-	})
+		l.group.View(func(state pebble.Reader) { reply, from = readCatalog(state, wire.Caller(ctx), from) })
+	}
 	return reply, nil
+}
+
+// readCatalog returns what a caller may see of the next few snapshots, and the key of the first that it has not read, if any.
+func readCatalog(state pebble.Reader, caller credential.Holder, from kv.Key) (page *pb.CatalogReply, next kv.Key) {
+	page = &pb.CatalogReply{}
+	var current *pb.CatalogReply_Realm
+	var behindShown kv.Key
+	count, size := 0, 0
+	for key, value := range kv.Range(state, from, snapshotKeys.End()) {
+		if count++; count > catalogPage || size > wire.MaxPathsPerPage {
+			page.Resume = bytes.TrimPrefix(behindShown, snapshotKeys)
+			return page, bytes.Clone(key)
+		}
+		snapshot := kv.Decode[pb.Snapshot](value)
+		if !inside(state, caller, snapshot.Dir) {
+			continue
+		}
+		if current == nil || current.Snapshots[0].Dir != snapshot.Dir {
+			current = &pb.CatalogReply_Realm{Path: pathOf(state, snapshot.Dir)}
+			page.Realms, size = append(page.Realms, current), size+len(current.Path)
+		}
+		current.Snapshots, behindShown = append(current.Snapshots, snapshot), kv.Key(key).Next()
+	}
+	return page, nil
 }
 
 func (l *leader) saveTimes(context.Context, *pb.Empty) (*pb.SaveTimes, error) {

@@ -26,6 +26,8 @@ const (
 	MaxHoldUps = 8
 	// MaxSnapshotsPerPage is how many snapshots one call to Exclusive may ask about.
 	MaxSnapshotsPerPage = 256
+	// MaxPathsPerPage ends a page once its paths have more bytes. A single path can have 512 KiB.
+	MaxPathsPerPage = 1 << 20
 	// MaxGroups is how many of a user's groups count in a rollback.
 	MaxGroups = 1024
 	// MaxQuotas bounds what the shards tell each other.
@@ -73,7 +75,7 @@ var (
 	Report         = Method[pb.ReportRequest, pb.ReportReply]{ID: 28, Who: Servers}
 	TimelineStatus = Method[pb.Empty, pb.TimelineStatus]{ID: 29, Who: Everyone, Work: searchWork}
 	Keep           = Method[pb.KeepRequest, pb.KeepReply]{ID: 30, Who: Supervisors, Work: timelineWork}
-	Schedules      = Method[pb.Empty, pb.SchedulesReply]{ID: 31, Who: Everyone}
+	Schedules      = Method[pb.SchedulesRequest, pb.SchedulesReply]{ID: 31, Who: Everyone}
 	Catalog        = Method[pb.CatalogRequest, pb.CatalogReply]{ID: 32, Who: Observers}
 	SaveTimes      = Method[pb.Empty, pb.SaveTimes]{ID: 33, Who: Observers}
 	Deeds          = Method[pb.DeedsRequest, pb.DeedsReply]{ID: 34, Who: Observers}

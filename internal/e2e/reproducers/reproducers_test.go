@@ -24,7 +24,6 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 // scripts judge time, or depend on who wins a race.
 var certain = []string{
 	"mount-dotdot-acts-in-old-parent",
-	"security-up-trusts-a-directory-with-an-acl",
 }
 
 func TestReproducers(t *testing.T) {

@@ -42,8 +42,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if len(report.Faults) < 3 || report.Checked[history.CheckedSnapshots] < 20 || report.Checked[history.CheckedRollbacks] < 3 {
 		t.Error("too little happened for this to prove anything")
 	}
-	// Under the race detector, a busy machine needs most of the run to set a full stage up.
-	if !labtest.Race() && report.Checked[history.CheckedFullRollbacks] < 3 {
+	if report.Checked[history.CheckedFullRollbacks] < 3 {
 		t.Error("too few full stages were rolled back")
 	}
 	for _, what := range []string{

@@ -224,7 +224,7 @@ func TestALimitedSupervisorStaysInside(t *testing.T) {
 		s.refused("a false occupant", restore(s.all, &pb.Restore{Source: one, Target: one, Occupant: dir, Undo: undo}), syscall.ESTALE)
 		s.ok(open.Close(s.ctx))
 
-		schedules, _ := askTimeline(a, wire.Schedules, &pb.Empty{})
+		schedules, _ := askTimeline(a, wire.Schedules, &pb.SchedulesRequest{})
 		catalog, _ := askTimeline(a, wire.Catalog, &pb.CatalogRequest{})
 		if len(schedules.Schedules)+len(catalog.Realms) > 0 {
 			t.Errorf("it sees %v and %v", schedules, catalog)

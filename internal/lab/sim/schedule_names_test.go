@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package sim_test
 
 import (
@@ -10,17 +8,13 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/credential"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 )
 
 // A render node takes the names that a schedule will want. The schedule must take its snapshots all the same.
 func TestScheduleCannotBeStoppedByARenderNode(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "snap-schedule-name-taken", func(t *testing.T) {
-		t.Run("control", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { squat(t, "mine") }) })
-		t.Run("names taken", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { squat(t, "auto") }) })
-	})
+	t.Run("control", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { squat(t, "mine") }) })
+	t.Run("names taken", func(t *testing.T) { synctest.Test(t, func(t *testing.T) { squat(t, "auto") }) })
 }
 
 func squat(t *testing.T, prefix string) {
@@ -29,7 +23,7 @@ func squat(t *testing.T, prefix string) {
 	defer cancel()
 	setup := func(err error) {
 		if t.Helper(); err != nil {
-			t.Skip("setup: ", err)
+			t.Fatal(err)
 		}
 	}
 	c := sim.Start(t, sim.Options{Stores: 3, Shards: 1})

@@ -84,7 +84,7 @@ func (x Deed_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Deed_Action.Descriptor instead.
 func (Deed_Action) EnumDescriptor() ([]byte, []int) {
-	return file_keeping_proto_rawDescGZIP(), []int{10, 0}
+	return file_keeping_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Schedule snapshots the directories that match a pattern (see package schedule).
@@ -379,16 +379,61 @@ func (x *KeepReply) GetSchedule() *Schedule {
 	return nil
 }
 
+type SchedulesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"` // An id.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SchedulesRequest) Reset() {
+	*x = SchedulesRequest{}
+	mi := &file_keeping_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SchedulesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SchedulesRequest) ProtoMessage() {}
+
+func (x *SchedulesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keeping_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SchedulesRequest.ProtoReflect.Descriptor instead.
+func (*SchedulesRequest) Descriptor() ([]byte, []int) {
+	return file_keeping_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SchedulesRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 type SchedulesReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Schedules     []*Schedule            `protobuf:"bytes,1,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	Schedules     []*Schedule            `protobuf:"bytes,1,rep,name=schedules,proto3" json:"schedules,omitempty"` // In the order of their ids.
+	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SchedulesReply) Reset() {
 	*x = SchedulesReply{}
-	mi := &file_keeping_proto_msgTypes[3]
+	mi := &file_keeping_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +445,7 @@ func (x *SchedulesReply) String() string {
 func (*SchedulesReply) ProtoMessage() {}
 
 func (x *SchedulesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[3]
+	mi := &file_keeping_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +458,7 @@ func (x *SchedulesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SchedulesReply.ProtoReflect.Descriptor instead.
 func (*SchedulesReply) Descriptor() ([]byte, []int) {
-	return file_keeping_proto_rawDescGZIP(), []int{3}
+	return file_keeping_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SchedulesReply) GetSchedules() []*Schedule {
@@ -421,6 +466,13 @@ func (x *SchedulesReply) GetSchedules() []*Schedule {
 		return x.Schedules
 	}
 	return nil
+}
+
+func (x *SchedulesReply) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 // Chore is a schedule's work on one directory. It is ignored once the schedule
@@ -439,7 +491,7 @@ type Chore struct {
 
 func (x *Chore) Reset() {
 	*x = Chore{}
-	mi := &file_keeping_proto_msgTypes[4]
+	mi := &file_keeping_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +503,7 @@ func (x *Chore) String() string {
 func (*Chore) ProtoMessage() {}
 
 func (x *Chore) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[4]
+	mi := &file_keeping_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +516,7 @@ func (x *Chore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chore.ProtoReflect.Descriptor instead.
 func (*Chore) Descriptor() ([]byte, []int) {
-	return file_keeping_proto_rawDescGZIP(), []int{4}
+	return file_keeping_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Chore) GetSchedule() uint64 {
@@ -519,7 +571,7 @@ type CatalogRequest struct {
 
 func (x *CatalogRequest) Reset() {
 	*x = CatalogRequest{}
-	mi := &file_keeping_proto_msgTypes[5]
+	mi := &file_keeping_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +583,7 @@ func (x *CatalogRequest) String() string {
 func (*CatalogRequest) ProtoMessage() {}
 
 func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[5]
+	mi := &file_keeping_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +596,7 @@ func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRequest.ProtoReflect.Descriptor instead.
 func (*CatalogRequest) Descriptor() ([]byte, []int) {
-	return file_keeping_proto_rawDescGZIP(), []int{5}
+	return file_keeping_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CatalogRequest) GetResume() []byte {
@@ -564,7 +616,7 @@ type CatalogReply struct {
 
 func (x *CatalogReply) Reset() {
 	*x = CatalogReply{}
-	mi := &file_keeping_proto_msgTypes[6]
+	mi := &file_keeping_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +628,7 @@ func (x *CatalogReply) String() string {
 func (*CatalogReply) ProtoMessage() {}
 
 func (x *CatalogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[6]
+	mi := &file_keeping_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +641,7 @@ func (x *CatalogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogReply.ProtoReflect.Descriptor instead.
 func (*CatalogReply) Descriptor() ([]byte, []int) {
-	return file_keeping_proto_rawDescGZIP(), []int{6}
+	return file_keeping_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CatalogReply) GetRealms() []*CatalogReply_Realm {
@@ -618,7 +670,7 @@ type ExclusiveRequest struct {
 
 func (x *ExclusiveRequest) Reset() {
 	*x = ExclusiveRequest{}
-	mi := &file_keeping_proto_msgTypes[7]
+	mi := &file_keeping_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +682,7 @@ func (x *ExclusiveRequest) String() string {
 func (*ExclusiveRequest) ProtoMessage() {}
 
 func (x *ExclusiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[7]
+	mi := &file_keeping_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +695,7 @@ func (x *ExclusiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExclusiveRequest.ProtoReflect.Descriptor instead.
 func (*ExclusiveRequest) Descriptor() ([]byte, []int) {
-	return file_keeping_proto_rawDescGZIP(), []int{7}
+	return file_keeping_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExclusiveRequest) GetHeader() *Header {
@@ -679,7 +731,7 @@ type ExclusiveReply struct {
 
 func (x *ExclusiveReply) Reset() {
 	*x = ExclusiveReply{}
-	mi := &file_keeping_proto_msgTypes[8]
+	mi := &file_keeping_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +743,7 @@ func (x *ExclusiveReply) String() string {
 func (*ExclusiveReply) ProtoMessage() {}
 
 func (x *ExclusiveReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[8]
+	mi := &file_keeping_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +756,7 @@ func (x *ExclusiveReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExclusiveReply.ProtoReflect.Descriptor instead.
 func (*ExclusiveReply) Descriptor() ([]byte, []int) {
-	return file_keeping_proto_rawDescGZIP(), []int{8}
+	return file_keeping_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExclusiveReply) GetPosition() uint64 {
@@ -746,7 +798,7 @@ type SaveTimes struct {
 
 func (x *SaveTimes) Reset() {
 	*x = SaveTimes{}
-	mi := &file_keeping_proto_msgTypes[9]
+	mi := &file_keeping_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +810,7 @@ func (x *SaveTimes) String() string {
 func (*SaveTimes) ProtoMessage() {}
 
 func (x *SaveTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[9]
+	mi := &file_keeping_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +823,7 @@ func (x *SaveTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveTimes.ProtoReflect.Descriptor instead.
 func (*SaveTimes) Descriptor() ([]byte, []int) {
-	return file_keeping_proto_rawDescGZIP(), []int{9}
+	return file_keeping_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SaveTimes) GetWindows() []*SaveTimes_Window {
@@ -810,7 +862,7 @@ type Deed struct {
 
 func (x *Deed) Reset() {
 	*x = Deed{}
-	mi := &file_keeping_proto_msgTypes[10]
+	mi := &file_keeping_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +874,7 @@ func (x *Deed) String() string {
 func (*Deed) ProtoMessage() {}
 
 func (x *Deed) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[10]
+	mi := &file_keeping_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +887,7 @@ func (x *Deed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deed.ProtoReflect.Descriptor instead.
 func (*Deed) Descriptor() ([]byte, []int) {
-	return file_keeping_proto_rawDescGZIP(), []int{10}
+	return file_keeping_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Deed) GetNumber() uint64 {
@@ -938,7 +990,7 @@ type DeedsRequest struct {
 
 func (x *DeedsRequest) Reset() {
 	*x = DeedsRequest{}
-	mi := &file_keeping_proto_msgTypes[11]
+	mi := &file_keeping_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1002,7 @@ func (x *DeedsRequest) String() string {
 func (*DeedsRequest) ProtoMessage() {}
 
 func (x *DeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[11]
+	mi := &file_keeping_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1015,7 @@ func (x *DeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeedsRequest.ProtoReflect.Descriptor instead.
 func (*DeedsRequest) Descriptor() ([]byte, []int) {
-	return file_keeping_proto_rawDescGZIP(), []int{11}
+	return file_keeping_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeedsRequest) GetFrom() uint64 {
@@ -983,7 +1035,7 @@ type DeedsReply struct {
 
 func (x *DeedsReply) Reset() {
 	*x = DeedsReply{}
-	mi := &file_keeping_proto_msgTypes[12]
+	mi := &file_keeping_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1047,7 @@ func (x *DeedsReply) String() string {
 func (*DeedsReply) ProtoMessage() {}
 
 func (x *DeedsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[12]
+	mi := &file_keeping_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1060,7 @@ func (x *DeedsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeedsReply.ProtoReflect.Descriptor instead.
 func (*DeedsReply) Descriptor() ([]byte, []int) {
-	return file_keeping_proto_rawDescGZIP(), []int{12}
+	return file_keeping_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeedsReply) GetDeeds() []*Deed {
@@ -1038,7 +1090,7 @@ type KeepRequest_SetHold struct {
 
 func (x *KeepRequest_SetHold) Reset() {
 	*x = KeepRequest_SetHold{}
-	mi := &file_keeping_proto_msgTypes[13]
+	mi := &file_keeping_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1102,7 @@ func (x *KeepRequest_SetHold) String() string {
 func (*KeepRequest_SetHold) ProtoMessage() {}
 
 func (x *KeepRequest_SetHold) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[13]
+	mi := &file_keeping_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1163,7 @@ type CatalogReply_Realm struct {
 
 func (x *CatalogReply_Realm) Reset() {
 	*x = CatalogReply_Realm{}
-	mi := &file_keeping_proto_msgTypes[14]
+	mi := &file_keeping_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1175,7 @@ func (x *CatalogReply_Realm) String() string {
 func (*CatalogReply_Realm) ProtoMessage() {}
 
 func (x *CatalogReply_Realm) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[14]
+	mi := &file_keeping_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1188,7 @@ func (x *CatalogReply_Realm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogReply_Realm.ProtoReflect.Descriptor instead.
 func (*CatalogReply_Realm) Descriptor() ([]byte, []int) {
-	return file_keeping_proto_rawDescGZIP(), []int{6, 0}
+	return file_keeping_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *CatalogReply_Realm) GetPath() []byte {
@@ -1167,7 +1219,7 @@ type ExclusiveReply_Share struct {
 
 func (x *ExclusiveReply_Share) Reset() {
 	*x = ExclusiveReply_Share{}
-	mi := &file_keeping_proto_msgTypes[15]
+	mi := &file_keeping_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1231,7 @@ func (x *ExclusiveReply_Share) String() string {
 func (*ExclusiveReply_Share) ProtoMessage() {}
 
 func (x *ExclusiveReply_Share) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[15]
+	mi := &file_keeping_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1244,7 @@ func (x *ExclusiveReply_Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExclusiveReply_Share.ProtoReflect.Descriptor instead.
 func (*ExclusiveReply_Share) Descriptor() ([]byte, []int) {
-	return file_keeping_proto_rawDescGZIP(), []int{8, 0}
+	return file_keeping_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *ExclusiveReply_Share) GetSnapshot() uint64 {
@@ -1235,7 +1287,7 @@ type SaveTimes_Window struct {
 
 func (x *SaveTimes_Window) Reset() {
 	*x = SaveTimes_Window{}
-	mi := &file_keeping_proto_msgTypes[16]
+	mi := &file_keeping_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1299,7 @@ func (x *SaveTimes_Window) String() string {
 func (*SaveTimes_Window) ProtoMessage() {}
 
 func (x *SaveTimes_Window) ProtoReflect() protoreflect.Message {
-	mi := &file_keeping_proto_msgTypes[16]
+	mi := &file_keeping_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1312,7 @@ func (x *SaveTimes_Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SaveTimes_Window.ProtoReflect.Descriptor instead.
 func (*SaveTimes_Window) Descriptor() ([]byte, []int) {
-	return file_keeping_proto_rawDescGZIP(), []int{9, 0}
+	return file_keeping_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *SaveTimes_Window) GetEnd() int64 {
@@ -1324,9 +1376,12 @@ const file_keeping_proto_rawDesc = "" +
 	"\tKeepReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12-\n" +
-	"\bschedule\x18\x03 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"A\n" +
+	"\bschedule\x18\x03 \x01(\v2\x11.realmfs.ScheduleR\bschedule\"(\n" +
+	"\x10SchedulesRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\"U\n" +
 	"\x0eSchedulesReply\x12/\n" +
-	"\tschedules\x18\x01 \x03(\v2\x11.realmfs.ScheduleR\tschedules\"\xa6\x01\n" +
+	"\tschedules\x18\x01 \x03(\v2\x11.realmfs.ScheduleR\tschedules\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xa6\x01\n" +
 	"\x05Chore\x12\x1a\n" +
 	"\bschedule\x18\x01 \x01(\x04R\bschedule\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -1413,52 +1468,53 @@ func file_keeping_proto_rawDescGZIP() []byte {
 }
 
 var file_keeping_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_keeping_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_keeping_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_keeping_proto_goTypes = []any{
 	(Deed_Action)(0),             // 0: realmfs.Deed.Action
 	(*Schedule)(nil),             // 1: realmfs.Schedule
 	(*KeepRequest)(nil),          // 2: realmfs.KeepRequest
 	(*KeepReply)(nil),            // 3: realmfs.KeepReply
-	(*SchedulesReply)(nil),       // 4: realmfs.SchedulesReply
-	(*Chore)(nil),                // 5: realmfs.Chore
-	(*CatalogRequest)(nil),       // 6: realmfs.CatalogRequest
-	(*CatalogReply)(nil),         // 7: realmfs.CatalogReply
-	(*ExclusiveRequest)(nil),     // 8: realmfs.ExclusiveRequest
-	(*ExclusiveReply)(nil),       // 9: realmfs.ExclusiveReply
-	(*SaveTimes)(nil),            // 10: realmfs.SaveTimes
-	(*Deed)(nil),                 // 11: realmfs.Deed
-	(*DeedsRequest)(nil),         // 12: realmfs.DeedsRequest
-	(*DeedsReply)(nil),           // 13: realmfs.DeedsReply
-	(*KeepRequest_SetHold)(nil),  // 14: realmfs.KeepRequest.SetHold
-	(*CatalogReply_Realm)(nil),   // 15: realmfs.CatalogReply.Realm
-	(*ExclusiveReply_Share)(nil), // 16: realmfs.ExclusiveReply.Share
-	(*SaveTimes_Window)(nil),     // 17: realmfs.SaveTimes.Window
-	(*Ticket)(nil),               // 18: realmfs.Ticket
-	(*Snapshot)(nil),             // 19: realmfs.Snapshot
-	(*Header)(nil),               // 20: realmfs.Header
-	(*Holder)(nil),               // 21: realmfs.Holder
-	(*Hold)(nil),                 // 22: realmfs.Hold
-	(*Version)(nil),              // 23: realmfs.Version
+	(*SchedulesRequest)(nil),     // 4: realmfs.SchedulesRequest
+	(*SchedulesReply)(nil),       // 5: realmfs.SchedulesReply
+	(*Chore)(nil),                // 6: realmfs.Chore
+	(*CatalogRequest)(nil),       // 7: realmfs.CatalogRequest
+	(*CatalogReply)(nil),         // 8: realmfs.CatalogReply
+	(*ExclusiveRequest)(nil),     // 9: realmfs.ExclusiveRequest
+	(*ExclusiveReply)(nil),       // 10: realmfs.ExclusiveReply
+	(*SaveTimes)(nil),            // 11: realmfs.SaveTimes
+	(*Deed)(nil),                 // 12: realmfs.Deed
+	(*DeedsRequest)(nil),         // 13: realmfs.DeedsRequest
+	(*DeedsReply)(nil),           // 14: realmfs.DeedsReply
+	(*KeepRequest_SetHold)(nil),  // 15: realmfs.KeepRequest.SetHold
+	(*CatalogReply_Realm)(nil),   // 16: realmfs.CatalogReply.Realm
+	(*ExclusiveReply_Share)(nil), // 17: realmfs.ExclusiveReply.Share
+	(*SaveTimes_Window)(nil),     // 18: realmfs.SaveTimes.Window
+	(*Ticket)(nil),               // 19: realmfs.Ticket
+	(*Snapshot)(nil),             // 20: realmfs.Snapshot
+	(*Header)(nil),               // 21: realmfs.Header
+	(*Holder)(nil),               // 22: realmfs.Holder
+	(*Hold)(nil),                 // 23: realmfs.Hold
+	(*Version)(nil),              // 24: realmfs.Version
 }
 var file_keeping_proto_depIdxs = []int32{
-	18, // 0: realmfs.KeepRequest.ticket:type_name -> realmfs.Ticket
-	14, // 1: realmfs.KeepRequest.hold:type_name -> realmfs.KeepRequest.SetHold
+	19, // 0: realmfs.KeepRequest.ticket:type_name -> realmfs.Ticket
+	15, // 1: realmfs.KeepRequest.hold:type_name -> realmfs.KeepRequest.SetHold
 	1,  // 2: realmfs.KeepRequest.add:type_name -> realmfs.Schedule
-	19, // 3: realmfs.KeepReply.snapshot:type_name -> realmfs.Snapshot
+	20, // 3: realmfs.KeepReply.snapshot:type_name -> realmfs.Snapshot
 	1,  // 4: realmfs.KeepReply.schedule:type_name -> realmfs.Schedule
 	1,  // 5: realmfs.SchedulesReply.schedules:type_name -> realmfs.Schedule
-	15, // 6: realmfs.CatalogReply.realms:type_name -> realmfs.CatalogReply.Realm
-	20, // 7: realmfs.ExclusiveRequest.header:type_name -> realmfs.Header
-	16, // 8: realmfs.ExclusiveReply.shares:type_name -> realmfs.ExclusiveReply.Share
-	17, // 9: realmfs.SaveTimes.windows:type_name -> realmfs.SaveTimes.Window
-	17, // 10: realmfs.SaveTimes.all:type_name -> realmfs.SaveTimes.Window
+	16, // 6: realmfs.CatalogReply.realms:type_name -> realmfs.CatalogReply.Realm
+	21, // 7: realmfs.ExclusiveRequest.header:type_name -> realmfs.Header
+	17, // 8: realmfs.ExclusiveReply.shares:type_name -> realmfs.ExclusiveReply.Share
+	18, // 9: realmfs.SaveTimes.windows:type_name -> realmfs.SaveTimes.Window
+	18, // 10: realmfs.SaveTimes.all:type_name -> realmfs.SaveTimes.Window
 	0,  // 11: realmfs.Deed.action:type_name -> realmfs.Deed.Action
-	21, // 12: realmfs.Deed.credential:type_name -> realmfs.Holder
-	11, // 13: realmfs.DeedsReply.deeds:type_name -> realmfs.Deed
-	22, // 14: realmfs.KeepRequest.SetHold.hold:type_name -> realmfs.Hold
-	22, // 15: realmfs.KeepRequest.SetHold.only:type_name -> realmfs.Hold
-	19, // 16: realmfs.CatalogReply.Realm.snapshots:type_name -> realmfs.Snapshot
-	23, // 17: realmfs.ExclusiveReply.Share.version:type_name -> realmfs.Version
+	22, // 12: realmfs.Deed.credential:type_name -> realmfs.Holder
+	12, // 13: realmfs.DeedsReply.deeds:type_name -> realmfs.Deed
+	23, // 14: realmfs.KeepRequest.SetHold.hold:type_name -> realmfs.Hold
+	23, // 15: realmfs.KeepRequest.SetHold.only:type_name -> realmfs.Hold
+	20, // 16: realmfs.CatalogReply.Realm.snapshots:type_name -> realmfs.Snapshot
+	24, // 17: realmfs.ExclusiveReply.Share.version:type_name -> realmfs.Version
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -1479,14 +1535,14 @@ func file_keeping_proto_init() {
 		(*KeepRequest_Add)(nil),
 		(*KeepRequest_Remove)(nil),
 	}
-	file_keeping_proto_msgTypes[10].OneofWrappers = []any{}
+	file_keeping_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keeping_proto_rawDesc), len(file_keeping_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

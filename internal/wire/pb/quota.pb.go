@@ -84,8 +84,10 @@ type QuotasRequest struct {
 	Ino    uint64                 `protobuf:"varint,2,opt,name=ino,proto3" json:"ino,omitempty"`
 	Fresh  bool                   `protobuf:"varint,3,opt,name=fresh,proto3" json:"fresh,omitempty"` // Ask all other shards first.
 	// Instead, list a page of those at or below the directory, by their directories' numbers.
-	Below         bool   `protobuf:"varint,4,opt,name=below,proto3" json:"below,omitempty"`
+	Below bool `protobuf:"varint,4,opt,name=below,proto3" json:"below,omitempty"`
+	// The directory of the last page's last quota. Without `below`, ESTALE if that is no longer above.
 	After         uint64 `protobuf:"varint,5,opt,name=after,proto3" json:"after,omitempty"`
+	Paths         bool   `protobuf:"varint,6,opt,name=paths,proto3" json:"paths,omitempty"` // Give their paths too. Those above come in pages only then.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +155,13 @@ func (x *QuotasRequest) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *QuotasRequest) GetPaths() bool {
+	if x != nil {
+		return x.Paths
+	}
+	return false
 }
 
 type QuotasReply struct {
@@ -361,13 +370,14 @@ const file_quota_proto_rawDesc = "" +
 	"\vquota.proto\x12\arealmfs\x1a\vshard.proto\x1a\x0etimeline.proto\x1a\vtypes.proto\"`\n" +
 	"\x0fSetQuotaRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12$\n" +
-	"\x05quota\x18\x02 \x01(\v2\x0e.realmfs.QuotaR\x05quota\"\x8c\x01\n" +
+	"\x05quota\x18\x02 \x01(\v2\x0e.realmfs.QuotaR\x05quota\"\xa2\x01\n" +
 	"\rQuotasRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x14\n" +
 	"\x05fresh\x18\x03 \x01(\bR\x05fresh\x12\x14\n" +
 	"\x05below\x18\x04 \x01(\bR\x05below\x12\x14\n" +
-	"\x05after\x18\x05 \x01(\x04R\x05after\"}\n" +
+	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05paths\x18\x06 \x01(\bR\x05paths\"}\n" +
 	"\vQuotasReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
 	"\x06quotas\x18\x02 \x03(\v2\x0e.realmfs.QuotaR\x06quotas\x12\x16\n" +
