@@ -15,7 +15,7 @@
 **Fix** A page of the catalog ends behind a snapshot that it has shown, so the place to resume tells nothing new. The server reads on until it has one to show, a few at a time.
 The outcomes of a commit pass through `shown`, as copies. That now also hides the name of a file's only link, if the file was moved out under its writer.
 
-**Test** `TestNoReplyNamesWhatIsOutside` in `internal/lab/hostile/outside_names_test.go`, which fails without the fix. The original reproducer says "right".
+**Test** `TestNoReplyNamesWhatIsOutside` in `internal/lab/hostile/outside_names_test.go`, which fails without the fix. The original reproducer says "right" once that file, whose names it shares, is put aside.
 
 **Cost** With a subtree credential, a copy of each outcome, and one more climb to the subtree for each inode in a reply. That was not timed.
 

@@ -19,7 +19,7 @@ A name with the sequence was not taken, since a hostile node could take a long r
 
 Names of that form are not reserved. They can be taken before a schedule is added, and a studio's own scripts may use them. `snapshot list` says which snapshots a schedule took.
 
-**Test** `TestScheduleCannotBeStoppedByARenderNode` in `internal/lab/sim/schedule_names_test.go`, which fails without the fix. The original reproducer says "right".
+**Test** `TestScheduleCannotBeStoppedByARenderNode` in `internal/lab/sim/schedule_names_test.go`, which fails without the fix. The original reproducer says "right" once that file, whose names it shares, is put aside.
 
 **Cost** One more lookup for each scheduled snapshot.
 
