@@ -250,7 +250,10 @@ func (c *Client) fetch(object *pb.Object, offset, length int) *cachedRange {
 // load gets a range of a version from the cache on disk, or else from the stores.
 func (c *Client) load(object *pb.Object, offset, length int) ([]byte, error) {
 	v, least := object.Version, min(length, int(object.Length)-offset)
-	fromStores := func() ([]byte, error) { return c.stores.Read(c.ctx, v, offset, length, least) }
+	fromStores := func() ([]byte, error) {
+		data, err := c.stores.Read(c.ctx, v, offset, length, least)
+		return data, c.stores.GoneIfGivenUp(c.ctx, v, err)
+	}
 	if c.disk == nil {
 		return fromStores()
 	}

@@ -78,6 +78,11 @@ func (t snapshotTree) Read(p string, use func(io.ReaderAt, int64) error) error {
 		return err
 	}
 	defer func() { _ = file.Close(t.ctx) }() // Nothing was written.
+	if givenUp, err := file.GivenUp(t.ctx); err != nil {
+		return err
+	} else if givenUp {
+		return frames.ErrGivenUp
+	}
 	return use(fileReader{t.ctx, file}, size)
 }
 

@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	version    = 5
+	version    = 6
 	bufferSize = 16000 // An ioctl's number has 14 bits for it.
 	pageSize   = 24    // So many snapshots fit, with the longest names.
 
@@ -68,7 +68,7 @@ const (
 func (op operation) changes() bool {
 	return !slices.Contains([]operation{
 		opList, opCounters, opFind, opDiff, opOffer, opProgress, opFetch,
-		opNextSchedule, opExclusive, opEntries, opFrameRange, opQuotas, opQuotasBelow,
+		opNextSchedule, opExclusive, opEntries, opFrameRange, opGivenUp, opQuotas, opQuotasBelow,
 	}, op)
 }
 
@@ -107,6 +107,7 @@ type message struct {
 	Entries  []byte       // For each: | flags | length of the name | name |
 	Quota    client.Quota `json:",omitzero"` // The limits to set, or in Dir where to go on.
 	Quotas   []quota
+	GivenUp  bool `json:",omitzero"`
 }
 
 type snapshot struct {
@@ -161,6 +162,8 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 		var page client.Page
 		page, err = dir.List(name, maxEntries)
 		out.setEntries(page)
+	case opGivenUp:
+		out.GivenUp, err = dir.GivenUp(name)
 	case opFrameRange:
 		out.Chunk, err = dir.FrameRange(in.From)
 		out.Chunk = out.Chunk[:min(len(out.Chunk), maxRange)]

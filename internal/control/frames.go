@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -150,6 +151,13 @@ func (t mountedTree) Read(path string, use func(io.ReaderAt, int64) error) error
 	info, err := file.Stat()
 	if err != nil {
 		return err
+	}
+	var out message
+	dir, name := filepath.Split(t.top + path)
+	if err := exchange(t.live, dir+".", message{Operation: opGivenUp, Name: []byte(name)}, &out); err != nil {
+		return err
+	} else if out.GivenUp {
+		return frames.ErrGivenUp
 	}
 	// Reading ahead would fetch pixels. The advice only saves time, so its failure does not matter.
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM)

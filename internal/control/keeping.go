@@ -23,6 +23,7 @@ const (
 	opExclusive      operation = "exclusive"
 	opEntries        operation = "entries"
 	opFrameRange     operation = "frame-range"
+	opGivenUp        operation = "given-up"
 )
 
 func (m *message) setSchedule(s client.Schedule) {
@@ -49,6 +50,7 @@ type Keeper interface {
 	Exclusive(sequences []uint64) ([]uint64, error)
 	List(after string, limit int) (client.Page, error)
 	FrameRange(sequence uint64) ([]byte, error)
+	GivenUp(name string) (bool, error)
 	SetQuota(bytes, files uint64) error
 	Quotas() ([]client.Quota, error)
 	QuotasBelow(after uint64) (quotas []client.Quota, more bool, err error)

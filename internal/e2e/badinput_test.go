@@ -186,6 +186,7 @@ var requests = sync.OnceValue(func() map[uint16]proto.Message {
 	add(requestOf(wire.ShardStatus))
 	add(requestOf(wire.Audit))
 	add(requestOf(wire.Locate))
+	add(requestOf(wire.Losses))
 	add(requestOf(wire.Write))
 	add(requestOf(wire.Forward))
 	add(requestOf(wire.Read))

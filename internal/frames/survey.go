@@ -38,7 +38,8 @@ type Tree interface {
 	Declared(dir string) (string, error)
 	// Target returns where a symbolic link leads, or "" if the path is no link.
 	Target(path string) (string, error)
-	// Read opens a file for the duration of a call to use. It is called concurrently.
+	// Read opens a file for the duration of a call to use. It is called concurrently. If an
+	// operator has given up any part of the file for lost, it fails with ErrGivenUp instead.
 	Read(path string, use func(file io.ReaderAt, size int64) error) error
 }
 
@@ -55,6 +56,9 @@ type Options struct {
 
 // ErrEnough, from Options.GoOn, ends a survey early with what it has found.
 var ErrEnough = errors.New("enough has been looked at")
+
+// ErrGivenUp, from Tree.Read, makes a picture count as damaged. Its check reads too little of it to notice.
+var ErrGivenUp = fmt.Errorf("%w: a part of it has been given up for lost", images.ErrDamaged)
 
 var (
 	// version matches what comes before the number in comp_v003.nk, which is no frame.

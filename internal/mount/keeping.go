@@ -134,6 +134,27 @@ func (r controlled) FrameRange(sequence uint64) (declared []byte, err error) {
 	return r.client.InheritedXattr(r.ctx, r.node.id, snapshot, frames.RangeAttribute)
 }
 
+// GivenUp asks for what reading the file would.
+func (r controlled) GivenUp(name string) (bool, error) {
+	if dir, err := r.client.Stat(r.ctx, r.here(), client.Recent); err != nil {
+		return false, err
+	} else if !mayAccess(r.caller, dir, fuse.X_OK) {
+		return false, syscall.EACCES
+	}
+	readable := func(_ *client.File, attr client.Attr) error {
+		if !mayAccess(r.caller, attr, fuse.R_OK) {
+			return syscall.EACCES
+		}
+		return nil
+	}
+	file, err := r.client.Open(r.ctx, client.Place{Dir: r.here(), Name: name}, client.OpenOptions{Check: readable})
+	if err != nil {
+		return false, err
+	}
+	defer func() { _ = file.Close(r.ctx) }() // Nothing was written.
+	return file.GivenUp(r.ctx)
+}
+
 func (r controlled) List(after string, limit int) (client.Page, error) {
 	page, err := r.client.List(r.ctx, r.here(), after, limit, true)
 	if err == nil && !mayAccess(r.caller, page.Dir, fuse.X_OK) {

@@ -38,6 +38,14 @@ func (l *leader) found(ctx context.Context, request *pb.LossRequest) (*pb.Empty,
 	return &pb.Empty{}, l.run(ctx, &pb.ShardCommand{What: &pb.ShardCommand_Found{Found: request}})
 }
 
+func (l *leader) losses(ctx context.Context, request *pb.LossRequest) (*pb.LossesReply, error) {
+	if err := l.barrier(ctx); err != nil {
+		return nil, err
+	}
+	judged, err := l.judge(ctx, &pb.JudgeRequest{Versions: request.Versions})
+	return &pb.LossesReply{GivenUp: slices.Contains(judged.GetVerdicts(), pb.JudgeReply_GIVEN_UP)}, err
+}
+
 func (l *leader) checkOwnPage(versions []*pb.Version) error {
 	id := l.machine.id
 	if len(versions) > wire.MaxVersionsPerPage || slices.ContainsFunc(versions, func(v *pb.Version) bool { return realm.Shard(v.Shard) != id }) {

@@ -67,6 +67,7 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.Crossings, (*leader).crossings)
 	handle(d, wire.Locate, (*leader).locate)
 	handle(d, wire.GiveUp, (*leader).giveUp)
+	handle(d, wire.Losses, (*leader).losses)
 	handle(d, wire.Found, (*leader).found)
 	handle(d, wire.Void, (*leader).void)
 	handle(d, wire.Edits, (*leader).edits)

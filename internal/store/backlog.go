@@ -200,6 +200,13 @@ func (l *ledger) stillWanted(id engine.ID, sound func(engine.ID) (bool, error)) 
 	return effort{}, false
 }
 
+// sourceless returns those of some versions that no store which is up had, at the last try.
+func (l *ledger) sourceless(ids []engine.ID) []engine.ID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(ids), func(id engine.ID) bool { return !l.backlogs[id.Group].versions()[id].sourceless })
+}
+
 // neglected reports whether a version of one of the store's own groups is left out of repair.
 func (l *ledger) neglected(id engine.ID) bool {
 	l.mu.Lock()

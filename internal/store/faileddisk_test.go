@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -135,25 +134,23 @@ func TestStoresThatAreAllOutOfRoomAfterACrashDoNotWaitForEachOther(t *testing.T)
 
 // Stores 1 and 2 are both out of room. Neither can tell that one version has no source, since store 3 is silent.
 func TestFullStoresKeepALastCopyThatOneMisread(t *testing.T) {
-	known.RacyBug(t, "store-rebuild-deletes-what-it-misread", func(t *testing.T) {
-		inRig(t, func(r *rig) {
-			last := r.commit(1, 1)
-			r.commit(130, 1, 2)
-			r.setGroup(2, []uint32{2, 3, 4})
-			for range 110 {
-				w := r.prepare(nil, 70<<10)
-				w.Version.Group = 2
-				r.rule(pb.JudgeReply_NAMED, r.write(w, 4))
-			}
-			r.stop(1)
-			r.stop(3)
-			r.notify(&pb.Notices{Keep: last}, 2)
-			time.Sleep(2 * time.Minute)
-			r.startMisreading(1)
-			time.Sleep(time.Minute)
-			if _, err := r.disks[1].Stat("/data/store/segments/00000001.seg"); err != nil {
-				r.t.Errorf("the segment with the last copy gives %v", err)
-			}
-		})
+	inRig(t, func(r *rig) {
+		last := r.commit(1, 1)
+		r.commit(130, 1, 2)
+		r.setGroup(2, []uint32{2, 3, 4})
+		for range 110 {
+			w := r.prepare(nil, 70<<10)
+			w.Version.Group = 2
+			r.rule(pb.JudgeReply_NAMED, r.write(w, 4))
+		}
+		r.stop(1)
+		r.stop(3)
+		r.notify(&pb.Notices{Keep: last}, 2)
+		time.Sleep(2 * time.Minute)
+		r.startMisreading(1)
+		time.Sleep(time.Minute)
+		if _, err := r.disks[1].Stat("/data/store/segments/00000001.seg"); err != nil {
+			r.t.Errorf("the segment with the last copy gives %v", err)
+		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/internal/placement"
+	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/store/engine"
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
@@ -38,6 +39,7 @@ const (
 type ledger struct {
 	report, reconcile bell
 	repair            [lanes]bell
+	shardAway         chan uint32 // Gets each shard that is added to away.
 
 	mu          sync.Mutex
 	self        uint32
@@ -56,6 +58,7 @@ type ledger struct {
 	backlogs map[uint32]*backlog     // Only of groups with role member, and none is empty.
 	wanted   int                     // Versions in all backlogs.
 	reviews  map[uint32]*review      // Groups to reconcile.
+	away     map[uint32]bool         // Shards that have not answered, and are asked nothing until they do.
 
 	// When the disk first and last had no room for a copy, since one last fitted.
 	firstRefusal, lastRefusal time.Time
@@ -66,6 +69,7 @@ func newLedger() *ledger {
 		report: newBell(), reconcile: newBell(), repair: [lanes]bell{newBell(), newBell()},
 		cluster: &placement.Map{}, news: make(chan struct{}), fenced: map[uint64]bool{},
 		staged: map[engine.ID]time.Time{}, backlogs: map[uint32]*backlog{}, reviews: map[uint32]*review{},
+		away: map[uint32]bool{}, shardAway: make(chan uint32, realm.MaxShards),
 	}
 }
 
@@ -153,6 +157,13 @@ func (l *ledger) position() (heard uint64, news <-chan struct{}) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.heard, l.news
+}
+
+// progress returns the position of the last change to the map, and whether the store lacks nothing.
+func (l *ledger) progress() (changed uint64, caughtUp bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.changed, len(l.behind()) == 0
 }
 
 func (l *ledger) isFenced(session uint64) bool {

@@ -28,7 +28,7 @@ const (
 	restPerName      = time.Millisecond
 
 	judgeEvery = time.Second
-	// askLimit keeps one shard that is away from holding up all other work.
+	// askLimit is how long a shard or a peer may take to answer, before other work goes on without it.
 	askLimit = 5 * time.Second
 )
 
@@ -57,10 +57,14 @@ func (s *store) reconcileLoop(ctx context.Context) {
 			await(ctx, s.ledger.reconcile, wait)
 			continue
 		}
-		listed, err := s.reconcilePage(ctx, review, limit)
+		after, found := s.ledger.placeIn(review, s.router.Cluster().Shards)
+		if !found {
+			continue
+		}
+		next, listed, err := s.reconcilePage(ctx, after, limit)
 		if err == nil {
 			pages, names = pages+1, names+uint64(listed)
-			s.ledger.advance(review, review.after.Shard > s.router.Cluster().Shards)
+			s.ledger.advance(review, s.ledger.movePlace(review, after, next, s.router.Cluster().Shards))
 		} else if ctx.Err() == nil {
 			s.log.Warn("could not reconcile", "group", review.group, "error", err)
 		}
@@ -80,33 +84,42 @@ func (s *store) heldGroups() []uint32 {
 	}
 }
 
-// reconcilePage compares the next page of what the shards name of a group with what
-// the store holds, and moves the review on. It returns how many names there were.
-func (s *store) reconcilePage(ctx context.Context, r *review, limit int) (listed int, err error) {
-	shard, page := r.after.Shard, &pb.NamedReply{}
-	if s.ledger.role(r.group) == member {
-		// The position is no older than the incarnation, nor than the group's members.
-		position, _ := s.ledger.position()
-		request := &pb.NamedRequest{Header: &pb.Header{Shard: shard, Position: position}, Group: r.group, After: versionOf(r.after), Limit: uint32(limit)}
-		if page, err = askShard(ctx, s, wire.Named, shard, request); err != nil {
-			return 0, err
+// reconcilePage compares a page of what a shard names of a group with what the store
+// holds. It returns where the next page begins, and how many names there were.
+func (s *store) reconcilePage(ctx context.Context, after engine.ID, limit int) (next engine.ID, listed int, err error) {
+	page := &pb.NamedReply{}
+	if s.ledger.role(after.Group) == member {
+		if page, err = s.listNamed(ctx, after, limit); err != nil {
+			return next, 0, err
 		}
 	}
 	s.listed.Add(uint64(len(page.Versions)))
-	last, next := engine.LastOf(r.group), engine.ID{Group: r.group, Shard: shard + 1}
-	last.Shard = shard
+	next, last := afterPage(after, page), engine.LastOf(after.Group)
+	if last.Shard = after.Shard; page.More {
+		last = next
+	}
+	return next, len(page.Versions), s.compare(ctx, after, last, idsOf(page.Versions))
+}
+
+// listNamed returns the versions of one group and shard that come after a place.
+func (s *store) listNamed(ctx context.Context, after engine.ID, limit int) (*pb.NamedReply, error) {
+	// The position is no older than the incarnation, nor than the group's members.
+	position, _ := s.ledger.position()
+	page, err := askShard(ctx, s, wire.Named, after.Shard, &pb.NamedRequest{
+		Header: &pb.Header{Shard: after.Shard, Position: position}, Group: after.Group, After: versionOf(after), Limit: uint32(limit),
+	})
+	if err == nil && page.More && len(page.Versions) == 0 {
+		return nil, fmt.Errorf("shard %d sent an empty page that is not the last", after.Shard)
+	}
+	return page, err
+}
+
+// afterPage returns where the next page begins, which after a shard's last is in the next shard.
+func afterPage(after engine.ID, page *pb.NamedReply) engine.ID {
 	if page.More {
-		if len(page.Versions) == 0 {
-			return 0, fmt.Errorf("shard %d sent an empty page that is not the last", shard)
-		}
-		last = idOf(page.Versions[len(page.Versions)-1])
-		next = last
+		return idOf(page.Versions[len(page.Versions)-1])
 	}
-	if err := s.compare(ctx, r.after, last, idsOf(page.Versions)); err != nil {
-		return 0, err
-	}
-	r.after = next
-	return len(page.Versions), nil
+	return engine.ID{Group: after.Group, Shard: after.Shard + 1}
 }
 
 // compare wants what is named in (after, last] and not held, and has what is held
@@ -314,10 +327,4 @@ func (s *store) judgeLoop(ctx context.Context) {
 			s.ledger.stage(v.staged...)
 		})
 	}
-}
-
-func askShard[Q, R any](ctx context.Context, s *store, method wire.Method[Q, R], shard uint32, request *Q) (*R, error) {
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
-	defer cancel()
-	return method.Ask(ctx, s.router, realm.Shard(shard), request)
 }

@@ -209,6 +209,7 @@ func (s *store) repairLoop(ctx context.Context, in lane) {
 		got, failed := s.repairSome(ctx, ids)
 		// Perhaps nobody has them because they have been released.
 		s.judgeAll(ctx, failed, func(verdicts) {})
+		_ = s.engine.NoteLacking(s.ledger.sourceless(failed)) // An error has stopped the engine.
 		if got == 0 {
 			_ = wire.Sleep(ctx, fetchAfter)
 		}

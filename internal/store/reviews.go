@@ -15,9 +15,12 @@ import (
 type review struct {
 	group uint32
 	due   time.Time
-	// after is how far the pass has got. Only reconcileLoop uses it.
-	after   engine.ID
+	// places says how far the pass has got with each shard that it has yet to finish.
+	places  []engine.ID
+	shards  uint32 // How many have been given a place.
 	started bool
+	// stale means that the finished shards are to be listed again if the others are away.
+	stale bool
 	// lacking means that the store may lack versions that are not in the backlog.
 	lacking bool
 	// A reason to review that comes in the middle of a pass asks for another
@@ -42,10 +45,10 @@ func (l *ledger) addReview(group uint32, after time.Duration, lacking bool) {
 	r := l.reviews[group]
 	switch {
 	case r == nil:
-		r = &review{group: group, due: due, after: engine.ID{Group: group, Shard: 1}}
+		r = &review{group: group, due: due}
 		l.reviews[group] = r
 	case r.started:
-		r.again, r.mustList = true, r.mustList || lacking
+		r.again, r.stale, r.mustList = true, true, r.mustList || lacking
 	case due.Before(r.due):
 		r.due = due
 	}
@@ -64,7 +67,7 @@ func (l *ledger) review(groups []uint32) {
 		}
 	}
 	for _, group := range groups {
-		if r := l.reviews[group]; r == nil || !r.started {
+		if r := l.reviews[group]; r == nil || !r.started || l.heldUp(r) {
 			l.addReview(group, 0, false)
 		}
 	}
@@ -80,7 +83,7 @@ func (l *ledger) nextReview(wait time.Duration) (*review, int, time.Duration) {
 	for r := range maps.Values(l.reviews) {
 		if until := time.Until(r.due); until > 0 {
 			wait = min(wait, until)
-		} else if l.canList(r.group) {
+		} else if l.canList(r.group) && (r.stale || !l.heldUp(r)) {
 			due = append(due, r)
 		}
 	}
@@ -99,11 +102,62 @@ func (l *ledger) nextReview(wait time.Duration) (*review, int, time.Duration) {
 	if !next.started {
 		next.started, next.skipped = true, 0 // The pass will meet them again.
 	}
+	if l.heldUp(next) {
+		next.reopen()
+	}
 	if skipped := l.makeRoom(next.group); skipped > 0 {
 		next.skipped, next.lacking = next.skipped+skipped, true
 	}
 	next.due = time.Now().Add(retryAfter)
 	return next, l.pageSize(), 0
+}
+
+// heldUp reports whether all that is left of a pass is shards that are away.
+func (l *ledger) heldUp(r *review) bool {
+	return len(r.places) > 0 && !slices.ContainsFunc(r.places, l.canAsk)
+}
+
+func (l *ledger) canAsk(place engine.ID) bool { return !l.away[place.Shard] }
+
+// reopen begins the finished shards anew, since the next pass may be a long way off.
+func (r *review) reopen() {
+	for shard := uint32(1); shard <= r.shards; shard++ {
+		if !slices.ContainsFunc(r.places, func(place engine.ID) bool { return place.Shard == shard }) {
+			r.places = append(r.places, engine.ID{Group: r.group, Shard: shard})
+		}
+	}
+	r.stale, r.mustList, r.skipped = false, r.mustList || r.skipped > 0, 0
+}
+
+// cover takes in shards that are new to the pass.
+func (r *review) cover(shards uint32) {
+	for ; r.shards < shards; r.shards++ {
+		r.places = append(r.places, engine.ID{Group: r.group, Shard: r.shards + 1})
+	}
+}
+
+// placeIn returns where a review's next page begins, unless the review is held up.
+func (l *ledger) placeIn(r *review, shards uint32) (_ engine.ID, found bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r.cover(shards)
+	if i := slices.IndexFunc(r.places, l.canAsk); i >= 0 {
+		return r.places[i], true
+	}
+	return engine.ID{}, false
+}
+
+// movePlace notes that a page is done, and reports whether it was the last of the pass.
+func (l *ledger) movePlace(r *review, from, to engine.ID, shards uint32) (last bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := slices.Index(r.places, from); to.Shard == from.Shard {
+		r.places[i] = to
+	} else {
+		r.places = slices.Delete(r.places, i, i+1)
+	}
+	r.cover(shards)
+	return len(r.places) == 0
 }
 
 // advance follows each page of a review, and ends the pass after the last.
@@ -132,7 +186,7 @@ func (l *ledger) advance(r *review, last bool) {
 
 // relistSkipped has a group listed again if some of what it lacks is not in its backlog.
 func (l *ledger) relistSkipped(group uint32) {
-	if r := l.reviews[group]; r != nil && r.skipped > 0 && !r.started {
+	if r := l.reviews[group]; r != nil && r.skipped > 0 && (!r.started || l.heldUp(r)) {
 		l.addReview(group, 0, true)
 	}
 }

@@ -112,7 +112,9 @@ type store struct {
 	heat    heat
 	proxy   *proxy
 
-	watchdog watchdog
+	watchdog    watchdog
+	nonce       uint64      // Tells this incarnation from any other process, even before it has joined.
+	unreachable atomic.Bool // See reach.go.
 
 	repaired, damaged, clones, listed, served atomic.Uint64
 	toldFull                                  atomic.Bool
@@ -125,7 +127,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 	s := &store{
 		log: config.Log, node: wire.NewNode(config.Network), joined: make(chan struct{}),
 		reads: make(slots, maxReads), fetches: make(slots, maxFetches), arrivals: map[engine.ID]*arrival{},
-		proxy: newProxy(), witness: witness,
+		proxy: newProxy(), witness: witness, nonce: rand.Uint64() | 1,
 	}
 	if s.router, err = discover(ctx, s.node, config, dir.stamp); err != nil {
 		return err
@@ -148,6 +150,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 	wire.Read.HandleBulk(s.node, s.read)
 	wire.Notify.Handle(s.node, s.notify)
 	wire.StoreStatus.Handle(s.node, s.serveStatus)
+	wire.Knock.Handle(s.node, s.answerKnock)
 	wire.Inventory.Handle(s.node, s.inventory)
 	wire.Witness.Handle(s.node, func(context.Context, *pb.Empty) (*pb.LogPoint, error) {
 		return cmp.Or(witness.seen(timelineGroup), &pb.LogPoint{}), nil
@@ -165,12 +168,13 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 			return err
 		}
 		loops.Go(func() error { s.scrubLoop(ctx, dir); return nil })
-		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.watchLoop, s.proxyLoop, s.makeRoomLoop} {
+		for _, loop := range []func(context.Context){s.reconcileLoop, s.judgeLoop, s.watchLoop, s.proxyLoop, s.waryLoop, s.awayLoop} {
 			loops.Go(func() error { loop(ctx); return nil })
 		}
 		for in := range lanes {
 			loops.Go(func() error { s.repairLoop(ctx, in); return nil })
 		}
+		loops.Go(func() error { s.reachLoop(ctx, config.Advertise); return nil })
 		loops.Go(func() error { s.probeLoop(ctx, dir); return nil })
 		loops.Go(func() error { s.witnessLoop(ctx, dir); return nil })
 		return s.reportLoop(ctx, config, dir)
@@ -193,10 +197,13 @@ func discover(ctx context.Context, node *wire.Node, config Config, own stamp) (*
 }
 
 func (s *store) join(ctx context.Context, config Config, dir *directory) error {
+	if err := s.awaitReachable(ctx, config.Advertise); err != nil {
+		return err
+	}
 	s.restores = dir.readNumber(restoresFile)
 	seen := s.witness.seen(timelineGroup)
 	reply, err := wire.Join.Ask(ctx, s.router, realm.Timeline, &pb.JoinRequest{
-		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: rand.Uint64(),
+		Id: dir.stamp.Store, Address: config.Advertise, Domain: config.Domain, Nonce: s.nonce,
 		Capacity: uint64(s.engine.Stats().CapacityBytes), Era: dir.era(), Held: s.heldGroups(), Restores: s.restores, Seen: seen,
 	})
 	if err != nil {
@@ -241,7 +248,7 @@ const minReportGap = 20 * time.Millisecond
 func (s *store) reportLoop(ctx context.Context, config Config, dir *directory) error {
 	var fencedAfter uint64
 	for {
-		for s.watchdog.hung() > 0 {
+		for s.watchdog.hung() > 0 || s.unreachable.Load() {
 			if wire.Sleep(ctx, watchEvery) != nil {
 				return nil
 			}
@@ -250,9 +257,6 @@ func (s *store) reportLoop(ctx context.Context, config Config, dir *directory) e
 		attempt, cancel := context.WithTimeout(ctx, wire.LongPoll)
 		status := s.status()
 		s.ledger.reporting(status)
-		if status.CaughtUp != 0 {
-			s.engine.Reassure()
-		}
 		s.toldFull.Store(status.Full)
 		seen := s.witness.seen(timelineGroup)
 		reply, err := wire.Report.Ask(attempt, s.router, realm.Timeline,

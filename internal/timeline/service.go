@@ -50,6 +50,7 @@ type Service struct {
 func Serve(router *wire.Router, log *slog.Logger, config Config) *Service {
 	s := &Service{config: config, router: router, log: log}
 	wire.Object.Handle(router.Node, s.hearObjection)
+	wire.CallBack.Handle(router.Node, s.callBack)
 	handle(s, wire.OpenSession, (*leader).openSession)
 	handle(s, wire.EndSession, (*leader).leave)
 	handle(s, wire.Heartbeat, (*leader).heartbeat)

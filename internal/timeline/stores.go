@@ -24,7 +24,7 @@ func (u update) join(request *pb.JoinRequest) any {
 	if returning && u.cluster.Store(id).GetAddress() != request.Address {
 		id = 0 // It may have got its id in the history that was lost, and another store may have that now.
 	}
-	if id == 0 {
+	if id == 0 || u.hasJoinedAsAnother(request) {
 		id = uint32(len(u.cluster.Stores) + 1)
 		for _, store := range u.cluster.Stores {
 			// The nonce tells a late repeat of a removed store's request from a new store.
@@ -46,7 +46,7 @@ func (u update) join(request *pb.JoinRequest) any {
 			Full: old.GetFull(), Draining: old.GetDraining(),
 		}
 		change := &pb.MapChange{Stores: []*pb.Store{store}}
-		if returning {
+		if returning || id != request.Id {
 			change.Groups = u.cluster.WithFormer(id, request.Held)
 		}
 		if returning && request.Restores > 0 && request.Restores <= realm.MaxRestores {
@@ -58,6 +58,13 @@ func (u update) join(request *pb.JoinRequest) any {
 		Id: id, Incarnation: u.cluster.Store(id).Incarnation, Map: u.cluster.Since(0), Roster: u.roster,
 		Recovery: u.totals.Recovery, Restores: u.totals.Restores, Point: u.point(),
 	}
+}
+
+// hasJoinedAsAnother recognises the repeat of a request that has been given a new id.
+func (u update) hasJoinedAsAnother(request *pb.JoinRequest) bool {
+	return slices.ContainsFunc(u.cluster.Stores, func(store *pb.Store) bool {
+		return store.Id != request.Id && store.Address == request.Address && kv.GetUint(u.state, joinKeys.Uint(uint64(store.Id))) == request.Nonce
+	})
 }
 
 func (u update) changeMap(change *pb.MapChange) {
@@ -79,6 +86,10 @@ func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinRep
 	if err := l.checkWitness(ctx, request.Address, cmp.Or(request.Seen, &pb.LogPoint{Era: request.Era})); err != nil {
 		return nil, err
 	}
+	if l.runsElsewhere(ctx, request) {
+		l.log.Warn("a disk has the id of a store that runs at another address, and joins under another", "store", request.Id, "address", request.Address)
+		request.Id = 0
+	}
 	reply, err := propose[pb.JoinReply](ctx, l, &pb.TimelineCommand{What: &pb.TimelineCommand_Join{Join: request}})
 	if err != nil {
 		return nil, err
@@ -89,6 +100,34 @@ func (l *leader) join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinRep
 	defer l.mu.Unlock()
 	l.health[reply.Id], l.joined = l.health[reply.Id].Joined(), true
 	return reply, nil
+}
+
+// runsElsewhere tells a disk that has moved from one that has been replaced or copied. If the other
+// is only away for now, it is the one that will be given a new id, when it joins again.
+func (l *leader) runsElsewhere(ctx context.Context, request *pb.JoinRequest) bool {
+	known := l.clusterMap().Store(request.Id)
+	if known == nil || known.Removed || known.Address == request.Address {
+		return false
+	}
+	call, cancel := context.WithTimeout(ctx, wire.LongPoll)
+	defer cancel()
+	status, _ := wire.StoreStatus.Call(call, l.router.Node, known.Address, &pb.Empty{})
+	return status.GetId() == request.Id
+}
+
+// callBack tries more than once, since a connection may be left from the store's last run.
+func (s *Service) callBack(ctx context.Context, request *pb.CallBackRequest) (*pb.CallBackReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, wire.KnockFor)
+	defer cancel()
+	for backoff := (wire.Backoff{}); ; {
+		_, err := wire.Knock.Call(ctx, s.router.Node, request.Address, request)
+		if err == nil {
+			return &pb.CallBackReply{}, nil
+		}
+		if !wire.Passing(err) || backoff.Wait(ctx) != nil {
+			return &pb.CallBackReply{Failure: err.Error()}, nil
+		}
+	}
 }
 
 func (l *leader) report(ctx context.Context, request *pb.ReportRequest) (reply *pb.ReportReply, _ error) {

@@ -37,6 +37,8 @@ const (
 	FenceAfter = 30 * time.Second
 	// LongPoll is the longest that a server holds a call while it waits for news.
 	LongPoll = 2 * time.Second
+	// KnockFor is how long a meta node tries to get an answer at a store's address.
+	KnockFor = 3 * time.Second
 )
 
 // What some calls cost a client's budget, beyond what their size suggests.
@@ -57,6 +59,8 @@ var (
 	Leader = Method[pb.Header, pb.Empty]{ID: 2, Who: Everyone}
 	// Object is for a store that finds its meta nodes in another cluster than its own.
 	Object = Method[pb.Objection, pb.Empty]{ID: 18, Who: Servers}
+	// CallBack tells a store whether it can be called.
+	CallBack = Method[pb.CallBackRequest, pb.CallBackReply]{ID: 154, Who: Servers}
 	// Method 3 passes another call on: see Router.ServeRelay.
 )
 
@@ -134,6 +138,8 @@ var (
 	GiveUp         = Method[pb.LossRequest, pb.Empty]{ID: 151, Who: Administrators}
 	// Found is for a store that has a sound copy of a version that was given up.
 	Found = Method[pb.LossRequest, pb.Empty]{ID: 152, Who: Servers}
+	// Losses is for a client that knows the versions' names, which cannot be guessed.
+	Losses = Method[pb.LossRequest, pb.LossesReply]{ID: 153, Who: Everyone}
 
 	// The timeline and other shards make these.
 	Prepare = Method[pb.PrepareRequest, pb.PrepareReply]{ID: 70, Who: Servers}
@@ -158,6 +164,8 @@ var (
 	// Witness asks a store for the latest that it has heard from the timeline.
 	Witness   = Method[pb.Empty, pb.LogPoint]{ID: 85, Who: Servers}
 	Inventory = Method[pb.InventoryRequest, pb.InventoryReply]{ID: 84, Who: Inspectors}
+	// Knock succeeds if the address leads to the store that has asked for a CallBack.
+	Knock = Method[pb.CallBackRequest, pb.Empty]{ID: 155, Who: Servers}
 	// Forward is how the other members of a group get the bytes that a client has sent to one.
 	Forward = Method[pb.ForwardRequest, pb.Empty]{ID: 220, Who: Servers, Lane: Bulk, Pooled: true}
 	// Ping shares a connection with the caller's writes, so its answer shows that the earlier ones have arrived.

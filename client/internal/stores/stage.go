@@ -180,7 +180,7 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience
 	}
 	if group.Id != plan.Base.GetGroup() {
 		if err := p.flatten(ctx, v, w, patience); err != nil {
-			return nil, err
+			return nil, p.GoneIfGivenUp(ctx, w.Base, err)
 		}
 		plan = *w
 		plan.Base, plan.Earlier = nil, nil

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package sim_test
 
 import (
@@ -30,10 +28,9 @@ func inFarm(t *testing.T, options sim.Options, play func(*farm)) {
 	synctest.Test(t, func(t *testing.T) { play(&farm{sim.Start(t, options), t, t.Context()}) })
 }
 
-// setUp skips the test, since a case that cannot be set up shows no bug.
 func (f *farm) setUp(err error) {
 	if f.t.Helper(); err != nil {
-		f.t.Skip("setting up: ", err)
+		f.t.Fatal("setting up: ", err)
 	}
 }
 

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package sim_test
 
 import (
@@ -7,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -20,47 +17,45 @@ import (
 // meanwhile. Files on the other crew's shards are in use, and should get their third copy.
 func TestRepairGoesOnForTheShardsThatAreUp(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "store-one-shard-away-stops-repair", func(t *testing.T) {
-		inFarm(t, sim.Options{Metas: 6, Seats: 3, Shards: 4, Stores: 3}, func(f *farm) {
-			fs, latest := f.Connect("render").FS(), f.Router.Cluster()
-			first := roster.CrewOf(latest, realm.Timeline)
-			working := map[uint32]bool{}
-			for i := range 8 {
-				dir := fmt.Sprint("/shot", i)
-				f.setUp(fs.Mkdir(f.ctx, dir, 0o777))
-				f.setUp(fs.WriteFile(f.ctx, dir+"/frame", noise(byte(i), 1000)))
-			}
-			for shard := uint32(1); shard <= latest.Shards; shard++ {
-				working[shard] = roster.CrewOf(latest, realm.Shard(shard)) == first
-			}
-			f.setUp(f.awaitHealth(time.Minute))
-			held := func() (count int) {
-				for _, group := range f.clusterMap().Groups {
-					page, err := wire.Inventory.Call(f.ctx, f.Router.Node, "store0:7200", &pb.InventoryRequest{Group: group.Id})
-					f.setUp(err)
-					for _, version := range page.Versions {
-						if working[version.Shard] {
-							count++
-						}
+	inFarm(t, sim.Options{Metas: 6, Seats: 3, Shards: 4, Stores: 3}, func(f *farm) {
+		fs, latest := f.Connect("render").FS(), f.Router.Cluster()
+		first := roster.CrewOf(latest, realm.Timeline)
+		working := map[uint32]bool{}
+		for i := range 8 {
+			dir := fmt.Sprint("/shot", i)
+			f.setUp(fs.Mkdir(f.ctx, dir, 0o777))
+			f.setUp(fs.WriteFile(f.ctx, dir+"/frame", noise(byte(i), 1000)))
+		}
+		for shard := uint32(1); shard <= latest.Shards; shard++ {
+			working[shard] = roster.CrewOf(latest, realm.Shard(shard)) == first
+		}
+		f.setUp(f.awaitHealth(time.Minute))
+		held := func() (count int) {
+			for _, group := range f.clusterMap().Groups {
+				page, err := wire.Inventory.Call(f.ctx, f.Router.Node, "store0:7200", &pb.InventoryRequest{Group: group.Id})
+				f.setUp(err)
+				for _, version := range page.Versions {
+					if working[version.Shard] {
+						count++
 					}
 				}
-				return count
 			}
-			before := held()
-			if before == 0 {
-				t.Skip("no file is on a shard of the timeline's crew")
+			return count
+		}
+		before := held()
+		if before == 0 {
+			t.Fatal("no file is on a shard of the timeline's crew")
+		}
+		for _, meta := range f.Metas {
+			if crew, _ := roster.Seat(latest, meta.Name); crew != first {
+				meta.Kill()
 			}
-			for _, meta := range f.Metas {
-				if crew, _ := roster.Seat(latest, meta.Name); crew != first {
-					meta.Kill()
-				}
-			}
-			f.Stores[0].SwapDisk(simdisk.New(sim.DiskCapacity))
-			f.Stores[0].Start()
-			time.Sleep(20 * time.Minute)
-			if now := held(); now < before {
-				t.Errorf("shards that are up: %v; after 20 minutes the new disk has %d of their %d versions", working, now, before)
-			}
-		})
+		}
+		f.Stores[0].SwapDisk(simdisk.New(sim.DiskCapacity))
+		f.Stores[0].Start()
+		time.Sleep(20 * time.Minute)
+		if now := held(); now < before {
+			t.Errorf("shards that are up: %v; after 20 minutes the new disk has %d of their %d versions", working, now, before)
+		}
 	})
 }

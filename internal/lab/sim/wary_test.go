@@ -14,7 +14,6 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
-	"github.com/realmfs/realmfs/internal/lab/known"
 )
 
 // brimful is three stores that a client fills. Space that does not come back then shows as ENOSPC.
@@ -157,15 +156,13 @@ func TestCrashedStoresFreeSpaceOnceWhatIsLostIsGivenUp(t *testing.T) {
 
 func TestCrashedStoresFreeSpaceThoughAFileWasLostBefore(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "store-lost-file-holds-space-after-a-crash", func(t *testing.T) {
-		inBrimful(t, func(b *brimful) {
-			b.loseAFile()
-			b.fill()
-			b.crashStores()
-			b.deleteAll()
-			if err := b.save("new"); err != nil {
-				t.Errorf("with all sound files deleted, a write gives %v", err)
-			}
-		})
+	inBrimful(t, func(b *brimful) {
+		b.loseAFile()
+		b.fill()
+		b.crashStores()
+		b.deleteAll()
+		if err := b.save("new"); err != nil {
+			t.Errorf("with all sound files deleted, a write gives %v", err)
+		}
 	})
 }

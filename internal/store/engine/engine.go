@@ -89,6 +89,7 @@ type Engine struct {
 	log     appender
 	space   space
 	keeper  keeper
+	lacking lacking
 	stopped context.Context // Its cause is the first failure.
 	fail    context.CancelCauseFunc
 

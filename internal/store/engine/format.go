@@ -34,8 +34,10 @@ import (
 //
 //	'b' blob (8)              | place | header length | id (40) | contents | users of each present block |
 //	'h'                       | place from which to replay | versions |
+//	'l' id (40)               empty: no segment has a sound copy of this version
 //	'm' segment (4) blob (8)  empty: compaction moved this blob into this segment
 //	'g' group (4)             what the group's live blobs take of the disk
+//	'p'                       position of a cluster map that is older than any record the index lacks
 //	's' segment (4)           | live data bytes | live header bytes | end of the last blob |
 //	'v' id (40)               layout
 const Format = 2

@@ -37,7 +37,7 @@ func (e *Engine) recover(rebuild bool) (err error) {
 		e.space.took(segment.size)
 		cut = cut || segment.needed > segment.end
 	}
-	if err := e.recallLastRun(); err != nil {
+	if err := errors.Join(e.recallLacking(), e.recallLastRun()); err != nil {
 		return err
 	}
 	if rebuild {

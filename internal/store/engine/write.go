@@ -48,6 +48,11 @@ func (e *Engine) Write(w *Write) (err error) {
 	if !errors.Is(err, ErrAbsent) && !errors.Is(err, ErrDamaged) {
 		return err
 	}
+	e.lacking.writes.RLock()
+	defer e.lacking.writes.RUnlock()
+	if err := e.stopLacking(w.ID); err != nil {
+		return err
+	}
 	if len(w.Data) == 0 && w.Length > 0 {
 		if w, err = e.withLastByte(w); err != nil {
 			return err

@@ -69,7 +69,7 @@ func (x ArrangeStoresRequest_What) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ArrangeStoresRequest_What.Descriptor instead.
 func (ArrangeStoresRequest_What) EnumDescriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{23, 0}
+	return file_timeline_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type OpenSessionRequest struct {
@@ -1551,6 +1551,103 @@ func (x *Objection) GetStore() uint32 {
 	return 0
 }
 
+// CallBack has a meta node knock at a store's address. Only the process with that nonce answers a knock.
+type CallBackRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"` // As in its JoinRequest.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallBackRequest) Reset() {
+	*x = CallBackRequest{}
+	mi := &file_timeline_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallBackRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallBackRequest) ProtoMessage() {}
+
+func (x *CallBackRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallBackRequest.ProtoReflect.Descriptor instead.
+func (*CallBackRequest) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *CallBackRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *CallBackRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+type CallBackReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Failure       string                 `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"` // Empty if the store has answered.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallBackReply) Reset() {
+	*x = CallBackReply{}
+	mi := &file_timeline_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallBackReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallBackReply) ProtoMessage() {}
+
+func (x *CallBackReply) ProtoReflect() protoreflect.Message {
+	mi := &file_timeline_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallBackReply.ProtoReflect.Descriptor instead.
+func (*CallBackReply) Descriptor() ([]byte, []int) {
+	return file_timeline_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *CallBackReply) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 // A meta node reports every wire.HeartbeatEvery.
 type MetaReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1570,7 +1667,7 @@ type MetaReport struct {
 
 func (x *MetaReport) Reset() {
 	*x = MetaReport{}
-	mi := &file_timeline_proto_msgTypes[20]
+	mi := &file_timeline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1679,7 @@ func (x *MetaReport) String() string {
 func (*MetaReport) ProtoMessage() {}
 
 func (x *MetaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[20]
+	mi := &file_timeline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1692,7 @@ func (x *MetaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReport.ProtoReflect.Descriptor instead.
 func (*MetaReport) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{20}
+	return file_timeline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MetaReport) GetAddress() string {
@@ -1679,7 +1776,7 @@ type MetaReportReply struct {
 
 func (x *MetaReportReply) Reset() {
 	*x = MetaReportReply{}
-	mi := &file_timeline_proto_msgTypes[21]
+	mi := &file_timeline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1788,7 @@ func (x *MetaReportReply) String() string {
 func (*MetaReportReply) ProtoMessage() {}
 
 func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[21]
+	mi := &file_timeline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1801,7 @@ func (x *MetaReportReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaReportReply.ProtoReflect.Descriptor instead.
 func (*MetaReportReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{21}
+	return file_timeline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MetaReportReply) GetRoster() *Cluster {
@@ -1745,7 +1842,7 @@ type ArrangeRequest struct {
 
 func (x *ArrangeRequest) Reset() {
 	*x = ArrangeRequest{}
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1854,7 @@ func (x *ArrangeRequest) String() string {
 func (*ArrangeRequest) ProtoMessage() {}
 
 func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[22]
+	mi := &file_timeline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1867,7 @@ func (x *ArrangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{22}
+	return file_timeline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ArrangeRequest) GetVersion() uint64 {
@@ -1866,7 +1963,7 @@ type ArrangeStoresRequest struct {
 
 func (x *ArrangeStoresRequest) Reset() {
 	*x = ArrangeStoresRequest{}
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1975,7 @@ func (x *ArrangeStoresRequest) String() string {
 func (*ArrangeStoresRequest) ProtoMessage() {}
 
 func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[23]
+	mi := &file_timeline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1988,7 @@ func (x *ArrangeStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArrangeStoresRequest.ProtoReflect.Descriptor instead.
 func (*ArrangeStoresRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{23}
+	return file_timeline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ArrangeStoresRequest) GetWhat() ArrangeStoresRequest_What {
@@ -1935,7 +2032,7 @@ type ConfirmSnapshotRequest struct {
 
 func (x *ConfirmSnapshotRequest) Reset() {
 	*x = ConfirmSnapshotRequest{}
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2044,7 @@ func (x *ConfirmSnapshotRequest) String() string {
 func (*ConfirmSnapshotRequest) ProtoMessage() {}
 
 func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[24]
+	mi := &file_timeline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2057,7 @@ func (x *ConfirmSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{24}
+	return file_timeline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConfirmSnapshotRequest) GetSequence() uint64 {
@@ -2000,7 +2097,7 @@ type ConfirmSnapshotReply struct {
 
 func (x *ConfirmSnapshotReply) Reset() {
 	*x = ConfirmSnapshotReply{}
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2109,7 @@ func (x *ConfirmSnapshotReply) String() string {
 func (*ConfirmSnapshotReply) ProtoMessage() {}
 
 func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[25]
+	mi := &file_timeline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2122,7 @@ func (x *ConfirmSnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSnapshotReply.ProtoReflect.Descriptor instead.
 func (*ConfirmSnapshotReply) Descriptor() ([]byte, []int) {
-	return file_timeline_proto_rawDescGZIP(), []int{25}
+	return file_timeline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ConfirmSnapshotReply) GetPromised() bool {
@@ -2047,7 +2144,7 @@ type SessionsReply_State struct {
 
 func (x *SessionsReply_State) Reset() {
 	*x = SessionsReply_State{}
-	mi := &file_timeline_proto_msgTypes[26]
+	mi := &file_timeline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2156,7 @@ func (x *SessionsReply_State) String() string {
 func (*SessionsReply_State) ProtoMessage() {}
 
 func (x *SessionsReply_State) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[26]
+	mi := &file_timeline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2216,7 @@ type TimelineStatus_Restore struct {
 
 func (x *TimelineStatus_Restore) Reset() {
 	*x = TimelineStatus_Restore{}
-	mi := &file_timeline_proto_msgTypes[27]
+	mi := &file_timeline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2228,7 @@ func (x *TimelineStatus_Restore) String() string {
 func (*TimelineStatus_Restore) ProtoMessage() {}
 
 func (x *TimelineStatus_Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_timeline_proto_msgTypes[27]
+	mi := &file_timeline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2437,12 @@ const file_timeline_proto_rawDesc = "" +
 	"\tObjection\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x14\n" +
-	"\x05store\x18\x03 \x01(\rR\x05store\"\x95\x02\n" +
+	"\x05store\x18\x03 \x01(\rR\x05store\"A\n" +
+	"\x0fCallBackRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\")\n" +
+	"\rCallBackReply\x12\x18\n" +
+	"\afailure\x18\x01 \x01(\tR\afailure\"\x95\x02\n" +
 	"\n" +
 	"MetaReport\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12%\n" +
@@ -2398,7 +2500,7 @@ func file_timeline_proto_rawDescGZIP() []byte {
 }
 
 var file_timeline_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_timeline_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_timeline_proto_goTypes = []any{
 	(ArrangeStoresRequest_What)(0), // 0: realmfs.ArrangeStoresRequest.What
 	(*OpenSessionRequest)(nil),     // 1: realmfs.OpenSessionRequest
@@ -2421,51 +2523,53 @@ var file_timeline_proto_goTypes = []any{
 	(*TimelineStatus)(nil),         // 18: realmfs.TimelineStatus
 	(*AcceptRecoveryRequest)(nil),  // 19: realmfs.AcceptRecoveryRequest
 	(*Objection)(nil),              // 20: realmfs.Objection
-	(*MetaReport)(nil),             // 21: realmfs.MetaReport
-	(*MetaReportReply)(nil),        // 22: realmfs.MetaReportReply
-	(*ArrangeRequest)(nil),         // 23: realmfs.ArrangeRequest
-	(*ArrangeStoresRequest)(nil),   // 24: realmfs.ArrangeStoresRequest
-	(*ConfirmSnapshotRequest)(nil), // 25: realmfs.ConfirmSnapshotRequest
-	(*ConfirmSnapshotReply)(nil),   // 26: realmfs.ConfirmSnapshotReply
-	(*SessionsReply_State)(nil),    // 27: realmfs.SessionsReply.State
-	(*TimelineStatus_Restore)(nil), // 28: realmfs.TimelineStatus.Restore
-	(*MapChange)(nil),              // 29: realmfs.MapChange
-	(*Cluster)(nil),                // 30: realmfs.Cluster
-	(*Snapshot)(nil),               // 31: realmfs.Snapshot
-	(*LogPoint)(nil),               // 32: realmfs.LogPoint
-	(*Recovery)(nil),               // 33: realmfs.Recovery
-	(*StoreStatus)(nil),            // 34: realmfs.StoreStatus
-	(*Seat)(nil),                   // 35: realmfs.Seat
-	(*Session)(nil),                // 36: realmfs.Session
+	(*CallBackRequest)(nil),        // 21: realmfs.CallBackRequest
+	(*CallBackReply)(nil),          // 22: realmfs.CallBackReply
+	(*MetaReport)(nil),             // 23: realmfs.MetaReport
+	(*MetaReportReply)(nil),        // 24: realmfs.MetaReportReply
+	(*ArrangeRequest)(nil),         // 25: realmfs.ArrangeRequest
+	(*ArrangeStoresRequest)(nil),   // 26: realmfs.ArrangeStoresRequest
+	(*ConfirmSnapshotRequest)(nil), // 27: realmfs.ConfirmSnapshotRequest
+	(*ConfirmSnapshotReply)(nil),   // 28: realmfs.ConfirmSnapshotReply
+	(*SessionsReply_State)(nil),    // 29: realmfs.SessionsReply.State
+	(*TimelineStatus_Restore)(nil), // 30: realmfs.TimelineStatus.Restore
+	(*MapChange)(nil),              // 31: realmfs.MapChange
+	(*Cluster)(nil),                // 32: realmfs.Cluster
+	(*Snapshot)(nil),               // 33: realmfs.Snapshot
+	(*LogPoint)(nil),               // 34: realmfs.LogPoint
+	(*Recovery)(nil),               // 35: realmfs.Recovery
+	(*StoreStatus)(nil),            // 36: realmfs.StoreStatus
+	(*Seat)(nil),                   // 37: realmfs.Seat
+	(*Session)(nil),                // 38: realmfs.Session
 }
 var file_timeline_proto_depIdxs = []int32{
-	29, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
-	30, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
-	27, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
+	31, // 0: realmfs.HeartbeatReply.map:type_name -> realmfs.MapChange
+	32, // 1: realmfs.HeartbeatReply.roster:type_name -> realmfs.Cluster
+	29, // 2: realmfs.SessionsReply.sessions:type_name -> realmfs.SessionsReply.State
 	9,  // 3: realmfs.CreateSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	31, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
+	33, // 4: realmfs.CreateSnapshotRequest.snapshot:type_name -> realmfs.Snapshot
 	9,  // 5: realmfs.DeleteSnapshotRequest.ticket:type_name -> realmfs.Ticket
-	31, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
-	32, // 7: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
-	29, // 8: realmfs.JoinReply.map:type_name -> realmfs.MapChange
-	30, // 9: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
-	33, // 10: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
-	32, // 11: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
-	34, // 12: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
-	32, // 13: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
-	29, // 14: realmfs.ReportReply.map:type_name -> realmfs.MapChange
-	30, // 15: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
-	33, // 16: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
-	32, // 17: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
-	32, // 18: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
-	29, // 19: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
-	28, // 20: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
-	33, // 21: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
-	28, // 22: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
-	30, // 23: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
-	35, // 24: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
+	33, // 6: realmfs.SnapshotReply.snapshot:type_name -> realmfs.Snapshot
+	34, // 7: realmfs.JoinRequest.seen:type_name -> realmfs.LogPoint
+	31, // 8: realmfs.JoinReply.map:type_name -> realmfs.MapChange
+	32, // 9: realmfs.JoinReply.roster:type_name -> realmfs.Cluster
+	35, // 10: realmfs.JoinReply.recovery:type_name -> realmfs.Recovery
+	34, // 11: realmfs.JoinReply.point:type_name -> realmfs.LogPoint
+	36, // 12: realmfs.ReportRequest.status:type_name -> realmfs.StoreStatus
+	34, // 13: realmfs.ReportRequest.seen:type_name -> realmfs.LogPoint
+	31, // 14: realmfs.ReportReply.map:type_name -> realmfs.MapChange
+	32, // 15: realmfs.ReportReply.roster:type_name -> realmfs.Cluster
+	35, // 16: realmfs.ReportReply.recovery:type_name -> realmfs.Recovery
+	34, // 17: realmfs.ReportReply.point:type_name -> realmfs.LogPoint
+	34, // 18: realmfs.VouchRequest.seen:type_name -> realmfs.LogPoint
+	31, // 19: realmfs.TimelineStatus.map:type_name -> realmfs.MapChange
+	30, // 20: realmfs.TimelineStatus.restores:type_name -> realmfs.TimelineStatus.Restore
+	35, // 21: realmfs.TimelineStatus.recovery:type_name -> realmfs.Recovery
+	30, // 22: realmfs.TimelineStatus.stopped:type_name -> realmfs.TimelineStatus.Restore
+	32, // 23: realmfs.MetaReportReply.roster:type_name -> realmfs.Cluster
+	37, // 24: realmfs.MetaReportReply.copy:type_name -> realmfs.Seat
 	0,  // 25: realmfs.ArrangeStoresRequest.what:type_name -> realmfs.ArrangeStoresRequest.What
-	36, // 26: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
+	38, // 26: realmfs.SessionsReply.State.session:type_name -> realmfs.Session
 	27, // [27:27] is the sub-list for method output_type
 	27, // [27:27] is the sub-list for method input_type
 	27, // [27:27] is the sub-list for extension type_name
@@ -2481,7 +2585,7 @@ func file_timeline_proto_init() {
 	file_store_proto_init()
 	file_types_proto_init()
 	file_timeline_proto_msgTypes[8].OneofWrappers = []any{}
-	file_timeline_proto_msgTypes[22].OneofWrappers = []any{
+	file_timeline_proto_msgTypes[24].OneofWrappers = []any{
 		(*ArrangeRequest_Shard)(nil),
 		(*ArrangeRequest_Drain)(nil),
 		(*ArrangeRequest_Forget)(nil),
@@ -2493,7 +2597,7 @@ func file_timeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_timeline_proto_rawDesc), len(file_timeline_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

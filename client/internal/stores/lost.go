@@ -1,0 +1,25 @@
+package stores
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// GoneIfGivenUp takes the failure of a read. A store that is silent may have the version, so
+// callers wait for it. That ends only when an operator says so, by giving the version up.
+func (p *Pool) GoneIfGivenUp(ctx context.Context, version *pb.Version, failure error) error {
+	if failure == nil || errors.Is(failure, ErrGone) || wire.Barred(failure) || ctx.Err() != nil {
+		return failure
+	}
+	ctx, cancel := context.WithTimeout(ctx, wire.LongPoll)
+	defer cancel()
+	// If the shard does not answer, the next try asks again.
+	if givenUp, _ := p.GivenUp(ctx, []*pb.Version{version}); givenUp {
+		return fmt.Errorf("%w, and an operator has given it up", ErrGone)
+	}
+	return failure
+}
