@@ -1,6 +1,6 @@
 # A snapshot is "Safe to review" although the middle of a frame has been given up as lost
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Wrong answer.
 
@@ -12,9 +12,12 @@
 
 **Cause** The check reads only the start and the end of a frame (internal/frames/images/images.go:35), and nothing tells it which versions were given up. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. The shard has the list of given-up versions. Let it mark a file that uses one, in the attributes that `frames` reads anyway, and report that frame as damaged. Not tried.
-The trap: a version can turn up again, so the mark cannot be part of what a mount keeps of a snapshot for ever.
+**Fix** Before it reads a picture, the check asks whether any of its versions has been given up (`File.GivenUp`, and the shards' new method `Losses`). If so the picture counts as damaged, in the command and in the console.
+The answer is never cached, since a version can turn up again.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/leads-given-up-frame-is-safe-to-review/run`. It is expected to fail.
+**Test** `TestAGivenUpFrameIsNotSafeToReview` in `internal/e2e`, which was seen to fail without the fix, and `TestAFileCountsAsGivenUpUntilACopyTurnsUp` in `internal/lab/sim`. The original reproducer passes. The console's part has no test of its own.
 
-**Known issue** A frame whose middle `fsck --give-up` gave up is called safe to review. Pass fsck's list on to the supervisors.
+**Cost** For each picture, one more message to the mount, and about two calls to its shard. The protocol between commands and mounts is now control 6. Any credential may call `Losses`, with names that it must already know.
+The check still reads only the ends of a picture, so it does not notice a loss in the middle that nobody has given up yet.
+
+**Attack** Not yet.

@@ -1,6 +1,6 @@
 # A read of a given-up file waits for ever while a dead store is still in its group
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Hang; broken promise.
 
@@ -12,9 +12,11 @@
 
 **Cause** client/internal/stores/read.go:81 gives `ErrGone` only if every listed store answers that it lacks the version. The client is never told that a version was given up. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. When a read has failed, ask the shard whether the version is given up, and then fail if no store that answers has it.
-The trap: taking a store that is out for one that lacks the version would give EIO for data that is only out of reach.
+**Fix** When a read fails, and not because every store lacks the version, the client asks the shard whether it has been given up (`client/internal/stores/lost.go`). If so, the failure counts as if all lacked it, and gives EIO after 30 s.
+Data that has not been given up is waited for as before. A write that patches such a version hung in the same way, and now fails too.
 
-**Test** `TestAReadOfAGivenUpVersionFails` in `internal/lab/sim/given_up_read_test.go`. It is expected to fail.
+**Test** `TestAReadOfAGivenUpVersionFails` and `TestAPatchOfAGivenUpVersionFails` in `internal/lab/sim`. Both were seen to fail without the fix. The original reproducer passes.
 
-**Known issue** A read of a given-up file waits for ever while a dead store is in its group. Replace that store.
+**Cost** One call to the shard after each failed read, and after a patch's second and later failures. If the shard is away too, the next try comes up to 2 s later.
+
+**Attack** Not yet.

@@ -1,6 +1,6 @@
 # While one crew of metas is away, a new disk gets no copies of the files on the other crews' shards
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Repair that stalls; broken promise.
 
@@ -13,8 +13,11 @@
 **Cause** A review lists a group's shards in order, and repeats a page until it succeeds (internal/store/reconcile.go:91 to 96). So it never gets past the first shard that is away.
 Each try also holds the only reconciling loop for 5 s. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Keep a review's place for each shard, and let a shard that fails wait its turn, outside that loop. The trap: the group must still count as behind until every shard has been listed.
+**Fix** A review keeps a place for each shard. A shard that has once not answered in 5 s is *away*: questions to it fail at once, and a loop of its own waits for it (`internal/store/away.go`). That frees the loops that repair and judge, too.
+A review with only such shards left stays open, so its group still counts as behind. It lists the other shards again whenever a new review would have.
 
-**Test** `TestRepairGoesOnForTheShardsThatAreUp` in `internal/lab/sim/repair_beside_absent_shard_test.go`. It is expected to fail.
+**Test** `TestRepairGoesOnForTheShardsThatAreUp` in `internal/lab/sim`, and `TestAShardThatIsAwayHoldsUpOnlyItsOwnVersions` in `internal/store`. Both were seen to fail without the fix. The original reproducer passes.
 
-**Known issue** While one crew of metas is away, repair stops for the other crews' files too. Bring that crew back first.
+**Cost** Each shard that goes away holds a store's loops up once, for 5 s.
+
+**Attack** Not yet.

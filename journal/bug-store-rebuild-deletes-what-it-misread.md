@@ -1,25 +1,27 @@
 # A store that rebuilt its index while its disk gave wrong bytes deleted what it had not recognised
 
-**State** Partly fixed.
+**State** Fixed.
 
 **Seen** In a test of the engine, reads gave zeros and no error during a rebuild. Seconds later the segments were gone. A bad controller can cause both the damaged index and those reads.
 
 **Cause** What is no record may be padding or a torn tail, so the rebuild passes over it. The segment then looks like garbage.
 
-**Fix** After a rebuild the engine is *wary*, also across restarts: it neither removes nor compacts a segment that it found at its start (`wary.go`). That ends when the store
-has caught up, or has no room for what it lacks while its peers have that. Until then, removing `index` has everything read again.
+**Fix** After a rebuild the engine is *wary*, also across restarts: it neither removes nor compacts a segment that it found at its start (`engine/wary.go`). Until that ends, removing `index` has everything read again.
+It ends when every group of which the store may have missed something is accounted for (`internal/store/wary.go`), and no recovery awaits acceptance:
+
+- A member that has caught up has accounted for its group.
+- A member that is out of room or lacks a source takes a *census*, and so does a former member. It lists what the shards name, and finds each version in its own index or in a peer's. That needs no room, and one page of memory.
+- For any other group it takes the word of a member that has caught up, or else a census. After a rebuild that means all groups. After a replay it means those that have changed since a map whose position the index has kept.
+
+Two earlier fixes went by the peers' status alone, which cannot tell "out of room" from "has no source". The first left full stores waiting for each other for ever, and the second let them delete a last copy.
 
 **Test** `TestARebuildThatReadWrongBytesDeletesNothing` in `internal/store/engine/wrongread_test.go`, and `TestARebuiltStoreFreesSpaceOnlyOnceItMissesNothing` in `internal/store`.
 Both were seen to fail without the fix.
+`TestFullStoresKeepALastCopyThatOneMisread` and `TestAStoreThatHasLeftAGroupKeepsALastCopyThatItMisread`, there too, were seen to fail without the census.
 
-**Cost** A rebuilt store frees no old space until it has caught up. If it lacks a version that nobody has, that lasts until the version is deleted or given up. A new, empty file, `wary`, says so.
-A store catches up only with the groups of which it is a member, so this does not protect what it holds of others.
+**Cost** A rebuilt store frees no old space while any group has a version that no store which is up has, until that is back, deleted or given up. Nor does it while a shard that it must list is away, or a recovery has yet to be accepted.
+A census lists a group once more. One that fails is repeated after 10 s, or ten times as long as it took. An empty file, `wary`, marks the state. The index has a new key, which an older one may lack.
+Giving a version up ends this protection for it: that is how an operator gets the space back.
 
-**Known issue** A store that misread its disk as it started keeps the unread data until it has caught up. But if it is out of room and a peer in each group that it lags in is too, or if it has left the data's group,
-it may delete a last copy. If you doubt a disk or controller that may have one, copy the store's directory before you start it.
-
-**Attack** A second reader had a store that was over half full misread everything. It fetched until it was out of room, and then deleted a last copy. That was not known to be without a source,
-since one peer was silent, and the same goes for whatever it has yet to list or try. Now such a store makes room only if, in each group that it lags in, another member has everything (`internal/store/wary.go`).
-`TestAFullRebuiltStoreMakesRoomOnlyIfAPeerHasWhatItLacks` was seen to fail before. Demanding that without exception was tried, and full stores then wait for each other for ever after a power cut
-(`TestStoresThatAreAllOutOfRoomAfterACrashDoNotWaitForEachOther`). So a peer that is out of room too, and knows of nothing without a source, also counts.
-`TestFullStoresKeepALastCopyThatOneMisread` shows what that leaves open, and is expected to fail.
+**Attack** A second reader had a store that was over half full misread everything, and it deleted a last copy. `TestAFullRebuiltStoreMakesRoomOnlyIfAPeerHasWhatItLacks` shows that case,
+and `TestStoresThatAreAllOutOfRoomAfterACrashDoNotWaitForEachOther` the opposite danger. The census has yet to be attacked.

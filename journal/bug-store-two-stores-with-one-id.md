@@ -1,6 +1,6 @@
 # An old disk and its replacement restart each other for ever, while status says Healthy
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Crash loop; broken promise.
 
@@ -13,9 +13,13 @@ By the code, a store too large to list in 1.5 s never catches up then, and each 
 
 **Cause** A blank disk takes the id of its address (internal/timeline/stores.go:30), and the old disk keeps that id too. Each join ends the other's incarnation (line 41), and the other joins again after a second (internal/store/store.go:73). (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Record which disk has an id, for example by its salt. Give any other disk a new id, and list it as a former member of the groups that it holds.
-A copy has the same salt, so also refuse a join while the id's present incarnation answers at another address. Merely refusing the old disk would lock out what may be the last copy.
+**Fix** If a store joins from another address than the map has, the timeline's leader first calls the old one. If a store with that id answers there, the newcomer joins as a blank disk would, under another id,
+and is listed as a former member of the groups that it holds (`runsElsewhere` in `internal/timeline/stores.go`). If nobody answers it keeps the id, and the other disk gets a new one when it returns.
+So running disks never share an id, and none is locked out. Recording each disk's salt was not needed, and would not have told a copy from its original.
 
-**Test** `TestAnOldDiskAndItsSuccessorDoNotFight` in `internal/lab/sim/twin_disks_test.go`. It is expected to fail.
+**Test** `TestAnOldDiskAndItsSuccessorDoNotFight`, `TestAnOldDiskBringsBackALastCopyBesideItsSuccessor` and `TestAMovedDiskKeepsItsIdAndASecondCopyGetsAnother` in `internal/lab/sim`.
+All were seen to fail without the fix. The original reproducer passes.
 
-**Known issue** An old disk and its replacement restart each other for ever. Stop one of them.
+**Cost** A store that has moved joins up to 2 s later. No format changes. While the leader can call neither of two such disks, though most other metas can, they still take the id from each other.
+
+**Attack** Not yet.

@@ -1,6 +1,6 @@
 # Adding stores that nobody can call moves data onto them, and makes old files unreadable
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Hang; broken promise.
 
@@ -14,9 +14,13 @@ One such machine leaves its groups with two usable copies for as long as it last
 **Cause** A store counts as up if its reports arrive (internal/placement/plan.go:98). Nobody checks the way back. It fetches its copies by its own calls, so the move ends and the old members are retired (122).
 They keep their copies where two members do not answer, but readers ask only listed stores (client/internal/stores/read.go:149). The shards' notices for such a store also queue without end. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Have the timeline's leader call each store at its advertised address, before it joins and with its reports, and count one that it cannot reach as silent, with that cause in status.
-A check at the join alone would miss a firewall that closes later.
+**Fix** Before it joins, and every 10 s, a store has each meta of the timeline's crew call it back at its advertised address (`internal/store/reach.go`). Only the process that asked answers such a knock, so a wrong address that leads to another store fails too.
+If more metas say that they cannot call it than that they can, it logs the cause and does not join. One that has joined stops reporting after three such rounds, and is replaced like a dead one. It comes back by itself.
+The leader's word alone would have taken a store out for one bad link, which relays otherwise get round.
 
-**Test** `TestStoresThatNobodyCanCallGetNoGroups` in `internal/lab/sim/unreachable_stores_test.go`. It is expected to fail.
+**Test** `TestStoresThatNobodyCanCallGetNoGroups` and `TestAStoreWhosePortClosesIsReplacedUntilItOpens` in `internal/lab/sim`. Both were seen to fail without the fix. The original reproducer passes.
 
-**Known issue** New stores that nobody can call are given data, which can then not be read. Open their ports before you start them.
+**Cost** Two small calls for each store and meta of that crew every 10 s, and two new methods. A start takes one more round trip, or up to 5 s if no majority of the crew answers alike.
+A store that clients can call, but most of those metas cannot, now counts as dead. One that the metas can call and clients cannot is not noticed. A store that has never joined is not in `status`; its log has the cause.
+
+**Attack** Not yet.

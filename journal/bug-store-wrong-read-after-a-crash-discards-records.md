@@ -15,7 +15,7 @@ it keeps all old segments until the store has caught up. Keeping only the replay
 `TestAnOrderlyRestartHoldsNoSpaceBack` shows that other restarts pay nothing.
 
 **Cost** After a crash, and once after the upgrade, a store frees no old space until it has listed its groups and fetched what it lacks. A shard that is away puts that off until it is back,
-and a version that nobody has until it is deleted or given up. Meanwhile the planner still counts that garbage as room. A stop takes two more syncs, and a start one.
+and a version that nobody has, unless it was known to be lost before the crash, until it is deleted or given up. Meanwhile the planner still counts that garbage as room. A stop takes two more syncs, and a start one.
 The limits of wariness apply here too.
 
 **Attack** A second reader filled three stores in the simulation, crashed them, and deleted everything. The space came back, also with one store dead for good, which brought out [an older bug](bug-store-died-full-keeps-the-cluster-full.md).

@@ -62,7 +62,7 @@ var causes = [...]struct{ one, several, response, advice string }{
 	},
 	sourceless: {
 		"lacks versions that no store which is up can give it", "lack versions that no store which is up can give them",
-		"reads of those fail or wait, and all other repair goes on; but a store that has crashed frees no old space meanwhile",
+		"reads of those fail or wait, and all other repair goes on; but a store that has crashed may free no old space meanwhile",
 		"bring back any store that is away; 'realmfs fsck' names the files, and with --give-up ends the waiting",
 	},
 	unheard: {

@@ -9,8 +9,8 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// GoneIfGivenUp takes the failure of a read. A store that is silent may have the version, so
-// callers wait for it. That ends only when an operator says so, by giving the version up.
+// GoneIfGivenUp takes the failure of a read, or of a write that needs a base. A store that is silent may have
+// the version, so callers wait for it. That ends only when an operator says so, by giving the version up.
 func (p *Pool) GoneIfGivenUp(ctx context.Context, version *pb.Version, failure error) error {
 	if failure == nil || errors.Is(failure, ErrGone) || wire.Barred(failure) || ctx.Err() != nil {
 		return failure

@@ -116,6 +116,9 @@ func (p *Pool) persist(ctx context.Context, numbers *Numbers, w Write, r *race) 
 		if out != nil && out.lingers {
 			ctx = r.enter(ctx, out)
 		}
+		if !first && w.Keep > 0 && !final(err) {
+			err = p.GoneIfGivenUp(ctx, w.Base, err)
+		}
 		switch {
 		case err == nil:
 			out.staged.Abandoned = !first || w.Earlier != nil
@@ -180,7 +183,7 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience
 	}
 	if group.Id != plan.Base.GetGroup() {
 		if err := p.flatten(ctx, v, w, patience); err != nil {
-			return nil, p.GoneIfGivenUp(ctx, w.Base, err)
+			return nil, err
 		}
 		plan = *w
 		plan.Base, plan.Earlier = nil, nil

@@ -50,3 +50,54 @@ func TestAnOldDiskAndItsSuccessorDoNotFight(t *testing.T) {
 		}
 	})
 }
+
+// startElsewhere runs a store on another machine, until it is stopped.
+func (f *farm) startElsewhere(name string, disk *simdisk.Disk) (stop func()) {
+	ctx, cancel := context.WithCancel(f.ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		_ = store.Run(ctx, store.Config{
+			Network: f.Net.Node(name), FS: disk, Dir: "/data", Listen: name + ":7200", Domain: name,
+			Metas: sim.Names(f.Metas), Log: slog.New(slog.DiscardHandler),
+		})
+	})
+	return func() { cancel(); running.Wait() }
+}
+
+func TestAnOldDiskBringsBackALastCopyBesideItsSuccessor(t *testing.T) {
+	t.Parallel()
+	inFarm(t, sim.Options{Stores: 3}, func(f *farm) {
+		frame := f.loseFrame()
+		old := f.Stores[2].Disk()
+		f.Stores[2].SwapDisk(simdisk.New(sim.DiskCapacity))
+		f.Stores[2].Start()
+		time.Sleep(10 * time.Second)
+		defer f.startElsewhere("other", old)()
+		f.setUp(f.read("/frame", frame, 20*time.Second))
+		f.setUp(f.awaitHealth(10 * time.Minute))
+		if stores := f.clusterMap().Stores; len(stores) != 4 || stores[3].Address != "other:7200" {
+			f.t.Errorf("the old disk should be a fourth store: %v", stores)
+		}
+	})
+}
+
+// The copy cannot be told from a disk that has moved, until the original starts too.
+func TestAMovedDiskKeepsItsIdAndASecondCopyGetsAnother(t *testing.T) {
+	t.Parallel()
+	inFarm(t, sim.Options{Stores: 3}, func(f *farm) {
+		f.setUp(f.awaitHealth(time.Minute))
+		wantStores := func(count int) {
+			f.t.Helper()
+			time.Sleep(10 * time.Second)
+			f.setUp(f.awaitHealth(10 * time.Minute))
+			if stores := f.clusterMap().Stores; len(stores) != count {
+				f.t.Errorf("want %d stores, but there are %v", count, stores)
+			}
+		}
+		f.Stores[0].Stop()
+		defer f.startElsewhere("other", f.Stores[0].Disk().Copy())()
+		wantStores(3)
+		f.Stores[0].Start()
+		wantStores(4)
+	})
+}

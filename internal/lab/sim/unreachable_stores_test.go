@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/store"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // Three working stores hold some frames. Six more are added on machines that can call out, but that
@@ -64,4 +66,31 @@ func TestStoresThatNobodyCanCallGetNoGroups(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAStoreWhosePortClosesIsReplacedUntilItOpens(t *testing.T) {
+	t.Parallel()
+	inFarm(t, sim.Options{Stores: 4}, func(f *farm) {
+		f.setUp(f.Connect("render").FS().WriteFile(f.ctx, "/frame", noise(1, 1000)))
+		f.setUp(f.awaitHealth(time.Minute))
+		stores := f.clusterMap().Stores
+		id := stores[slices.IndexFunc(stores, func(s *pb.Store) bool { return s.Address == "store0:7200" })].Id
+		closeTo := func(callers ...*sim.Server) {
+			f.Net.SetHook(func(call simnet.Call) simnet.Fate {
+				return simnet.Fate{DropRequest: call.To == "store0" && slices.Contains(sim.Names(callers), call.From)}
+			})
+			time.Sleep(2 * time.Minute)
+		}
+		if closeTo(f.Metas[0]); f.clusterMap().Store(id).Down {
+			f.t.Error("the word of one meta has taken the store down")
+		}
+		closeTo(f.Servers()[1:]...)
+		for _, group := range f.clusterMap().Groups {
+			if slices.Contains(group.Members, id) {
+				f.t.Fatalf("a store that only one meta can call is still a member of %v", group)
+			}
+		}
+		f.Net.SetHook(nil)
+		f.setUp(f.awaitHealth(10 * time.Minute))
+	})
 }

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+func (r *rig) wantWary(id uint32, want bool) {
+	r.t.Helper()
+	time.Sleep(time.Minute)
+	if _, err := r.disks[id].Stat("/data/store/wary"); (err == nil) != want {
+		r.t.Fatalf("store %d should be wary: %v; its mark gives %v", id, want, err)
+	}
+}
+
+func (r *rig) cutPower(id uint32) {
+	disk := r.copyDisk(id)
+	r.stop(id)
+	r.disks[id] = disk
+}
+
+// replayMisreading starts a store that has crashed, and recognises nothing as it replays.
+func (r *rig) replayMisreading(id uint32) {
+	var blank atomic.Bool
+	blank.Store(true)
+	disk := r.disks[id]
+	r.restartOn(id, blankSegments{disk, &blank})
+	r.disks[id] = disk
+	blank.Store(false)
+}
+
+// lose makes a version that the shards name, and that the members of group 1 know they lack.
+func (r *rig) lose() staging {
+	w := r.prepare(nil, 70<<10)
+	r.rule(pb.JudgeReply_NAMED, w.Version)
+	time.Sleep(2 * time.Minute)
+	return w
+}
+
+func TestAStoreThatHasLeftAGroupKeepsALastCopyThatItMisread(t *testing.T) {
+	for name, former := range map[string][]uint32{"as a former member": {1}, "as a stranger": nil} {
+		for start, misread := range map[string]func(*rig, uint32){"rebuild": (*rig).startMisreading, "replay": (*rig).replayMisreading} {
+			t.Run(name+" after a "+start, func(t *testing.T) {
+				inRig(t, func(r *rig) {
+					last := r.commit(1, 1)
+					r.cutPower(1)
+					r.setGroup(1, []uint32{2, 3, 4}, former...)
+					misread(r, 1)
+					r.wantWary(1, true)
+					r.release(last, 2, 3, 4)
+					r.wantWary(1, false)
+				})
+			})
+		}
+	}
+}
+
+func TestALossBeforeACrashHoldsNoSpaceBack(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.setGroup(2, []uint32{2, 3, 4})
+		r.locked(func() { r.phantoms = map[uint32]uint64{2: 3} }) // A loss in a group that is none of store 1's.
+		r.commit(2, 1, 2, 3)
+		r.lose()
+		r.restartOn(1, r.copyDisk(1))
+		r.wantWary(1, false)
+	})
+}
+
+func TestALostVersionThatCameBackJustBeforeACrashIsKept(t *testing.T) {
+	inRig(t, func(r *rig) {
+		w := r.lose()
+		r.write(w, 1)
+		for range 2 { // What a wary store lacks proves nothing to its next start.
+			r.cutPower(1)
+			r.replayMisreading(1)
+			r.wantWary(1, true)
+		}
+		r.stop(1)
+		r.must(r.disks[1].RemoveAll("/data/store/index"))
+		r.start(1)
+		r.wantHeld(1, true, w.Version)
+	})
+}
