@@ -431,8 +431,8 @@ A second reader found it as strict.
 That reader also saw that `TestAKilledReaderCostsAMappingNothing` holds a changed file open while its meta is paused for two seconds. A program that another test starts then must wait, which could
 spoil the timing of `TestPausedWriters`, and may have made [the late pipe](bug-script-fails-on-a-late-pipe.md). As they proposed, it now runs alone, and is otherwise unchanged.
 
-## The simulated farm, and two lists of methods
+## The tests of stores, and two lists of methods
 
-`farm.setUp` in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.
+`depot.setUp`, which was `farm.setUp`, in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.
 `TestAReadOfAGivenUpVersionFails` now waits for health before the loss, and also demands that a read waits until the version is given up. `TestEachRoleMayCallTheseMethodsOnly` admits
 [the new method `Losses`](bug-leads-given-up-frame-is-safe-to-review.md) for every role, and the test of bad input sends it nonsense too.

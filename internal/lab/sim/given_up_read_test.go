@@ -1,4 +1,4 @@
-package sim_test
+package sim
 
 import (
 	"context"
@@ -10,80 +10,79 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
-	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/realm"
 )
 
 // loseFrame takes all copies of a frame away: two disks are replaced, and the third machine is gone.
-func (f *farm) loseFrame() []byte {
-	frame := noise(1, 100<<10)
-	f.setUp(f.Connect("render").FS().WriteFile(f.ctx, "/frame", frame))
-	f.setUp(f.awaitHealth(time.Minute))
-	f.Stores[2].Kill()
-	for _, server := range f.Stores[:2] {
-		server.SwapDisk(simdisk.New(sim.DiskCapacity))
+func (d *depot) loseFrame() []byte {
+	frame := randomBytes(1, 100<<10)
+	d.setUp(d.Connect("render").FS().WriteFile(d.ctx, "/frame", frame))
+	d.setUp(d.awaitHealth(time.Minute))
+	d.Stores[2].Kill()
+	for _, server := range d.Stores[:2] {
+		server.SwapDisk(simdisk.New(DiskCapacity))
 		server.Start()
 	}
 	time.Sleep(2 * time.Minute)
 	return frame
 }
 
-func (f *farm) giveUp() {
-	f.setUp(admin.GiveUp(f.ctx, f.Net.Node("operator"), sim.Names(f.Metas), f.fsck()))
+func (d *depot) giveUp() {
+	d.setUp(admin.GiveUp(d.ctx, d.Net.Node("operator"), Names(d.Metas), d.fsck()))
 	time.Sleep(time.Minute)
 }
 
-func (f *farm) openFrame(node string, flags int) *client.File {
-	file, err := f.Connect(node).Open(f.ctx, client.Place{Dir: client.Node{Ino: uint64(realm.Root)}, Name: "frame"}, client.OpenOptions{Flags: flags})
-	f.setUp(err)
+func (d *depot) openFrame(node string, flags int) *client.File {
+	file, err := d.Connect(node).Open(d.ctx, client.Place{Dir: client.Node{Ino: uint64(realm.Root)}, Name: "frame"}, client.OpenOptions{Flags: flags})
+	d.setUp(err)
 	return file
 }
 
 func TestAReadOfAGivenUpVersionFails(t *testing.T) {
 	t.Parallel()
-	inFarm(t, sim.Options{Stores: 3}, func(f *farm) {
-		frame := f.loseFrame()
-		if err := f.read("/frame", frame, 2*time.Minute); err == nil || errors.Is(err, syscall.EIO) {
-			f.t.Errorf("a read should wait for the store that is away, but gave %v", err)
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		frame := d.loseFrame()
+		if err := d.read("/frame", frame, 2*time.Minute); err == nil || errors.Is(err, syscall.EIO) {
+			d.t.Errorf("a read should wait for the store that is away, but gave %v", err)
 		}
-		f.giveUp()
-		if err := f.read("/frame", frame, 10*time.Minute); !errors.Is(err, syscall.EIO) {
-			f.t.Errorf("want EIO, but %v", err)
+		d.giveUp()
+		if err := d.read("/frame", frame, 10*time.Minute); !errors.Is(err, syscall.EIO) {
+			d.t.Errorf("want EIO, but %v", err)
 		}
 	})
 }
 
 func TestAPatchOfAGivenUpVersionFails(t *testing.T) {
 	t.Parallel()
-	inFarm(t, sim.Options{Stores: 3}, func(f *farm) {
-		f.loseFrame()
-		f.giveUp()
-		ctx, cancel := context.WithTimeout(f.ctx, 10*time.Minute)
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		d.loseFrame()
+		d.giveUp()
+		ctx, cancel := context.WithTimeout(d.ctx, 10*time.Minute)
 		defer cancel()
-		file := f.openFrame("painter", os.O_WRONLY|os.O_SYNC)
+		file := d.openFrame("painter", os.O_WRONLY|os.O_SYNC)
 		if _, err := file.WriteAt(ctx, []byte("patch"), 5000); !errors.Is(err, syscall.EIO) || ctx.Err() != nil {
-			f.t.Errorf("want EIO, but got %v, and the time limit gives %v", err, ctx.Err())
+			d.t.Errorf("want EIO, but got %v, and the time limit gives %v", err, ctx.Err())
 		}
 	})
 }
 
 func TestAFileCountsAsGivenUpUntilACopyTurnsUp(t *testing.T) {
 	t.Parallel()
-	inFarm(t, sim.Options{Stores: 3}, func(f *farm) {
-		frame := f.loseFrame()
-		file := f.openFrame("supervisor", os.O_RDONLY)
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		frame := d.loseFrame()
+		file := d.openFrame("supervisor", os.O_RDONLY)
 		want := func(want bool) {
-			f.t.Helper()
-			if got, err := file.GivenUp(f.ctx); got != want || err != nil {
-				f.t.Errorf("given up: %v (%v), want %v", got, err, want)
+			d.t.Helper()
+			if got, err := file.GivenUp(d.ctx); got != want || err != nil {
+				d.t.Errorf("given up: %v (%v), want %v", got, err, want)
 			}
 		}
 		want(false)
-		f.giveUp()
+		d.giveUp()
 		want(true)
-		f.Stores[2].Start()
-		f.setUp(f.read("/frame", frame, time.Minute))
+		d.Stores[2].Start()
+		d.setUp(d.read("/frame", frame, time.Minute))
 		time.Sleep(time.Minute)
 		want(false)
 	})

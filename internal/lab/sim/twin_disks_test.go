@@ -1,4 +1,4 @@
-package sim_test
+package sim
 
 import (
 	"context"
@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/store"
 )
@@ -16,21 +15,21 @@ import (
 // another machine, as "When data is lost" advises. One of the two may be refused, or get a new id.
 func TestAnOldDiskAndItsSuccessorDoNotFight(t *testing.T) {
 	t.Parallel()
-	inFarm(t, sim.Options{Stores: 4}, func(f *farm) {
-		f.setUp(f.Connect("render").FS().WriteFile(f.ctx, "/frame", noise(1, 1000)))
-		f.setUp(f.awaitHealth(time.Minute))
-		f.Stores[0].Stop()
-		old := f.Stores[0].Disk()
-		ctx, cancel := context.WithCancel(f.ctx)
+	inDepot(t, Options{Stores: 4}, func(d *depot) {
+		d.setUp(d.Connect("render").FS().WriteFile(d.ctx, "/frame", randomBytes(1, 1000)))
+		d.setUp(d.awaitHealth(time.Minute))
+		d.Stores[0].Stop()
+		old := d.Stores[0].Disk()
+		ctx, cancel := context.WithCancel(d.ctx)
 		var running sync.WaitGroup
 		defer running.Wait()
 		defer cancel()
 		for _, name := range []string{"store0", "other"} {
-			disk := map[string]*simdisk.Disk{"store0": simdisk.New(sim.DiskCapacity), "other": old}[name]
+			disk := map[string]*simdisk.Disk{"store0": simdisk.New(DiskCapacity), "other": old}[name]
 			running.Go(func() {
 				_ = store.Run(ctx, store.Config{
-					Network: f.Net.Node(name), FS: disk, Dir: "/data", Listen: name + ":7200", Domain: name,
-					Metas: sim.Names(f.Metas), Log: slog.New(slog.DiscardHandler),
+					Network: d.Net.Node(name), FS: disk, Dir: "/data", Listen: name + ":7200", Domain: name,
+					Metas: Names(d.Metas), Log: slog.New(slog.DiscardHandler),
 				})
 			})
 			time.Sleep(time.Minute)
@@ -38,10 +37,10 @@ func TestAnOldDiskAndItsSuccessorDoNotFight(t *testing.T) {
 		incarnations, healthy := map[uint64]bool{}, 0
 		for range 120 {
 			time.Sleep(time.Second)
-			for _, record := range f.clusterMap().Stores {
+			for _, record := range d.clusterMap().Stores {
 				incarnations[record.Incarnation] = true
 			}
-			if f.status().Healthy {
+			if d.status().Healthy {
 				healthy++
 			}
 		}
@@ -52,13 +51,13 @@ func TestAnOldDiskAndItsSuccessorDoNotFight(t *testing.T) {
 }
 
 // startElsewhere runs a store on another machine, until it is stopped.
-func (f *farm) startElsewhere(name string, disk *simdisk.Disk) (stop func()) {
-	ctx, cancel := context.WithCancel(f.ctx)
+func (d *depot) startElsewhere(name string, disk *simdisk.Disk) (stop func()) {
+	ctx, cancel := context.WithCancel(d.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
 		_ = store.Run(ctx, store.Config{
-			Network: f.Net.Node(name), FS: disk, Dir: "/data", Listen: name + ":7200", Domain: name,
-			Metas: sim.Names(f.Metas), Log: slog.New(slog.DiscardHandler),
+			Network: d.Net.Node(name), FS: disk, Dir: "/data", Listen: name + ":7200", Domain: name,
+			Metas: Names(d.Metas), Log: slog.New(slog.DiscardHandler),
 		})
 	})
 	return func() { cancel(); running.Wait() }
@@ -66,17 +65,17 @@ func (f *farm) startElsewhere(name string, disk *simdisk.Disk) (stop func()) {
 
 func TestAnOldDiskBringsBackALastCopyBesideItsSuccessor(t *testing.T) {
 	t.Parallel()
-	inFarm(t, sim.Options{Stores: 3}, func(f *farm) {
-		frame := f.loseFrame()
-		old := f.Stores[2].Disk()
-		f.Stores[2].SwapDisk(simdisk.New(sim.DiskCapacity))
-		f.Stores[2].Start()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		frame := d.loseFrame()
+		old := d.Stores[2].Disk()
+		d.Stores[2].SwapDisk(simdisk.New(DiskCapacity))
+		d.Stores[2].Start()
 		time.Sleep(10 * time.Second)
-		defer f.startElsewhere("other", old)()
-		f.setUp(f.read("/frame", frame, 20*time.Second))
-		f.setUp(f.awaitHealth(10 * time.Minute))
-		if stores := f.clusterMap().Stores; len(stores) != 4 || stores[3].Address != "other:7200" {
-			f.t.Errorf("the old disk should be a fourth store: %v", stores)
+		defer d.startElsewhere("other", old)()
+		d.setUp(d.read("/frame", frame, 20*time.Second))
+		d.setUp(d.awaitHealth(10 * time.Minute))
+		if stores := d.clusterMap().Stores; len(stores) != 4 || stores[3].Address != "other:7200" {
+			d.t.Errorf("the old disk should be a fourth store: %v", stores)
 		}
 	})
 }
@@ -84,20 +83,20 @@ func TestAnOldDiskBringsBackALastCopyBesideItsSuccessor(t *testing.T) {
 // The copy cannot be told from a disk that has moved, until the original starts too.
 func TestAMovedDiskKeepsItsIdAndASecondCopyGetsAnother(t *testing.T) {
 	t.Parallel()
-	inFarm(t, sim.Options{Stores: 3}, func(f *farm) {
-		f.setUp(f.awaitHealth(time.Minute))
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		d.setUp(d.awaitHealth(time.Minute))
 		wantStores := func(count int) {
-			f.t.Helper()
+			d.t.Helper()
 			time.Sleep(10 * time.Second)
-			f.setUp(f.awaitHealth(10 * time.Minute))
-			if stores := f.clusterMap().Stores; len(stores) != count {
-				f.t.Errorf("want %d stores, but there are %v", count, stores)
+			d.setUp(d.awaitHealth(10 * time.Minute))
+			if stores := d.clusterMap().Stores; len(stores) != count {
+				d.t.Errorf("want %d stores, but there are %v", count, stores)
 			}
 		}
-		f.Stores[0].Stop()
-		defer f.startElsewhere("other", f.Stores[0].Disk().Copy())()
+		d.Stores[0].Stop()
+		defer d.startElsewhere("other", d.Stores[0].Disk().Copy())()
 		wantStores(3)
-		f.Stores[0].Start()
+		d.Stores[0].Start()
 		wantStores(4)
 	})
 }

@@ -1,4 +1,4 @@
-package sim_test
+package sim
 
 import (
 	"context"
@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/store"
@@ -24,16 +23,16 @@ func TestStoresThatNobodyCanCallGetNoGroups(t *testing.T) {
 	t.Parallel()
 	for name, blocked := range map[string]bool{"control: they can be called": false, "they cannot": true} {
 		t.Run(name, func(t *testing.T) {
-			inFarm(t, sim.Options{Stores: 3}, func(f *farm) {
-				fs := f.Connect("render").FS()
+			inDepot(t, Options{Stores: 3}, func(d *depot) {
+				fs := d.Connect("render").FS()
 				for i := range 48 {
-					f.setUp(fs.WriteFile(f.ctx, fmt.Sprint("/", i), noise(byte(i), 1000)))
+					d.setUp(fs.WriteFile(d.ctx, fmt.Sprint("/", i), randomBytes(byte(i), 1000)))
 				}
-				f.setUp(f.awaitHealth(time.Minute))
-				f.Net.SetHook(func(call simnet.Call) simnet.Fate {
+				d.setUp(d.awaitHealth(time.Minute))
+				d.Net.SetHook(func(call simnet.Call) simnet.Fate {
 					return simnet.Fate{DropRequest: blocked && strings.HasPrefix(call.Address, "new")}
 				})
-				ctx, cancel := context.WithCancel(f.ctx)
+				ctx, cancel := context.WithCancel(d.ctx)
 				var running sync.WaitGroup
 				defer running.Wait()
 				defer cancel()
@@ -41,8 +40,8 @@ func TestStoresThatNobodyCanCallGetNoGroups(t *testing.T) {
 					name := fmt.Sprint("new", k)
 					running.Go(func() {
 						_ = store.Run(ctx, store.Config{
-							Network: f.Net.Node(name), FS: simdisk.New(sim.DiskCapacity), Dir: "/data", Listen: name + ":7200",
-							Domain: name, Metas: sim.Names(f.Metas), Log: slog.New(slog.DiscardHandler),
+							Network: d.Net.Node(name), FS: simdisk.New(DiskCapacity), Dir: "/data", Listen: name + ":7200",
+							Domain: name, Metas: Names(d.Metas), Log: slog.New(slog.DiscardHandler),
 						})
 					})
 				}
@@ -50,10 +49,10 @@ func TestStoresThatNobodyCanCallGetNoGroups(t *testing.T) {
 
 				var readers sync.WaitGroup
 				var unread atomic.Int32
-				reader := f.Connect("reader").FS()
+				reader := d.Connect("reader").FS()
 				for i := range 48 {
 					readers.Go(func() {
-						ctx, cancel := context.WithTimeout(f.ctx, 2*time.Minute)
+						ctx, cancel := context.WithTimeout(d.ctx, 2*time.Minute)
 						defer cancel()
 						if _, err := reader.ReadFile(ctx, fmt.Sprint("/", i)); err != nil {
 							unread.Add(1)
@@ -61,7 +60,7 @@ func TestStoresThatNobodyCanCallGetNoGroups(t *testing.T) {
 					})
 				}
 				if readers.Wait(); unread.Load() > 0 {
-					t.Errorf("%d of 48 frames cannot be read, though the three stores that had them never failed; status: %q", unread.Load(), f.status().Problems)
+					t.Errorf("%d of 48 frames cannot be read, though the three stores that had them never failed; status: %q", unread.Load(), d.status().Problems)
 				}
 			})
 		})
@@ -70,27 +69,27 @@ func TestStoresThatNobodyCanCallGetNoGroups(t *testing.T) {
 
 func TestAStoreWhosePortClosesIsReplacedUntilItOpens(t *testing.T) {
 	t.Parallel()
-	inFarm(t, sim.Options{Stores: 4}, func(f *farm) {
-		f.setUp(f.Connect("render").FS().WriteFile(f.ctx, "/frame", noise(1, 1000)))
-		f.setUp(f.awaitHealth(time.Minute))
-		stores := f.clusterMap().Stores
+	inDepot(t, Options{Stores: 4}, func(d *depot) {
+		d.setUp(d.Connect("render").FS().WriteFile(d.ctx, "/frame", randomBytes(1, 1000)))
+		d.setUp(d.awaitHealth(time.Minute))
+		stores := d.clusterMap().Stores
 		id := stores[slices.IndexFunc(stores, func(s *pb.Store) bool { return s.Address == "store0:7200" })].Id
-		closeTo := func(callers ...*sim.Server) {
-			f.Net.SetHook(func(call simnet.Call) simnet.Fate {
-				return simnet.Fate{DropRequest: call.To == "store0" && slices.Contains(sim.Names(callers), call.From)}
+		closeTo := func(callers ...*Server) {
+			d.Net.SetHook(func(call simnet.Call) simnet.Fate {
+				return simnet.Fate{DropRequest: call.To == "store0" && slices.Contains(Names(callers), call.From)}
 			})
 			time.Sleep(2 * time.Minute)
 		}
-		if closeTo(f.Metas[0]); f.clusterMap().Store(id).Down {
-			f.t.Error("the word of one meta has taken the store down")
+		if closeTo(d.Metas[0]); d.clusterMap().Store(id).Down {
+			d.t.Error("the word of one meta has taken the store down")
 		}
-		closeTo(f.Servers()[1:]...)
-		for _, group := range f.clusterMap().Groups {
+		closeTo(d.Servers()[1:]...)
+		for _, group := range d.clusterMap().Groups {
 			if slices.Contains(group.Members, id) {
-				f.t.Fatalf("a store that only one meta can call is still a member of %v", group)
+				d.t.Fatalf("a store that only one meta can call is still a member of %v", group)
 			}
 		}
-		f.Net.SetHook(nil)
-		f.setUp(f.awaitHealth(10 * time.Minute))
+		d.Net.SetHook(nil)
+		d.setUp(d.awaitHealth(10 * time.Minute))
 	})
 }
