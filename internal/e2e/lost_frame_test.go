@@ -28,16 +28,18 @@ func TestAGivenUpFrameIsNotSafeToReview(t *testing.T) {
 	check(t, png.Encode(&frame, picture))
 	check(t, os.Mkdir(shot, 0o755))
 	check(t, os.WriteFile(shot+"/beauty.1001.png", frame.Bytes(), 0o644))
+	judged := func(snapshot client.Snapshot, want frames.Verdict) error {
+		report, err := control.Survey(shot, snapshot, frames.Options{Range: &frames.Range{1001, 1001}})
+		if err == nil && report.Verdict != want {
+			return fmt.Errorf("want the verdict %s, but got %+v", want, report)
+		}
+		return err
+	}
+	// Nobody waits for word of the last close.
+	labtest.Eventually(t, patience, func() error { return judged(client.Snapshot{}, frames.Safe) })
 	snapshot, err := control.CreateSnapshot(shot, "review", 0)
 	check(t, err)
-	want := func(snapshot client.Snapshot, verdict frames.Verdict) {
-		t.Helper()
-		report, err := control.Survey(shot, snapshot, frames.Options{Range: &frames.Range{1001, 1001}})
-		if check(t, err); report.Verdict != verdict {
-			t.Fatalf("want the verdict %s, but got %+v", verdict, report)
-		}
-	}
-	want(snapshot, frames.Safe)
+	check(t, judged(snapshot, frames.Safe))
 
 	stores := cluster.Nodes(local.Store)
 	for _, store := range stores {
@@ -54,6 +56,6 @@ func TestAGivenUpFrameIsNotSafeToReview(t *testing.T) {
 		return nil
 	})
 	succeeds(t, "fsck", "--dir", dir, "--patience", "1s", "--give-up", "--yes")
-	want(snapshot, frames.Unfinished)
-	want(client.Snapshot{}, frames.Unfinished)
+	check(t, judged(snapshot, frames.Unfinished))
+	check(t, judged(client.Snapshot{}, frames.Unfinished))
 }
