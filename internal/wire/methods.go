@@ -67,7 +67,7 @@ var (
 )
 
 // ClockMethod is answered by a transport with TLS itself. The reply is Unix time in milliseconds, as 8 big-endian bytes.
-const ClockMethod = 9
+const ClockMethod = 0xffff
 
 // Served by the timeline's leader.
 var (
