@@ -67,7 +67,7 @@ func readCatalog(state pebble.Reader, caller credential.Holder, from kv.Key) (pa
 			current = &pb.CatalogReply_Realm{Path: pathOf(state, snapshot.Dir)}
 			page.Realms, size = append(page.Realms, current), size+len(current.Path)
 		}
-		current.Snapshots, behindShown = append(current.Snapshots, snapshot), kv.Key(key).Next()
+		current.Snapshots, behindShown = append(current.Snapshots, snapshot), key.Next()
 	}
 	return page, nil
 }
