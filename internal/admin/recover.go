@@ -44,6 +44,7 @@ type RecoveryReport struct {
 	DeletedSnapshots uint64 `json:"deleted_snapshots"`
 	StoppedRestores  uint64 `json:"stopped_restores"`
 	// Stopped lists those rollbacks and clones. Each may be half done, unless it has been repeated.
+	// One that was repeated several times is listed with each of its snapshots.
 	Stopped []RestoreReport `json:"stopped,omitempty"`
 }
 
@@ -53,9 +54,12 @@ func reportRecovery(r *pb.Recovery, stopped []*pb.TimelineStatus_Restore) *Recov
 	}
 	report := &RecoveryReport{
 		Era: r.Era, Began: time.Unix(0, r.Time).UTC(), Over: r.Stage == pb.Recovery_OVER, Accepted: !r.Pending,
-		RemovedNames: r.RemovedNames, FoundInodes: r.FoundInodes, DeletedSnapshots: r.DeletedSnapshots, StoppedRestores: uint64(len(stopped)),
+		RemovedNames: r.RemovedNames, FoundInodes: r.FoundInodes, DeletedSnapshots: r.DeletedSnapshots,
 	}
-	for _, job := range stopped {
+	for i, job := range stopped {
+		if i == 0 || job.Number != stopped[i-1].Number {
+			report.StoppedRestores++
+		}
 		report.Stopped = append(report.Stopped, reportRestore(job))
 	}
 	return report
@@ -97,6 +101,13 @@ func stoppedTrouble(job RestoreReport) Trouble {
 			What:     which + " was half done, and the recovery has repeated it",
 			Response: fmt.Sprintf("what had been saved there since is now only in the snapshot %q", job.Undo),
 			Advice:   "copy from that snapshot whatever is still wanted",
+		}
+	}
+	if job.SetAside != "" {
+		return Trouble{
+			What:     which + " is half done, and the recovery could not finish it",
+			Response: fmt.Sprintf("so that nobody takes it for whole, it has been renamed %q", job.SetAside),
+			Advice:   "make it whole, as by a rollback to another snapshot, and rename it back; or remove it",
 		}
 	}
 	return Trouble{

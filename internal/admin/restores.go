@@ -21,12 +21,14 @@ type RestoreReport struct {
 	Failure   string `json:"failure,omitempty"` // Why the last try to finish it failed.
 	// Undo is set if a recovery has repeated it. It names the snapshot of what was there before.
 	Undo string `json:"undo,omitempty"`
+	// SetAside is set if a recovery has left it half done. It is the name that the path has been given.
+	SetAside string `json:"set_aside,omitempty"`
 }
 
 func reportRestore(job *pb.TimelineStatus_Restore) RestoreReport {
 	report := RestoreReport{
 		Number: job.Number, Kind: "rollback", Path: string(job.Path), Began: time.Unix(0, job.Began), Switching: job.Switching, Failure: job.Failure,
-		Undo: string(job.Undo),
+		Undo: string(job.Undo), SetAside: string(job.SetAside),
 	}
 	if job.Aborted {
 		report.Kind = "aborted"

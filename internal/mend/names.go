@@ -208,3 +208,14 @@ func (p *plan) edit(ino uint64, part *pb.Part) *pb.Mend {
 	last.Shard.Parts = append(last.Shard.Parts, part)
 	return last
 }
+
+// Rename returns the edits that give an inode another name in the same directory. The
+// next Job has the copies of the tree follow.
+func Rename(from *pb.Place, to *pb.Entry) []*pb.ShardMend {
+	entries := []*pb.Part_EntryEdit{{Dir: from.Dir, Was: to.Ino, Entry: &pb.Entry{Name: from.Name}}, {Dir: from.Dir, Entry: to}}
+	links := []*pb.Part_LinkEdit{{Ino: to.Ino, From: from.Dir, To: from.Dir, Name: to.Name}}
+	return []*pb.ShardMend{
+		{Shard: uint32(realm.Ino(from.Dir).Shard()), Parts: []*pb.Part{{Entries: entries}}},
+		{Shard: uint32(realm.Ino(to.Ino).Shard()), Parts: []*pb.Part{{Links: links}}},
+	}
+}

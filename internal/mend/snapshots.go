@@ -76,15 +76,10 @@ func (j *Job) sortSnapshots(plan *plan, held []map[uint64]*pb.Snapshot) (kept, r
 	}
 	for _, sequence := range slices.Sorted(maps.Keys(rescues)) {
 		rest := proto.CloneOf(rescues[sequence])
-		rest.Name = RemainsName(j.Timeline.Era, sequence)
+		rest.Name, rest.RemainsSince = fmt.Appendf(nil, "before-recovery-%d-remains-%d", j.Timeline.Era, sequence), j.Timeline.Era
 		remains = append(remains, rest)
 	}
 	return kept, remains, deleted
-}
-
-// RemainsName is what the recovery of an era calls a rescue of which it finds a part lost.
-func RemainsName(era, sequence uint64) []byte {
-	return fmt.Appendf(nil, "before-recovery-%d-remains-%d", era, sequence)
 }
 
 // isWhole reports whether one of the timeline's snapshots still shows what it always did (P3).

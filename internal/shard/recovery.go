@@ -31,8 +31,8 @@ const surveyStride = 4096
 // maxTraces is how many of the latest rollbacks and clones a shard remembers.
 const maxTraces = 1024
 
-// maxTracedRollback keeps that many traces within one reply.
-const maxTracedRollback = 4 << 10
+// maxTracedJob keeps that many traces within one reply.
+const maxTracedJob = 4 << 10
 
 func (m *Machine) publishEra() {
 	m.era.Store(m.totals.Era)
@@ -85,8 +85,12 @@ func (l *leader) noteDiverged(request *pb.FollowRequest) {
 // ends before it has switched any name has changed nothing, and is forgotten.
 func (u *update) trace(job *pb.Restore) {
 	key, trace := u.keys.traces.Uint(job.Number), wire.TraceOf(job)
-	if job.Undo != nil && job.Stage != pb.Restore_BUILDING && proto.Size(job) <= maxTracedRollback {
-		trace.Rollback = kv.Encode(nil, job)
+	if job.Stage != pb.Restore_BUILDING {
+		traced := proto.CloneOf(job)
+		if traced.User != nil && proto.Size(traced) > maxTracedJob {
+			traced.User.Groups = nil // Nothing else can be so large. A repeat then has fewer rights, never more.
+		}
+		trace.Job = kv.Encode(nil, traced)
 	}
 	switch over := job.Stage == pb.Restore_OVER; {
 	case job.Aborted, over && u.restores[job.Number].GetStage() != pb.Restore_SWITCHING:

@@ -31,7 +31,7 @@ import (
 //     session and every store's incarnation. Each shard jumps too.
 //  3. Mend. Rollbacks and clones that were under way are finished, if all that they need is
 //     left. Then the groups are made to agree (see package mend), and rollbacks that
-//     are half done are repeated (see repeat.go).
+//     are half done are repeated (see repeat.go). What stays half done is renamed (see aside.go).
 //  4. Finish. Everybody is served again, but the stores delete nothing.
 //  5. Accept. An operator lets the stores delete.
 //
@@ -109,7 +109,7 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 		recovery.Stage, recovery.Era, recovery.Time = pb.Recovery_MENDING, what.Begin.Era, u.time
 		recovery.Stopped = mergeTraces(recovery.Stopped, what.Begin.Stopped...)
 		for _, trace := range recovery.Stopped {
-			trace.Tried = false // If the recovery has begun again, a repeat may have been lost too.
+			trace.Tried, trace.Undo, trace.Renamed = false, nil, false // If the recovery has begun again, those may have been lost too.
 		}
 		u.beginEra(what.Begin)
 	case *pb.RecoveryStep_Stop:
@@ -119,6 +119,8 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 		}
 	case *pb.RecoveryStep_Repeat:
 		u.repeat(recovery, what.Repeat)
+	case *pb.RecoveryStep_SetAside_:
+		u.setAside(recovery, what.SetAside)
 	case *pb.RecoveryStep_Mend:
 		recovery.RemovedNames += what.Mend.RemovedNames
 		recovery.FoundInodes += what.Mend.FoundInodes
@@ -126,6 +128,7 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 		u.mend(what.Mend)
 	case *pb.RecoveryStep_Finish:
 		recovery.Stage = pb.Recovery_OVER
+		u.listRescues(recovery)
 		u.emit(&pb.Event{What: &pb.Event_Recovered{Recovered: &pb.Recovered{Tried: triedIn(recovery)}}})
 	case *pb.RecoveryStep_Accept:
 		if u.recovering() || what.Accept != recovery.Era {
@@ -146,7 +149,7 @@ func (u update) stop(recovery *pb.Recovery, job *pb.Restore) {
 		}
 	}
 	trace := wire.TraceOf(job)
-	trace.Tried = true
+	trace.Tried, trace.CutShort = true, job.Stage == pb.Restore_SWITCHING
 	recovery.Stopped = mergeTraces(recovery.Stopped, trace)
 	u.stepRestore(&pb.RestoreStep{Restore: job.Number, Stage: pb.Restore_OVER})
 }
@@ -390,7 +393,7 @@ func (m *Machine) halfDone(standings []*pb.ShardStanding, resumed []uint64) (tra
 			intact = min(intact, *shard.Intact)
 		}
 		for _, trace := range shard.Traces {
-			trace.Rollback = nil // Every report to a store has the recovery, which must stay small.
+			trace.Job = nil // Every report to a store has the recovery, which must stay small.
 			traces = append(traces, trace)
 		}
 	}
@@ -423,16 +426,30 @@ func (m *Machine) describeRecovery(state pebble.Reader, caller credential.Holder
 	}
 	status.Recovery = proto.CloneOf(m.totals.Recovery)
 	for _, trace := range status.Recovery.Stopped {
-		described := &pb.TimelineStatus_Restore{Number: trace.Number, Clone: trace.Clone, Began: trace.Began}
-		if inside(state, caller, trace.Target.GetDir()) {
-			described.Path = shortPath(state, trace.Target.GetDir(), trace.Target.GetName())
-		}
-		if trace.Undo != nil && described.Path != nil && storedSnapshot(state, trace.Undo) != nil {
-			described.Undo = trace.Undo.Name
-		}
-		status.Stopped = append(status.Stopped, described)
+		status.Stopped = append(status.Stopped, describeStopped(state, caller, trace)...)
 	}
 	status.Recovery.Stopped = nil
+}
+
+// describeStopped returns one description for each snapshot that a repeat has left, and one
+// without a snapshot unless the last repeat has succeeded.
+func describeStopped(state pebble.Reader, caller credential.Holder, trace *pb.RestoreTrace) (all []*pb.TimelineStatus_Restore) {
+	plain := &pb.TimelineStatus_Restore{Number: trace.Number, Clone: trace.Clone, Began: trace.Began}
+	if !inside(state, caller, trace.Target.GetDir()) {
+		return append(all, plain)
+	}
+	plain.Path = shortPath(state, trace.Target.GetDir(), trace.Target.GetName())
+	for _, rescue := range trace.Rescues {
+		if stored := storedSnapshot(state, rescue); stored != nil {
+			described := proto.CloneOf(plain)
+			described.Undo = stored.Name
+			all = append(all, described)
+		}
+	}
+	if plain.SetAside = trace.SetAside; plain.SetAside != nil || !isRepeated(state, trace) {
+		all = append(all, plain)
+	}
+	return all
 }
 
 // stopInRecovery gives up a rollback or a clone that has met what a loss left behind.
@@ -462,6 +479,9 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 	}
 	if found, err := l.repeatRollback(standings); found || err != nil {
 		return err
+	}
+	if found, err := l.setHalfDoneAside(standings); found || err != nil {
+		return err // The next comparison has the copies of the tree follow the new names.
 	}
 	recovery, err := l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Finish{Finish: &pb.Empty{}}})
 	if err != nil {

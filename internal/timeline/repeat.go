@@ -1,7 +1,7 @@
 package timeline
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,7 +9,6 @@ import (
 
 	"github.com/realmfs/realmfs/internal/compare"
 	"github.com/realmfs/realmfs/internal/kv"
-	"github.com/realmfs/realmfs/internal/mend"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -25,8 +24,8 @@ func (l *leader) repeatRollback(standings []*pb.ShardStanding) (found bool, err 
 	var stopped []*pb.RestoreTrace
 	l.group.View(func(pebble.Reader) { stopped = l.machine.totals.Recovery.Stopped })
 	for _, trace := range stopped {
-		job := switchedRollback(trace.Number, standings)
-		if trace.Tried || job == nil {
+		job := switched(trace.Number, standings)
+		if trace.Tried || job.GetUndo() == nil {
 			continue
 		}
 		shards, err := l.occupy(job)
@@ -48,11 +47,11 @@ func traceAt(shard *pb.ShardStanding, number uint64) *pb.RestoreTrace {
 	return nil
 }
 
-// switchedRollback returns a rollback that some shard has seen switch names, or nil.
+// switched returns a rollback or a clone that some shard has seen switch names, or nil.
 // Any other has changed nothing, and may have been refused in the lost time.
-func switchedRollback(number uint64, standings []*pb.ShardStanding) *pb.Restore {
+func switched(number uint64, standings []*pb.ShardStanding) *pb.Restore {
 	for _, shard := range standings {
-		if job := traceAt(shard, number).GetRollback(); len(job) > 0 {
+		if job := traceAt(shard, number).GetJob(); len(job) > 0 {
 			return kv.Decode[pb.Restore](job)
 		}
 	}
@@ -86,28 +85,34 @@ func isTorn(job *pb.Restore, shards []uint32, standings []*pb.ShardStanding) boo
 		if id := uint32(i + 1); !slices.Contains(shards, id) || !slices.Contains(job.Undo.Shards, id) {
 			continue
 		}
-		trace, intact := traceAt(shard, job.Number), uint64(realm.Forever)
-		if shard.Intact != nil {
-			intact = *shard.Intact
-		}
-		some = some || trace != nil && job.Undo.Sequence <= intact
-		all = all && trace.GetEnded() != 0 && trace.Ended <= intact
+		some = some || traceAt(shard, job.Number) != nil && isIntactAt(shard, job.Undo.Sequence)
+		all = all && hasAllOf(shard, job.Number)
 	}
 	return some && !all
 }
 
-// repeat tries each rollback once in an era. One that is refused, as when its snapshot is lost, stays half done.
+func isIntactAt(shard *pb.ShardStanding, position uint64) bool {
+	return shard.Intact == nil || position <= *shard.Intact
+}
+
+// hasAllOf reports whether a shard is known to have its whole part of a rollback or a clone.
+func hasAllOf(shard *pb.ShardStanding, number uint64) bool {
+	ended := traceAt(shard, number).GetEnded()
+	return ended != 0 && isIntactAt(shard, ended)
+}
+
+// repeat tries each rollback once in an era. One that is refused, as when its snapshot is lost, is set aside.
 func (u update) repeat(recovery *pb.Recovery, job *pb.Restore) {
 	i := slices.IndexFunc(recovery.Stopped, func(trace *pb.RestoreTrace) bool { return trace.Number == job.Number })
 	if recovery.Stage != pb.Recovery_MENDING || i < 0 || recovery.Stopped[i].Tried {
 		return
 	}
-	name := fmt.Appendf(nil, "before-recovery-%d-%d", recovery.Era, job.Number)
-	job.Undo, job.Wide, job.Levels = &pb.Snapshot{Name: name, Created: u.time, Uid: job.Undo.Uid, Rescue: true}, false, 0
 	recovery.Stopped[i].Tried = true
-	if source := storedSnapshot(u.state, job.Snapshot); bytes.Equal(source.GetName(), mend.RemainsName(recovery.Era, job.Snapshot.Sequence)) {
+	if storedSnapshot(u.state, job.Snapshot).GetRemainsSince() > job.Undo.Sequence {
 		return // It no longer shows what the rollback went back to.
 	}
+	name := fmt.Appendf(nil, "before-recovery-%d-%d", recovery.Era, job.Number)
+	job.Undo, job.Wide, job.Levels = &pb.Snapshot{Name: name, Created: u.time, Uid: job.Undo.Uid, Rescue: true, RescueOf: job.Number}, false, 0
 	if u.beginRestore(&pb.RestoreRequest{Ticket: &pb.Ticket{}, Restore: job}).Errno == 0 {
 		// The era has ended every session, so there is no writer whose lease must be void first.
 		u.createSnapshot(job.Undo)
@@ -116,10 +121,25 @@ func (u update) repeat(recovery *pb.Recovery, job *pb.Restore) {
 	}
 }
 
-// triedIn returns the numbers of the rollbacks that a recovery has repeated, or has given up.
+// listRescues finds the snapshots of each rollback's repeats. A recovery that began again has made
+// several, any of which may have the later saves, and it may have lost its own record of some.
+func (u update) listRescues(recovery *pb.Recovery) {
+	rescues := map[uint64][]*pb.Snapshot{}
+	for _, value := range kv.Under(u.state, snapshotKeys) {
+		if snapshot := kv.Decode[pb.Snapshot](value); snapshot.Rescue {
+			rescues[snapshot.RescueOf] = append(rescues[snapshot.RescueOf], &pb.Snapshot{Dir: snapshot.Dir, Sequence: snapshot.Sequence})
+		}
+	}
+	for _, trace := range recovery.Stopped {
+		trace.Rescues = rescues[trace.Number]
+		slices.SortFunc(trace.Rescues, func(a, b *pb.Snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	}
+}
+
+// triedIn returns the numbers of the restores that a recovery has repeated, set aside or given up.
 func triedIn(recovery *pb.Recovery) (numbers []uint64) {
 	for _, trace := range recovery.Stopped {
-		if trace.Tried {
+		if trace.Tried || trace.SetAside != nil {
 			numbers = append(numbers, trace.Number)
 		}
 	}

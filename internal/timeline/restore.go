@@ -200,11 +200,15 @@ func (u update) stepRestore(step *pb.RestoreStep) any {
 	}
 	news := &pb.Restoring{}
 	for ; job.Applied-step.First < uint64(len(step.Edits)); job.Applied++ {
-		if move := u.editTree(step.Edits[job.Applied-step.First]); move != nil {
+		edit := step.Edits[job.Applied-step.First]
+		if move := u.editTree(edit); move != nil {
 			news.Moves = append(news.Moves, move)
+		} else if job.Undo == nil && edit.Kind == pb.TreeEdit_MAKE {
+			job.Top = edit.Dir
 		}
 	}
 	if step.Stage > job.Stage {
+		job.Shards = readDir(u.state, job.Top).GetShards()
 		job.Stage, job.Wide, job.Levels, news.Restore = step.Stage, step.Wide, step.Levels, job
 	}
 	if proto.Size(news) > 0 {

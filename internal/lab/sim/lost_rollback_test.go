@@ -1,53 +1,107 @@
-//go:build knownbugs
-
 package sim
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
-	"time"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/lab/known"
+	"github.com/realmfs/realmfs/internal/realm"
 )
+
+// expectSetAside checks that a path gives ENOENT after a recovery, and that status says where it
+// has gone. It returns that place.
+func expectSetAside(ctx context.Context, c *Cluster, must func(error), path string) string {
+	recovery, err := c.awaitRecovery(ctx)
+	must(err)
+	status, err := c.status(ctx)
+	must(err)
+	mark := fmt.Sprint(".half-done-", recovery.Era)
+	if _, err := c.Connect("visitor").FS().Stat(ctx, path); !errors.Is(err, syscall.ENOENT) {
+		must(fmt.Errorf("%s is half done, and gives %v", path, err))
+	}
+	if !slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.Contains(problem, " is half done") }) {
+		must(fmt.Errorf("status says %q", status.Problems))
+	}
+	must(c.acceptRecovery(ctx))
+	must(Await(ctx, c.Tidy))
+	return path + mark
+}
 
 // A shot lies on two crews. One is forced back to before a snapshot of it, and a rollback to that.
 func TestNoRecoveryLeavesHalfOfARollbackToALostSnapshot(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "raft-half-done-rollback-is-served", func(t *testing.T) {
-		for crew := range 2 {
-			t.Run(fmt.Sprint("crew=", crew), func(t *testing.T) {
-				directed(t, Options{Metas: 6, Shards: 2}, func(ctx context.Context, c *Cluster, must func(error)) {
-					render := c.Connect("render")
-					fs := render.FS()
-					both := func(text string) error {
-						return errors.Join(fs.WriteFile(ctx, "/shot/frame", []byte(text)), fs.WriteFile(ctx, "/shot/take/frame", []byte(text)))
-					}
-					must(errors.Join(fs.MkdirAll(ctx, "/shot/take", 0o755), both("first"), fs.Mkdir(ctx, "/.snap/keeps-the-data", 0o755)))
-					saved := c.backUp(crew)
-					must(both("good"))
-					shot, err := fs.Resolve(ctx, "/shot")
-					must(err)
-					good, err := render.CreateSnapshot(ctx, shot, "good", client.SnapshotOptions{})
-					must(errors.Join(err, both("bad")))
-					_, err = render.Rollback(ctx, client.Place{Dir: shot}, good, client.RestoreOptions{})
-					must(errors.Join(err, saved.restore(ctx)))
-					time.Sleep(20 * time.Second)
+	for _, target := range []string{"/shot", "/"} {
+		t.Run(fmt.Sprint("root=", target == "/"), func(t *testing.T) {
+			onEitherCrew(t, func(_ *testing.T, ctx context.Context, c *Cluster, must func(error), crew int) {
+				shot := &spreadShot{render: c.Connect("render"), path: "/shot"}
+				fs := shot.render.FS()
+				must(errors.Join(fs.MkdirAll(ctx, "/shot/take", 0o755), shot.write(ctx, "frame", "first"), fs.Mkdir(ctx, "/.snap/keeps-the-data", 0o755)))
+				saved := c.backUp(crew)
+				must(shot.write(ctx, "frame", "good"))
+				dir, err := fs.Resolve(ctx, target)
+				must(err)
+				good, err := shot.render.CreateSnapshot(ctx, dir, "good", client.SnapshotOptions{})
+				must(errors.Join(err, shot.write(ctx, "frame", "bad")))
+				_, err = shot.render.Rollback(ctx, client.Place{Dir: dir}, good, client.RestoreOptions{})
+				must(errors.Join(err, saved.restore(ctx)))
 
-					// To refuse or to wait would be right too.
-					limited, cancel := context.WithTimeout(ctx, 20*time.Second)
-					defer cancel()
-					viewer := c.Connect("viewer").FS()
-					one, err1 := viewer.ReadFile(limited, "/shot/frame")
-					other, err2 := viewer.ReadFile(limited, "/shot/take/frame")
-					if err1 == nil && err2 == nil && string(one) != string(other) {
-						snapshots, _ := viewer.ReadDir(ctx, "/shot/.snap")
-						t.Errorf("one frame is %q and the other %q; snapshots left: %d", one, other, len(snapshots))
-					}
-				})
+				aside := expectSetAside(ctx, c, must, "/shot")
+				viewer := c.Connect("viewer").FS()
+				one, err1 := viewer.ReadFile(ctx, aside+"/frame")
+				other, err2 := viewer.ReadFile(ctx, aside+"/take/frame")
+				must(errors.Join(err1, err2, holds(ctx, viewer, "/.snap/keeps-the-data/shot/take/frame", "first")))
+				if string(one) != "good" && string(other) != "good" {
+					must(fmt.Errorf("the crew that survived has lost its frame: they are %q and %q", one, other))
+				}
 			})
-		}
+		})
+	}
+}
+
+// The repeat would remove a directory that has snapshots.
+func TestNoRecoveryLeavesHalfOfARollbackThatItMayNotRepeat(t *testing.T) {
+	onEitherCrew(t, func(_ *testing.T, ctx context.Context, c *Cluster, must func(error), crew int) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		must(err)
+		fs := shot.render.FS()
+		must(errors.Join(fs.Mkdir(ctx, "/shot/new", 0o755), fs.Mkdir(ctx, "/shot/take/new", 0o755)))
+		must(errors.Join(fs.Mkdir(ctx, "/shot/new/.snap/s", 0o755), fs.Mkdir(ctx, "/shot/take/new/.snap/s", 0o755)))
+		old := c.backUp(crew)
+		must(errors.Join(fs.Rename(ctx, "/shot/new", "/one", 0), fs.Rename(ctx, "/shot/take/new", "/other", 0)))
+		must(shot.rollBack(ctx, client.RestoreOptions{}))
+		must(errors.Join(fs.Rename(ctx, "/one", "/shot/one", 0), fs.Rename(ctx, "/other", "/shot/take/other", 0), old.restore(ctx)))
+		expectSetAside(ctx, c, must, "/shot")
+	})
+}
+
+func TestNoRecoveryLeavesHalfOfAClone(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		must(err)
+		take, err := shot.render.FS().Resolve(ctx, "/shot/take")
+		must(err)
+		old := c.backUp(int(realm.Ino(take.Ino).Shard()) % 2)
+		must(shot.render.Clone(ctx, client.Place{Dir: shot.dir}, shot.good, client.Place{Dir: shot.dir, Name: "clone"}, client.RestoreOptions{}))
+		must(old.restore(ctx))
+		aside := expectSetAside(ctx, c, must, "/shot/clone")
+		must(holds(ctx, c.Connect("viewer").FS(), aside+"/frame", "good"))
+	})
+}
+
+func TestARecoveryLeavesAWholeCloneInItsPlace(t *testing.T) {
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		must(err)
+		take, err := shot.render.FS().Resolve(ctx, "/shot/take")
+		must(err)
+		old := c.backUp(int(realm.Ino(shot.dir.Ino).Shard()) % 2)
+		must(shot.render.Clone(ctx, client.Place{Dir: take}, shot.good, client.Place{Dir: take, Name: "clone"}, client.RestoreOptions{}))
+		must(old.restore(ctx))
+		_, err = c.awaitRecovery(ctx)
+		must(errors.Join(err, holds(ctx, c.Connect("viewer").FS(), "/shot/take/clone/frame", "good")))
 	})
 }

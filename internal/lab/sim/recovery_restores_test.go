@@ -82,6 +82,11 @@ func (s rollbackScene) repeatAsAdvised(ctx context.Context) error {
 		return errors.Join(err, fmt.Errorf("the recovery reports %+v, and status says %q", recovery, status.Problems))
 	}
 	fs := s.render.FS()
+	if aside := recovery.Stopped[0].SetAside; aside != "" {
+		if err := fs.Rename(ctx, "/"+aside, "/shot", 0); err != nil {
+			return err
+		}
+	}
 	if err := errors.Join(s.rollBack(ctx), holdsFrames(ctx, fs, "/shot/", 3), holdsFrames(ctx, fs, "/shot/take/", 3), s.acceptRecovery(ctx)); err != nil {
 		return err
 	}

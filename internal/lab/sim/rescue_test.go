@@ -9,7 +9,6 @@ import (
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/wire"
 )
@@ -50,45 +49,23 @@ func TestARecoveryPassesOnThatARescueWasDeleted(t *testing.T) {
 }
 
 func TestARecoveryThatBeginsAgainNamesTheSnapshotWithTheLaterSaves(t *testing.T) {
-	known.Bug(t, "recovery-that-begins-again-names-the-wrong-snapshot", func(t *testing.T) {
-		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
-			shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
-			must(err)
-			old := c.backUp(1)
-			must(errors.Join(shot.rollBack(ctx, client.RestoreOptions{}), shot.write(ctx, "later", "later")))
+	directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		must(err)
+		old := c.backUp(1)
+		must(errors.Join(shot.rollBack(ctx, client.RestoreOptions{}), shot.write(ctx, "later", "later")))
 
-			// The comparison that follows the repeat gets no answer.
-			var edited, repeated atomic.Bool
-			c.Net.SetHook(func(call simnet.Call) simnet.Fate {
-				if call.Request.Method == wire.Edits.ID {
-					edited.Store(true)
-				}
-				if call.Request.Method != wire.Survey.ID || !edited.Load() {
-					return simnet.Fate{}
-				}
-				repeated.Store(true)
-				return simnet.Fate{DropRequest: true}
-			})
-			must(old.restore(ctx))
-			must(Await(ctx, func(context.Context) error {
-				if !repeated.Load() {
-					return errors.New("the rollback has not been repeated")
-				}
-				return nil
-			}))
-			must(c.backUp(1).restore(ctx))
-			c.Net.SetHook(nil)
-			recovery, err := c.awaitRecovery(ctx)
-			must(err)
-			viewer := c.Connect("viewer").FS()
-			must(shot.isGood(ctx, viewer))
-			hasIt := func(job admin.RestoreReport) bool {
-				return job.Undo != "" && hasBelow(ctx, viewer, "/shot/.snap/"+job.Undo, "later")
-			}
-			if !slices.ContainsFunc(recovery.Stopped, hasIt) {
-				t.Errorf("status names no snapshot with the later save (is it in any: %v): %+v", hasBelow(ctx, viewer, "/shot/.snap", "later"), recovery.Stopped)
-			}
-		})
+		must(c.recoverTwice(ctx, old, 1))
+		recovery, err := c.awaitRecovery(ctx)
+		must(err)
+		viewer := c.Connect("viewer").FS()
+		must(shot.isGood(ctx, viewer))
+		hasIt := func(job admin.RestoreReport) bool {
+			return job.Undo != "" && hasBelow(ctx, viewer, "/shot/.snap/"+job.Undo, "later")
+		}
+		if !slices.ContainsFunc(recovery.Stopped, hasIt) {
+			t.Errorf("status names no snapshot with the later save (is it in any: %v): %+v", hasBelow(ctx, viewer, "/shot/.snap", "later"), recovery.Stopped)
+		}
 	})
 }
 
@@ -116,4 +93,52 @@ func TestARecoveryRepeatsNoRollbackToTheRemainsOfARescue(t *testing.T) {
 		}
 		must(shot.isGood(ctx, c.Connect("viewer").FS())) // The first rollback has been.
 	})
+}
+
+// The recovery begins again once it has renamed the rescue, and has repeated the first rollback.
+func TestARecoveryThatBeginsAgainRepeatsNoRollbackToRemains(t *testing.T) {
+	onEitherCrew(t, func(t *testing.T, ctx context.Context, c *Cluster, must func(error), crew int) {
+		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+		must(err)
+		old := c.backUp(crew)
+		must(errors.Join(shot.rollBack(ctx, client.RestoreOptions{}), shot.write(ctx, "later", "later"), old.restore(ctx)))
+		recovery, err := c.awaitRecovery(ctx)
+		must(err)
+
+		painter := c.Connect("painter")
+		must(painter.FS().WriteFile(ctx, "/beside", []byte("beside"))) // So a store has joined the era.
+		rescue, err := painter.FindSnapshot(ctx, shot.dir, recovery.Stopped[0].Undo)
+		must(err)
+		_, err = painter.Rollback(ctx, client.Place{Dir: shot.dir}, rescue, client.RestoreOptions{})
+		must(errors.Join(err, c.recoverTwice(ctx, old, 1-crew)))
+		_, err = c.awaitRecovery(ctx)
+		must(errors.Join(err, shot.isGood(ctx, c.Connect("viewer").FS())))
+	})
+}
+
+// recoverTwice puts old disks back, and forces a crew again just after the recovery has repeated a rollback.
+func (c *Cluster) recoverTwice(ctx context.Context, old *backup, crew int) error {
+	// The comparison that follows the repeat gets no answer.
+	var edited, repeated atomic.Bool
+	c.Net.SetHook(func(call simnet.Call) simnet.Fate {
+		if call.Request.Method == wire.Edits.ID {
+			edited.Store(true)
+		}
+		if call.Request.Method != wire.Survey.ID || !edited.Load() {
+			return simnet.Fate{}
+		}
+		repeated.Store(true)
+		return simnet.Fate{DropRequest: true}
+	})
+	defer c.Net.SetHook(nil)
+	if err := old.restore(ctx); err != nil {
+		return err
+	}
+	err := Await(ctx, func(context.Context) error {
+		if !repeated.Load() {
+			return errors.New("the rollback has not been repeated")
+		}
+		return nil
+	})
+	return errors.Join(err, c.backUp(crew).restore(ctx))
 }

@@ -2765,6 +2765,7 @@ type RecoveryStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to What:
 	//
+	//	*RecoveryStep_SetAside_
 	//	*RecoveryStep_Halt
 	//	*RecoveryStep_Begin_
 	//	*RecoveryStep_Mend
@@ -2812,6 +2813,15 @@ func (*RecoveryStep) Descriptor() ([]byte, []int) {
 func (x *RecoveryStep) GetWhat() isRecoveryStep_What {
 	if x != nil {
 		return x.What
+	}
+	return nil
+}
+
+func (x *RecoveryStep) GetSetAside() *RecoveryStep_SetAside {
+	if x != nil {
+		if x, ok := x.What.(*RecoveryStep_SetAside_); ok {
+			return x.SetAside
+		}
 	}
 	return nil
 }
@@ -2901,6 +2911,10 @@ type isRecoveryStep_What interface {
 	isRecoveryStep_What()
 }
 
+type RecoveryStep_SetAside_ struct {
+	SetAside *RecoveryStep_SetAside `protobuf:"bytes,330,opt,name=set_aside,json=setAside,proto3,oneof"`
+}
+
 type RecoveryStep_Halt struct {
 	Halt uint64 `protobuf:"varint,1,opt,name=halt,proto3,oneof"` // With the crew's Era.number.
 }
@@ -2936,6 +2950,8 @@ type RecoveryStep_Witness struct {
 type RecoveryStep_Untold struct {
 	Untold *LogPoint `protobuf:"bytes,9,opt,name=untold,proto3,oneof"` // A store has it from a leader that does not remember that. The timeline halts.
 }
+
+func (*RecoveryStep_SetAside_) isRecoveryStep_What() {}
 
 func (*RecoveryStep_Halt) isRecoveryStep_What() {}
 
@@ -4698,6 +4714,75 @@ func (x *RecoveryStep_Begin) GetDismissed() []uint64 {
 	return nil
 }
 
+// SetAside renames the target of a rollback or a clone that stays half done.
+type RecoveryStep_SetAside struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Restore       uint64                 `protobuf:"varint,1,opt,name=restore,proto3" json:"restore,omitempty"`
+	From          *Place                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To            []byte                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	Mends         []*ShardMend           `protobuf:"bytes,4,rep,name=mends,proto3" json:"mends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryStep_SetAside) Reset() {
+	*x = RecoveryStep_SetAside{}
+	mi := &file_meta_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryStep_SetAside) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryStep_SetAside) ProtoMessage() {}
+
+func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryStep_SetAside.ProtoReflect.Descriptor instead.
+func (*RecoveryStep_SetAside) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{23, 1}
+}
+
+func (x *RecoveryStep_SetAside) GetRestore() uint64 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
+}
+
+func (x *RecoveryStep_SetAside) GetFrom() *Place {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *RecoveryStep_SetAside) GetTo() []byte {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *RecoveryStep_SetAside) GetMends() []*ShardMend {
+	if x != nil {
+		return x.Mends
+	}
+	return nil
+}
+
 var File_meta_proto protoreflect.FileDescriptor
 
 const file_meta_proto_rawDesc = "" +
@@ -4966,8 +5051,9 @@ const file_meta_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
 	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
 	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\x12!\n" +
-	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\xb1\x04\n" +
-	"\fRecoveryStep\x12\x14\n" +
+	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\xf6\x05\n" +
+	"\fRecoveryStep\x12>\n" +
+	"\tset_aside\x18\xca\x02 \x01(\v2\x1e.realmfs.RecoveryStep.SetAsideH\x00R\bsetAside\x12\x14\n" +
 	"\x04halt\x18\x01 \x01(\x04H\x00R\x04halt\x123\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1b.realmfs.RecoveryStep.BeginH\x00R\x05begin\x12#\n" +
 	"\x04mend\x18\x03 \x01(\v2\r.realmfs.MendH\x00R\x04mend\x12\x14\n" +
@@ -4983,7 +5069,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x18\n" +
 	"\aresumed\x18\x04 \x03(\x04R\aresumed\x120\n" +
 	"\astopped\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\astopped\x12\x1d\n" +
-	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissedB\x06\n" +
+	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissed\x1a\x82\x01\n" +
+	"\bSetAside\x12\x18\n" +
+	"\arestore\x18\x01 \x01(\x04R\arestore\x12\"\n" +
+	"\x04from\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\fR\x02to\x12(\n" +
+	"\x05mends\x18\x04 \x03(\v2\x12.realmfs.ShardMendR\x05mendsB\x06\n" +
 	"\x04what\"\xb7\x01\n" +
 	"\bEraStart\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x12\n" +
@@ -5065,7 +5156,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -5120,165 +5211,170 @@ var file_meta_proto_goTypes = []any{
 	(*ShardCommand_Void)(nil),              // 50: realmfs.ShardCommand.Void
 	(*ShardCommand_Delivered_Stretch)(nil), // 51: realmfs.ShardCommand.Delivered.Stretch
 	(*RecoveryStep_Begin)(nil),             // 52: realmfs.RecoveryStep.Begin
-	(*Snapshot)(nil),                       // 53: realmfs.Snapshot
-	(*Empty)(nil),                          // 54: realmfs.Empty
-	(*MapChange)(nil),                      // 55: realmfs.MapChange
-	(*Quota)(nil),                          // 56: realmfs.Quota
-	(*Restore)(nil),                        // 57: realmfs.Restore
-	(*Inode)(nil),                          // 58: realmfs.Inode
-	(*Changes)(nil),                        // 59: realmfs.Changes
-	(*Header)(nil),                         // 60: realmfs.Header
-	(*LogPoint)(nil),                       // 61: realmfs.LogPoint
-	(*Holder)(nil),                         // 62: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 63: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 64: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 65: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 66: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 67: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 68: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 69: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 70: realmfs.KeepRequest
-	(*Chore)(nil),                          // 71: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 72: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 73: realmfs.Cluster
-	(*Recovery)(nil),                       // 74: realmfs.Recovery
-	(*Session)(nil),                        // 75: realmfs.Session
-	(*Schedule)(nil),                       // 76: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 77: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 78: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 79: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 80: realmfs.LossRequest
-	(*Mark)(nil),                           // 81: realmfs.Mark
-	(*Outcome)(nil),                        // 82: realmfs.Outcome
-	(*Claims)(nil),                         // 83: realmfs.Claims
-	(*TreeEdit)(nil),                       // 84: realmfs.TreeEdit
-	(*RestoreTrace)(nil),                   // 85: realmfs.RestoreTrace
-	(*Lock)(nil),                           // 86: realmfs.Lock
-	(*Entry)(nil),                          // 87: realmfs.Entry
+	(*RecoveryStep_SetAside)(nil),          // 53: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 54: realmfs.Snapshot
+	(*Empty)(nil),                          // 55: realmfs.Empty
+	(*MapChange)(nil),                      // 56: realmfs.MapChange
+	(*Quota)(nil),                          // 57: realmfs.Quota
+	(*Restore)(nil),                        // 58: realmfs.Restore
+	(*Inode)(nil),                          // 59: realmfs.Inode
+	(*Changes)(nil),                        // 60: realmfs.Changes
+	(*Header)(nil),                         // 61: realmfs.Header
+	(*LogPoint)(nil),                       // 62: realmfs.LogPoint
+	(*Holder)(nil),                         // 63: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 64: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 65: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 66: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 67: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 68: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 69: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 70: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 71: realmfs.KeepRequest
+	(*Chore)(nil),                          // 72: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 73: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 74: realmfs.Cluster
+	(*Recovery)(nil),                       // 75: realmfs.Recovery
+	(*Session)(nil),                        // 76: realmfs.Session
+	(*Schedule)(nil),                       // 77: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 78: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 79: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 80: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 81: realmfs.LossRequest
+	(*Mark)(nil),                           // 82: realmfs.Mark
+	(*Outcome)(nil),                        // 83: realmfs.Outcome
+	(*Claims)(nil),                         // 84: realmfs.Claims
+	(*TreeEdit)(nil),                       // 85: realmfs.TreeEdit
+	(*RestoreTrace)(nil),                   // 86: realmfs.RestoreTrace
+	(*Lock)(nil),                           // 87: realmfs.Lock
+	(*Entry)(nil),                          // 88: realmfs.Entry
+	(*Place)(nil),                          // 89: realmfs.Place
 }
 var file_meta_proto_depIdxs = []int32{
-	53,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	54,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	54,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	55,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
 	5,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	55,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	56,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	3,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	56,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	57,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
 	27,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	2,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	53,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	57,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	54,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	58,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	36,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
 	4,   // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
 	36,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	58,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
+	59,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
 	37,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
 	38,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
 	39,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	59,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
+	60,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
 	4,   // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	6,   // 19: realmfs.Prepared.part:type_name -> realmfs.Part
-	60,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	61,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	7,   // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
 	40,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	61,  // 23: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	61,  // 24: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	62,  // 23: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	62,  // 24: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 25: realmfs.Events.events:type_name -> realmfs.Event
 	12,  // 26: realmfs.Events.seed:type_name -> realmfs.Seed
 	25,  // 27: realmfs.Events.era:type_name -> realmfs.EraStart
-	61,  // 28: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	62,  // 28: realmfs.Events.seen:type_name -> realmfs.LogPoint
 	40,  // 29: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
 	40,  // 30: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
 	36,  // 31: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	53,  // 32: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	54,  // 32: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
 	41,  // 33: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	55,  // 34: realmfs.Seed.map:type_name -> realmfs.MapChange
-	56,  // 35: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	60,  // 36: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	62,  // 37: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	63,  // 38: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	64,  // 39: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	65,  // 40: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	66,  // 41: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	56,  // 34: realmfs.Seed.map:type_name -> realmfs.MapChange
+	57,  // 35: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	61,  // 36: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	63,  // 37: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	64,  // 38: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	65,  // 39: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	66,  // 40: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	67,  // 41: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	5,   // 42: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	67,  // 43: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	68,  // 43: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
 	42,  // 44: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	68,  // 45: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	69,  // 46: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	70,  // 47: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	69,  // 45: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	70,  // 46: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	71,  // 47: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
 	16,  // 48: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	71,  // 49: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	72,  // 50: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	72,  // 49: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	73,  // 50: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
 	24,  // 51: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	73,  // 52: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	61,  // 53: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	74,  // 54: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	75,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	74,  // 52: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	62,  // 53: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	75,  // 54: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	76,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	4,   // 56: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
 	43,  // 57: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
 	44,  // 58: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	53,  // 59: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	54,  // 59: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	13,  // 60: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	76,  // 61: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	62,  // 62: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	77,  // 61: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	63,  // 62: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
 	11,  // 63: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	77,  // 64: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	78,  // 64: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	7,   // 65: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
 	46,  // 66: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
 	48,  // 67: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
 	49,  // 68: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	78,  // 69: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	61,  // 70: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	79,  // 71: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	79,  // 69: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	62,  // 70: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	80,  // 71: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
 	50,  // 72: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	80,  // 73: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	80,  // 74: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	81,  // 75: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	81,  // 73: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	81,  // 74: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	82,  // 75: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
 	40,  // 76: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	82,  // 77: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	83,  // 77: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
 	13,  // 78: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
 	4,   // 79: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	83,  // 80: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	52,  // 81: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	26,  // 82: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	54,  // 83: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	57,  // 84: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	61,  // 85: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	61,  // 86: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	55,  // 87: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	56,  // 88: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	84,  // 89: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	53,  // 90: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	53,  // 91: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	27,  // 92: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	36,  // 93: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	6,   // 94: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	53,  // 95: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	58,  // 96: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	60,  // 97: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	55,  // 98: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	85,  // 99: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	60,  // 100: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 101: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	38,  // 102: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	58,  // 103: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	36,  // 104: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	53,  // 105: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	86,  // 106: realmfs.Locks.locks:type_name -> realmfs.Lock
-	58,  // 107: realmfs.Remains.inode:type_name -> realmfs.Inode
-	62,  // 108: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	87,  // 109: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	4,   // 110: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	55,  // 111: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	45,  // 112: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	47,  // 113: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	51,  // 114: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	55,  // 115: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	85,  // 116: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
-	117, // [117:117] is the sub-list for method output_type
-	117, // [117:117] is the sub-list for method input_type
-	117, // [117:117] is the sub-list for extension type_name
-	117, // [117:117] is the sub-list for extension extendee
-	0,   // [0:117] is the sub-list for field type_name
+	84,  // 80: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	53,  // 81: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	52,  // 82: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	26,  // 83: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	55,  // 84: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	58,  // 85: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	62,  // 86: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	62,  // 87: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	56,  // 88: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	57,  // 89: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	85,  // 90: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	54,  // 91: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	54,  // 92: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	27,  // 93: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	36,  // 94: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	6,   // 95: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	54,  // 96: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	59,  // 97: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	61,  // 98: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	56,  // 99: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	86,  // 100: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	61,  // 101: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 102: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	38,  // 103: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	59,  // 104: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	36,  // 105: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	54,  // 106: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	87,  // 107: realmfs.Locks.locks:type_name -> realmfs.Lock
+	59,  // 108: realmfs.Remains.inode:type_name -> realmfs.Inode
+	63,  // 109: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	88,  // 110: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	4,   // 111: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	56,  // 112: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	45,  // 113: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	47,  // 114: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	51,  // 115: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	56,  // 116: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	86,  // 117: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	89,  // 118: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	27,  // 119: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	120, // [120:120] is the sub-list for method output_type
+	120, // [120:120] is the sub-list for method input_type
+	120, // [120:120] is the sub-list for extension type_name
+	120, // [120:120] is the sub-list for extension extendee
+	0,   // [0:120] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5349,6 +5445,7 @@ func file_meta_proto_init() {
 	}
 	file_meta_proto_msgTypes[21].OneofWrappers = []any{}
 	file_meta_proto_msgTypes[23].OneofWrappers = []any{
+		(*RecoveryStep_SetAside_)(nil),
 		(*RecoveryStep_Halt)(nil),
 		(*RecoveryStep_Begin_)(nil),
 		(*RecoveryStep_Mend)(nil),
@@ -5366,7 +5463,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -348,8 +348,11 @@ type Restore struct {
 	NextObject uint64 `protobuf:"varint,11,opt,name=next_object,json=nextObject,proto3" json:"next_object,omitempty"`
 	// It changes the link count of a file that has a name elsewhere, so during the
 	// switch snapshots of every directory wait.
-	Wide bool   `protobuf:"varint,12,opt,name=wide,proto3" json:"wide,omitempty"`
-	Deed uint64 `protobuf:"varint,13,opt,name=deed,proto3" json:"deed,omitempty"` // Its number in the record.
+	Wide bool `protobuf:"varint,12,opt,name=wide,proto3" json:"wide,omitempty"`
+	// Only in a clone of a directory: its copy, and once it is switching, the shards that have a part of that.
+	Top    uint64   `protobuf:"varint,330,opt,name=top,proto3" json:"top,omitempty"`
+	Shards []uint32 `protobuf:"varint,331,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Deed   uint64   `protobuf:"varint,13,opt,name=deed,proto3" json:"deed,omitempty"` // Its number in the record.
 	// While it switches: how many levels of directories it may put below the target's directory.
 	Levels uint32 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"`
 	// An aborted restore has no source, target or ticket any more, and so holds up
@@ -479,6 +482,20 @@ func (x *Restore) GetWide() bool {
 		return x.Wide
 	}
 	return false
+}
+
+func (x *Restore) GetTop() uint64 {
+	if x != nil {
+		return x.Top
+	}
+	return 0
+}
+
+func (x *Restore) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
 }
 
 func (x *Restore) GetDeed() uint64 {
@@ -1771,7 +1788,7 @@ const file_restore_proto_rawDesc = "" +
 	"\x04Pair\x12 \n" +
 	"\x03was\x18\x01 \x01(\v2\x0e.realmfs.EntryR\x03was\x12 \n" +
 	"\x03now\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x03now\x12\x14\n" +
-	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xd5\x04\n" +
+	"\x05alone\x18\x03 \x01(\bR\x05alone\"\x81\x05\n" +
 	"\aRestore\x12-\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12&\n" +
 	"\x06source\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x06source\x12&\n" +
@@ -1787,7 +1804,9 @@ const file_restore_proto_rawDesc = "" +
 	" \x01(\x04R\aapplied\x12\x1f\n" +
 	"\vnext_object\x18\v \x01(\x04R\n" +
 	"nextObject\x12\x12\n" +
-	"\x04wide\x18\f \x01(\bR\x04wide\x12\x12\n" +
+	"\x04wide\x18\f \x01(\bR\x04wide\x12\x11\n" +
+	"\x03top\x18\xca\x02 \x01(\x04R\x03top\x12\x17\n" +
+	"\x06shards\x18\xcb\x02 \x03(\rR\x06shards\x12\x12\n" +
 	"\x04deed\x18\r \x01(\x04R\x04deed\x12\x16\n" +
 	"\x06levels\x18x \x01(\rR\x06levels\x12\x18\n" +
 	"\aaborted\x18y \x01(\bR\aaborted\x12\x1c\n" +

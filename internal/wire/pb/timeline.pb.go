@@ -2111,8 +2111,9 @@ type TimelineStatus_Restore struct {
 	Began         int64                  `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
 	Switching     bool                   `protobuf:"varint,5,opt,name=switching,proto3" json:"switching,omitempty"`
 	Aborted       bool                   `protobuf:"varint,6,opt,name=aborted,proto3" json:"aborted,omitempty"`
-	Undo          []byte                 `protobuf:"bytes,147,opt,name=undo,proto3" json:"undo,omitempty"`     // If a recovery has repeated it, the name of the new undo snapshot.
-	Failure       string                 `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"` // Why the last try to finish it failed.
+	Undo          []byte                 `protobuf:"bytes,147,opt,name=undo,proto3" json:"undo,omitempty"`                         // If a recovery has repeated it, the name of the new undo snapshot.
+	SetAside      []byte                 `protobuf:"bytes,330,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"` // If a recovery has renamed what was half done, the new name.
+	Failure       string                 `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`                     // Why the last try to finish it failed.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2192,6 +2193,13 @@ func (x *TimelineStatus_Restore) GetAborted() bool {
 func (x *TimelineStatus_Restore) GetUndo() []byte {
 	if x != nil {
 		return x.Undo
+	}
+	return nil
+}
+
+func (x *TimelineStatus_Restore) GetSetAside() []byte {
+	if x != nil {
+		return x.SetAside
 	}
 	return nil
 }
@@ -2314,7 +2322,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"K\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12%\n" +
-	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xe3\x04\n" +
+	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x81\x05\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
@@ -2325,7 +2333,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12(\n" +
 	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\x12:\n" +
 	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x12\x1d\n" +
-	"\tobjection\x18\xa0\x01 \x01(\tR\tobjection\x1a\xc8\x01\n" +
+	"\tobjection\x18\xa0\x01 \x01(\tR\tobjection\x1a\xe6\x01\n" +
 	"\aRestore\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12\x12\n" +
@@ -2333,7 +2341,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05began\x18\x04 \x01(\x03R\x05began\x12\x1c\n" +
 	"\tswitching\x18\x05 \x01(\bR\tswitching\x12\x18\n" +
 	"\aaborted\x18\x06 \x01(\bR\aaborted\x12\x13\n" +
-	"\x04undo\x18\x93\x01 \x01(\fR\x04undo\x12\x18\n" +
+	"\x04undo\x18\x93\x01 \x01(\fR\x04undo\x12\x1c\n" +
+	"\tset_aside\x18\xca\x02 \x01(\fR\bsetAside\x12\x18\n" +
 	"\afailure\x18\a \x01(\tR\afailure\")\n" +
 	"\x15AcceptRecoveryRequest\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\"U\n" +

@@ -909,11 +909,13 @@ type Snapshot struct {
 	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Created       int64                  `protobuf:"varint,4,opt,name=created,proto3" json:"created,omitempty"`
 	Uid           uint32                 `protobuf:"varint,5,opt,name=uid,proto3" json:"uid,omitempty"`
-	Hold          *Hold                  `protobuf:"bytes,50,opt,name=hold,proto3" json:"hold,omitempty"`                                // While it is set, the snapshot cannot be deleted.
-	Schedule      uint64                 `protobuf:"varint,51,opt,name=schedule,proto3" json:"schedule,omitempty"`                       // The one that took it, and may let it expire, or 0.
-	Shards        []uint32               `protobuf:"varint,140,rep,packed,name=shards,proto3" json:"shards,omitempty"`                   // Those that may hold a part of it. A recovery needs to know.
-	LaterHolds    []*Hold                `protobuf:"bytes,270,rep,name=later_holds,json=laterHolds,proto3" json:"later_holds,omitempty"` // Of other users. The first takes the place of a hold that is released.
-	Rescue        bool                   `protobuf:"varint,147,opt,name=rescue,proto3" json:"rescue,omitempty"`                          // A recovery has moved saves out of the live tree and into it, so no recovery deletes it.
+	Hold          *Hold                  `protobuf:"bytes,50,opt,name=hold,proto3" json:"hold,omitempty"`                                       // While it is set, the snapshot cannot be deleted.
+	Schedule      uint64                 `protobuf:"varint,51,opt,name=schedule,proto3" json:"schedule,omitempty"`                              // The one that took it, and may let it expire, or 0.
+	Shards        []uint32               `protobuf:"varint,140,rep,packed,name=shards,proto3" json:"shards,omitempty"`                          // Those that may hold a part of it. A recovery needs to know.
+	LaterHolds    []*Hold                `protobuf:"bytes,270,rep,name=later_holds,json=laterHolds,proto3" json:"later_holds,omitempty"`        // Of other users. The first takes the place of a hold that is released.
+	Rescue        bool                   `protobuf:"varint,147,opt,name=rescue,proto3" json:"rescue,omitempty"`                                 // A recovery has moved saves out of the live tree and into it, so no recovery deletes it.
+	RescueOf      uint64                 `protobuf:"varint,330,opt,name=rescue_of,json=rescueOf,proto3" json:"rescue_of,omitempty"`             // The number of the rollback that the recovery then repeated.
+	RemainsSince  uint64                 `protobuf:"varint,331,opt,name=remains_since,json=remainsSince,proto3" json:"remains_since,omitempty"` // The era in which a recovery last found a part of this rescue lost.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1016,6 +1018,20 @@ func (x *Snapshot) GetRescue() bool {
 		return x.Rescue
 	}
 	return false
+}
+
+func (x *Snapshot) GetRescueOf() uint64 {
+	if x != nil {
+		return x.RescueOf
+	}
+	return 0
+}
+
+func (x *Snapshot) GetRemainsSince() uint64 {
+	if x != nil {
+		return x.RemainsSince
+	}
+	return 0
 }
 
 type Hold struct {
@@ -2044,15 +2060,20 @@ func (x *Quota) GetPath() []byte {
 // RestoreTrace is what a shard remembers of a recent rollback or clone, so that a recovery
 // can name those of which some shard may have lost its part.
 type RestoreTrace struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Clone         bool                   `protobuf:"varint,2,opt,name=clone,proto3" json:"clone,omitempty"`
-	Target        *Place                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
-	Began         int64                  `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
-	Ended         uint64                 `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`        // The position at which it was over, or 0.
-	Tried         bool                   `protobuf:"varint,147,opt,name=tried,proto3" json:"tried,omitempty"`      // The recovery has tried to finish or to repeat it.
-	Undo          *Snapshot              `protobuf:"bytes,148,opt,name=undo,proto3" json:"undo,omitempty"`         // Of the rollback with which the recovery has repeated it.
-	Rollback      []byte                 `protobuf:"bytes,149,opt,name=rollback,proto3" json:"rollback,omitempty"` // Only a shard's: the Restore, if it is a rollback that has begun to switch names.
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Number   uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Clone    bool                   `protobuf:"varint,2,opt,name=clone,proto3" json:"clone,omitempty"`
+	Target   *Place                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	Began    int64                  `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
+	Ended    uint64                 `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`                         // The position at which it was over, or 0.
+	Tried    bool                   `protobuf:"varint,147,opt,name=tried,proto3" json:"tried,omitempty"`                       // The recovery has tried to finish or to repeat it.
+	Undo     *Snapshot              `protobuf:"bytes,148,opt,name=undo,proto3" json:"undo,omitempty"`                          // Of the rollback with which the recovery has repeated it in the present era.
+	Job      []byte                 `protobuf:"bytes,149,opt,name=job,proto3" json:"job,omitempty"`                            // Only a shard's: the Restore, if it has begun to switch names.
+	CutShort bool                   `protobuf:"varint,330,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"` // The recovery has given it up in the middle of its switch.
+	Rescues  []*Snapshot            `protobuf:"bytes,331,rep,name=rescues,proto3" json:"rescues,omitempty"`                    // Once the recovery is over: what is left of the undo snapshots of all its repeats.
+	// The recovery has renamed what it left half done. The target is then the name that this had.
+	SetAside      []byte `protobuf:"bytes,332,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	Renamed       bool   `protobuf:"varint,333,opt,name=renamed,proto3" json:"renamed,omitempty"` // That was done, or found done, in the present era.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2136,11 +2157,39 @@ func (x *RestoreTrace) GetUndo() *Snapshot {
 	return nil
 }
 
-func (x *RestoreTrace) GetRollback() []byte {
+func (x *RestoreTrace) GetJob() []byte {
 	if x != nil {
-		return x.Rollback
+		return x.Job
 	}
 	return nil
+}
+
+func (x *RestoreTrace) GetCutShort() bool {
+	if x != nil {
+		return x.CutShort
+	}
+	return false
+}
+
+func (x *RestoreTrace) GetRescues() []*Snapshot {
+	if x != nil {
+		return x.Rescues
+	}
+	return nil
+}
+
+func (x *RestoreTrace) GetSetAside() []byte {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
+}
+
+func (x *RestoreTrace) GetRenamed() bool {
+	if x != nil {
+		return x.Renamed
+	}
+	return false
 }
 
 // A cut hides the objects from its index on that are older than its generation. A
@@ -2298,7 +2347,7 @@ const file_types_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\"-\n" +
 	"\x05Place\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\x04R\x03dir\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\fR\x04name\"\x9a\x02\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xde\x02\n" +
 	"\bSnapshot\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
@@ -2310,7 +2359,9 @@ const file_types_proto_rawDesc = "" +
 	"\x06shards\x18\x8c\x01 \x03(\rR\x06shards\x12/\n" +
 	"\vlater_holds\x18\x8e\x02 \x03(\v2\r.realmfs.HoldR\n" +
 	"laterHolds\x12\x17\n" +
-	"\x06rescue\x18\x93\x01 \x01(\bR\x06rescue\"\x18\n" +
+	"\x06rescue\x18\x93\x01 \x01(\bR\x06rescue\x12\x1c\n" +
+	"\trescue_of\x18\xca\x02 \x01(\x04R\brescueOf\x12$\n" +
+	"\rremains_since\x18\xcb\x02 \x01(\x04R\fremainsSince\"\x18\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\"\x81\x01\n" +
 	"\x06Holder\x12\x12\n" +
@@ -2402,7 +2453,7 @@ const file_types_proto_rawDesc = "" +
 	"used_bytes\x18\x04 \x01(\x04R\tusedBytes\x12\x1d\n" +
 	"\n" +
 	"used_files\x18\x05 \x01(\x04R\tusedFiles\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\fR\x04path\"\xec\x01\n" +
+	"\x04path\x18\x06 \x01(\fR\x04path\"\xe7\x02\n" +
 	"\fRestoreTrace\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12&\n" +
@@ -2410,8 +2461,12 @@ const file_types_proto_rawDesc = "" +
 	"\x05began\x18\x04 \x01(\x03R\x05began\x12\x14\n" +
 	"\x05ended\x18\x05 \x01(\x04R\x05ended\x12\x15\n" +
 	"\x05tried\x18\x93\x01 \x01(\bR\x05tried\x12&\n" +
-	"\x04undo\x18\x94\x01 \x01(\v2\x11.realmfs.SnapshotR\x04undo\x12\x1b\n" +
-	"\brollback\x18\x95\x01 \x01(\fR\brollbackB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
+	"\x04undo\x18\x94\x01 \x01(\v2\x11.realmfs.SnapshotR\x04undo\x12\x11\n" +
+	"\x03job\x18\x95\x01 \x01(\fR\x03job\x12\x1c\n" +
+	"\tcut_short\x18\xca\x02 \x01(\bR\bcutShort\x12,\n" +
+	"\arescues\x18\xcb\x02 \x03(\v2\x11.realmfs.SnapshotR\arescues\x12\x1c\n" +
+	"\tset_aside\x18\xcc\x02 \x01(\fR\bsetAside\x12\x19\n" +
+	"\arenamed\x18\xcd\x02 \x01(\bR\arenamedB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
 	file_types_proto_rawDescOnce sync.Once
@@ -2475,12 +2530,13 @@ var file_types_proto_depIdxs = []int32{
 	23, // 14: realmfs.Crew.seats:type_name -> realmfs.Seat
 	10, // 15: realmfs.RestoreTrace.target:type_name -> realmfs.Place
 	11, // 16: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
-	20, // 17: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 17: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
+	20, // 18: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_types_proto_init() }
