@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"syscall"
 
 	"github.com/realmfs/realmfs/internal/compare"
@@ -38,13 +37,12 @@ func (c *Client) checkHeld(ctx context.Context, at Place, sequences ...uint64) e
 	if at.Dir.ReadOnly() {
 		return syscall.EROFS
 	}
-	holders, err := c.Snapshots(ctx, at.Dir)
 	for _, sequence := range sequences {
-		if err == nil && !slices.ContainsFunc(holders, func(s Snapshot) bool { return s.Sequence == sequence }) {
-			err = syscall.ENOENT
+		if _, err := c.SnapshotBySequence(ctx, at.Dir, sequence); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 // Diff lists what differs between two snapshots, given by their sequences, of a

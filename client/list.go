@@ -41,12 +41,12 @@ func (c *Client) List(ctx context.Context, dir Node, after string, limit int, at
 	if !dir.IsDir() {
 		return Page{}, syscall.ENOTDIR
 	}
-	if limit <= 0 {
-		limit = defaultListLimit
-	}
 	if dir.SnapDir {
 		page, err = c.listSnapshots(ctx, dir, after, limit)
 	} else {
+		if limit <= 0 {
+			limit = defaultListLimit
+		}
 		page, err = c.list(ctx, dir, after, limit, attrs)
 	}
 	if err == nil && attrs {

@@ -120,14 +120,11 @@ func (c *Client) checkRollback(ctx context.Context, at Place, to Snapshot, job *
 			if _, stays, err := difference.Old.Locate(ctx, e.Ino); stays || err != nil {
 				return err
 			}
-			holders, err := c.Snapshots(ctx, Node{Ino: e.Ino})
+			own, _, err := c.askSnapshots(ctx, Node{Ino: e.Ino}, &pb.SnapshotsRequest{Own: true, Limit: 1})
 			if errors.Is(err, syscall.ESTALE) {
 				return nil // It has just been removed, or has left the credential's subtrees.
-			}
-			for _, holder := range holders {
-				if holder.Dir == e.Ino {
-					return &InTheWay{e.Path}
-				}
+			} else if len(own) > 0 {
+				return &InTheWay{e.Path}
 			}
 			return err
 		})
@@ -173,9 +170,19 @@ func (c *Client) Clone(ctx context.Context, source Place, from Snapshot, destina
 	return err
 }
 
+// restore asks again in the next session if one ends before the timeline has begun the job.
 func (c *Client) restore(ctx context.Context, dir Node, job *pb.Restore, options RestoreOptions) (*pb.SnapshotReply, error) {
+	for {
+		if reply, err := c.restoreInSession(ctx, dir, job, options); !errors.Is(err, errAgain) {
+			return reply, err
+		}
+	}
+}
+
+func (c *Client) restoreInSession(ctx context.Context, dir Node, job *pb.Restore, options RestoreOptions) (*pb.SnapshotReply, error) {
 	reply, err := c.withTicket(AsUser(ctx, options.UID), dir, "", func(ctx context.Context, ticket *pb.Ticket) (*pb.SnapshotReply, error) {
-		request := &pb.RestoreRequest{Ticket: ticket, Restore: job}
+		since := c.position.Load()
+		request := &pb.RestoreRequest{Ticket: ticket, Restore: job, Since: since}
 		if job.Undo != nil {
 			request.FlushNanoseconds = int64(options.Flush)
 		}
@@ -184,7 +191,7 @@ func (c *Client) restore(ctx context.Context, dir Node, job *pb.Restore, options
 			if !reply.GetPending() {
 				return reply, err
 			}
-			request = &pb.RestoreRequest{Ticket: ticket, Restore: job} // It has begun, so the flush is over.
+			request = &pb.RestoreRequest{Ticket: ticket, Restore: job, Since: since} // It has begun, so the flush is over.
 			if options.Progress != nil {
 				options.Progress(reply.Restored)
 			}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/realmfs/realmfs/client/internal/metacache"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -154,6 +157,9 @@ func (c *Client) withTicket(
 	if wire.Is(err, pb.Failure_FENCED) {
 		c.loseLocked(s, err)
 		return nil, errUnknown
+	} else if reply.GetNeverBegan() {
+		c.loseLocked(s, wire.Ended(s.id))
+		return nil, errAgain
 	}
 	return reply, err
 }
@@ -177,27 +183,61 @@ func (c *Client) Snapshots(ctx context.Context, dir Node) ([]Snapshot, error) {
 	return c.snapshotsNamed(ctx, dir, "")
 }
 
-func (c *Client) snapshotsNamed(ctx context.Context, dir Node, name string) ([]Snapshot, error) {
+// SnapshotsAfter returns a page of Snapshots, which begins after a sequence, and reports whether more
+// follow. It may return fewer than the limit.
+func (c *Client) SnapshotsAfter(ctx context.Context, dir Node, after uint64, limit int) (page []Snapshot, more bool, err error) {
+	return c.askSnapshots(ctx, dir, &pb.SnapshotsRequest{After: after, Limit: uint32(limit)})
+}
+
+// SnapshotBySequence returns a snapshot if it holds a live directory, and otherwise gives ENOENT.
+func (c *Client) SnapshotBySequence(ctx context.Context, dir Node, sequence uint64) (Snapshot, error) {
+	found, _, err := c.askSnapshots(ctx, dir, &pb.SnapshotsRequest{Sequence: sequence, Limit: 1})
+	if len(found) == 0 || found[0].Sequence != sequence {
+		return Snapshot{}, cmp.Or[error](err, syscall.ENOENT)
+	}
+	return found[0], nil
+}
+
+// snapshotsNamed returns all that hold a directory if the name is empty.
+func (c *Client) snapshotsNamed(ctx context.Context, dir Node, name string) (all []Snapshot, _ error) {
+	newest := map[string]uint64{}
+	for request := (&pb.SnapshotsRequest{Name: []byte(name)}); ; {
+		page, more, err := c.askSnapshots(ctx, dir, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range page {
+			all, newest[s.Name], request.After = append(all, s), s.Sequence, s.Sequence
+		}
+		if !more { // A name may have been used again between two pages.
+			return slices.DeleteFunc(all, func(s Snapshot) bool { return s.Sequence != newest[s.Name] }), nil
+		}
+	}
+}
+
+// askSnapshots gives the request its header and its directory.
+func (c *Client) askSnapshots(ctx context.Context, dir Node, request *pb.SnapshotsRequest) (page []Snapshot, more bool, _ error) {
 	if !dir.IsDir() {
-		return nil, syscall.ENOTDIR
+		return nil, false, syscall.ENOTDIR
 	}
 	if dir.Snapshot != 0 {
-		return nil, nil
+		return nil, false, nil
 	}
 	reply, q, err := inquire(ctx, c, wire.Snapshots, dir, false, func(h *pb.Header) *pb.SnapshotsRequest {
-		return &pb.SnapshotsRequest{Header: h, Dir: dir.Ino, Name: []byte(name)}
+		whole := proto.CloneOf(request)
+		whole.Header, whole.Dir = h, dir.Ino
+		return whole
 	})
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	c.mu.Lock()
 	c.finish(q)
 	c.mu.Unlock()
-	var snapshots []Snapshot
 	for _, snapshot := range reply.Snapshots {
-		snapshots = append(snapshots, describe(snapshot, dir.Ino))
+		page = append(page, describe(snapshot, dir.Ino))
 	}
-	return snapshots, nil
+	return page, reply.More, nil
 }
 
 // ownName returns what a snapshot is called in the directory on which it was taken.
@@ -276,6 +316,8 @@ func (c *Client) lookupSnapshot(ctx context.Context, at Place) (attr Attr, err e
 	return attr, err
 }
 
+// listSnapshots returns all that are left unless it is given a limit. They come from the shard by
+// age, so each page by name costs the whole list.
 func (c *Client) listSnapshots(ctx context.Context, dir Node, after string, limit int) (Page, error) {
 	snapshots, err := c.Snapshots(ctx, dir)
 	if err != nil {
@@ -288,7 +330,7 @@ func (c *Client) listSnapshots(ctx context.Context, dir Node, after string, limi
 		}
 	}
 	slices.SortFunc(page.Entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
-	if page.More = len(page.Entries) > limit; page.More {
+	if page.More = limit > 0 && len(page.Entries) > limit; page.More {
 		page.Entries = page.Entries[:limit]
 	}
 	page.Dir, err = c.Stat(ctx, dir, Recent)

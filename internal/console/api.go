@@ -57,12 +57,11 @@ func (c *console) onSnapshot(handle func(context.Context, subject) (any, error))
 			return nil, problem{http.StatusBadRequest, "The call needs the numbers dir and sequence."}
 		}
 		dir := client.Node{Ino: ino}
-		all, err := l.Snapshots(ctx, dir)
-		i := slices.IndexFunc(all, func(s client.Snapshot) bool { return s.Sequence == sequence && s.Dir == ino })
-		if i < 0 {
+		snapshot, err := l.SnapshotBySequence(ctx, dir, sequence)
+		if err != nil || snapshot.Dir != ino {
 			return nil, cmp.Or[error](err, syscall.ENOENT)
 		}
-		return handle(ctx, subject{l, all[i], dir, r})
+		return handle(ctx, subject{l, snapshot, dir, r})
 	})
 }
 

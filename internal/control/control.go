@@ -125,7 +125,7 @@ type Directory interface {
 	// whether the way to this directory was proved to be writable.
 	UseProof(token uint64) (writable bool)
 	CreateSnapshot(name string, options client.SnapshotOptions) (client.Snapshot, error)
-	Snapshots() ([]client.Snapshot, error)
+	Snapshots(after uint64, limit int) (page []client.Snapshot, more bool, err error)
 	Counters() client.Counters
 	Reviewer
 	Keeper
@@ -183,10 +183,9 @@ func (d *Desk) Serve(request, answer []byte, dir Directory) (err error) {
 }
 
 func serveList(in message, out *message, dir Directory) error {
-	snapshots, err := dir.Snapshots()
-	snapshots = slices.DeleteFunc(snapshots, func(s client.Snapshot) bool { return s.Sequence <= in.After })
-	out.More = len(snapshots) > pageSize
-	for _, s := range snapshots[:min(len(snapshots), pageSize)] {
+	page, more, err := dir.Snapshots(in.After, pageSize)
+	out.More = more
+	for _, s := range page {
 		out.Snapshots = append(out.Snapshots, snapshot{s, []byte(s.Name)})
 	}
 	return err

@@ -24,11 +24,11 @@ func (visitor) CreateSnapshot(string, client.SnapshotOptions) (client.Snapshot, 
 	return largest(1), nil
 }
 
-func (visitor) Snapshots() (all []client.Snapshot, _ error) {
-	for i := range uint64(2 * pageSize) {
-		all = append(all, largest(math.MaxInt64+i))
+func (visitor) Snapshots(_ uint64, limit int) (page []client.Snapshot, more bool, _ error) {
+	for i := range uint64(limit) {
+		page = append(page, largest(math.MaxInt64+i))
 	}
-	return all, nil
+	return page, true, nil
 }
 
 func (visitor) Counters() client.Counters { return client.Counters{} }

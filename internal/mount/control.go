@@ -34,11 +34,11 @@ func (r controlled) CreateSnapshot(name string, options client.SnapshotOptions) 
 	return r.client.CreateSnapshot(r.ctx, r.node.id, name, options)
 }
 
-func (r controlled) Snapshots() ([]client.Snapshot, error) {
+func (r controlled) Snapshots(after uint64, limit int) ([]client.Snapshot, bool, error) {
 	if r.node.id.ReadOnly() {
-		return nil, syscall.EROFS
+		return nil, false, syscall.EROFS
 	}
-	return r.client.Snapshots(r.ctx, r.node.id)
+	return r.client.SnapshotsAfter(r.ctx, r.node.id, after, limit)
 }
 
 func (r controlled) Counters() client.Counters {

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -35,13 +34,11 @@ func (r controlled) FindSnapshot(name string) (client.Snapshot, error) {
 
 // snapshot returns one that holds the directory, if the caller may see the directory in it.
 func (r controlled) snapshot(sequence uint64) (client.Snapshot, error) {
-	holders, err := r.client.Snapshots(r.ctx, r.node.id)
-	if i := slices.IndexFunc(holders, func(s client.Snapshot) bool { return s.Sequence == sequence }); i >= 0 {
-		return holders[i], r.checkGuards(holders[i])
-	} else if err == nil {
-		err = syscall.ENOENT
+	snapshot, err := r.client.SnapshotBySequence(r.ctx, r.node.id, sequence)
+	if err == nil {
+		err = r.checkGuards(snapshot)
 	}
-	return client.Snapshot{}, err
+	return snapshot, err
 }
 
 func (r controlled) Diff(name string, from, to uint64, progress func(uint64)) ([]client.Change, error) {

@@ -71,6 +71,8 @@ const (
 	// MaxDepth is how far below the root a directory may be. Every change looks at
 	// the directories above it, so this bounds its cost. No path that Linux accepts is deeper.
 	MaxDepth = 2048
+	// MaxLinks bounds an inode's list of parents.
+	MaxLinks = 32000
 	// MaxSnapshotName leaves room for the form _NAME_INODE.
 	MaxSnapshotName = MaxName - len("__") - len("9223372036854775807")
 	// MaxTarget is the longest symbolic link that Linux follows.

@@ -202,6 +202,18 @@ func (t *Table) Holders(tree Tree, dir Ino, span Span) (holders []Position) {
 	return holders
 }
 
+// Earliest returns the first so many of Holders, in order. With own set it leaves out
+// the snapshots of ancestors.
+func (t *Table) Earliest(tree Tree, dir Ino, span Span, own bool, limit int) (holders []Position) {
+	t.Ancestors(tree, dir, span, func(ancestor Ino, part Span) {
+		if some := during(t.byDir[ancestor], part); ancestor == dir || !own {
+			holders = append(holders, some[:min(len(some), limit)]...)
+		}
+	})
+	slices.Sort(holders)
+	return holders[:min(len(holders), limit)]
+}
+
 // Ancestors visits a directory and those that it has been under, each with the part
 // of the span for which that was so. It may leave out a part that has no live snapshot.
 func (t *Table) Ancestors(tree Tree, dir Ino, span Span, visit func(Ino, Span)) {

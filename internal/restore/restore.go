@@ -19,6 +19,8 @@ package restore
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"syscall"
 
@@ -189,7 +191,14 @@ func (p *plan) rollBack(ctx context.Context) error {
 	if err := p.checkRights(ctx, difference); err != nil {
 		return err
 	}
-	r := &rollback{plan: p, Comparison: difference, present: map[uint64]bool{}, leaving: map[uint64]uint64{}}
+	r := &rollback{
+		plan: p, Comparison: difference, present: map[uint64]bool{}, leaving: map[uint64]uint64{},
+		links: map[uint64]int{}, linked: map[uint64]bool{},
+	}
+	return r.run(ctx)
+}
+
+func (r *rollback) run(ctx context.Context) error {
 	// This comes first because it may refuse, and sends nothing.
 	if err := r.Came(ctx, func(e compare.Edge) error { return r.takeAway(ctx, e) }); err != nil {
 		return err
@@ -197,14 +206,22 @@ func (p *plan) rollBack(ctx context.Context) error {
 	if err := r.Gone(ctx, func(e compare.Edge) error { return r.bringBack(ctx, e) }); err != nil {
 		return err
 	}
-	err = r.Stayed(ctx, func(e compare.Edge) error {
-		p.unlink(e)
-		return errors.Join(r.noteLinks(ctx, e), p.copy(ctx, r.placed(e)))
+	err := r.Stayed(ctx, func(e compare.Edge) error {
+		r.unlink(e)
+		return errors.Join(r.noteLink(ctx, e, -1), r.copy(ctx, r.placed(e)))
 	})
-	for _, dir := range r.Dirs {
-		p.later(attributes, dir, &pb.Edit{What: &pb.Edit_Attributes{Attributes: dir}})
+	if err != nil {
+		return err
 	}
-	return err
+	for _, dir := range r.Dirs {
+		r.later(attributes, dir, &pb.Edit{What: &pb.Edit_Attributes{Attributes: dir}})
+	}
+	for _, links := range r.links {
+		if links > realm.MaxLinks && r.job.Stage == pb.Restore_BUILDING {
+			return refused{syscall.EMLINK}
+		}
+	}
+	return r.out.markLinked(ctx, slices.Sorted(maps.Keys(r.linked)))
 }
 
 // checkRights judges by the undo snapshot and the frozen tree, so nothing can be moved in afterwards.
@@ -225,6 +242,8 @@ type rollback struct {
 	*compare.Comparison
 	present map[uint64]bool   // Files that have gained a name in the tree.
 	leaving map[uint64]uint64 // The present parents of directories that must move back.
+	links   map[uint64]int    // How many each file will have, if it gains or loses some and may have several.
+	linked  map[uint64]bool   // The directories outside the tree in which those files have names.
 }
 
 // placed marks an edge that is at the target, if the rollback is of one name.
@@ -241,7 +260,7 @@ func (r *rollback) takeAway(ctx context.Context, e compare.Edge) error {
 	if !e.IsDir() {
 		r.present[e.Ino] = true
 		r.unlink(e)
-		return r.noteLinks(ctx, e)
+		return r.noteLink(ctx, e, -1)
 	}
 	switch _, shared, err := r.Old.Locate(ctx, e.Ino); {
 	case err != nil:
@@ -266,14 +285,18 @@ func (r *rollback) bringBack(ctx context.Context, e compare.Edge) error {
 		}
 	}
 	if keep {
-		return errors.Join(r.noteLinks(ctx, e), r.relink(ctx, e, e.Ino, from))
+		return errors.Join(r.noteLink(ctx, e, +1), r.relink(ctx, e, e.Ino, from))
 	}
 	return r.copy(ctx, r.placed(e))
 }
 
-// noteLinks is for an inode that will gain or lose a name. See pb.Restore.Wide.
-func (r *rollback) noteLinks(ctx context.Context, e compare.Edge) (err error) {
-	if r.out.wide || e.IsDir() || e.Alone {
+// noteLink is for an inode that will gain or lose a name.
+func (r *rollback) noteLink(ctx context.Context, e compare.Edge, change int) (err error) {
+	if e.IsDir() || e.Alone {
+		return nil
+	}
+	if _, known := r.links[e.Ino]; known {
+		r.links[e.Ino] += change
 		return nil
 	}
 	// One that was not rewritten is the same in both snapshots.
@@ -283,12 +306,16 @@ func (r *rollback) noteLinks(ctx context.Context, e compare.Edge) (err error) {
 			return err
 		}
 	}
-	for _, dir := range file.GetParents() {
-		_, inside, err := r.New.Locate(ctx, dir)
-		if err != nil {
+	parents := slices.Sorted(slices.Values(file.GetParents()))
+	if r.links[e.Ino] = len(parents) + change; len(parents) < 2 {
+		return nil
+	}
+	for _, dir := range slices.Compact(parents) {
+		if _, inside, err := r.New.Locate(ctx, dir); err != nil {
 			return err
+		} else if !inside {
+			r.linked[dir] = true
 		}
-		r.out.wide = r.out.wide || !inside && len(file.Parents) > 1
 	}
 	return nil
 }

@@ -28,8 +28,7 @@ type sender struct {
 	timeline Timeline
 	restore  uint64
 
-	wide   bool // See pb.Restore, for this and the next.
-	levels int
+	levels int // See pb.Restore.
 	tree   *pb.RestoreStep
 	depths int // The sum for the edits in tree.
 	lists  map[realm.Shard]*list
@@ -75,12 +74,27 @@ func (s *sender) editTree(ctx context.Context, edit *pb.TreeEdit, depth int) err
 	return s.flushTree(ctx)
 }
 
+// markLinked tells the timeline of directories outside the target: see pb.TimelineDir.Linked.
+func (s *sender) markLinked(ctx context.Context, dirs []uint64) error {
+	for len(dirs) > 0 {
+		count := 0
+		for depths := 0; count < min(len(dirs), batchEdits) && depths < batchLevels; count++ {
+			depths += s.timeline.Depth(dirs[count])
+		}
+		if err := s.timeline.Step(ctx, &pb.RestoreStep{Restore: s.restore, Linked: dirs[:count]}); err != nil {
+			return err
+		}
+		dirs = dirs[count:]
+	}
+	return nil
+}
+
 // flush has everything applied, and then moves the restore on to a stage.
 func (s *sender) flush(ctx context.Context, stage pb.Restore_Stage) error {
 	if err := s.flushShards(ctx); err != nil {
 		return err
 	}
-	s.tree.Stage, s.tree.Wide, s.tree.Levels = stage, s.wide, uint32(s.levels)
+	s.tree.Stage, s.tree.Levels = stage, uint32(s.levels)
 	return s.flushTree(ctx)
 }
 
@@ -100,7 +114,8 @@ func (s *sender) flushShards(ctx context.Context) error {
 	return calls.Wait()
 }
 
-// recallFor has the shards recall the read leases that some edits will break (R17).
+// recallFor has the shards recall the read leases that some edits will break (R17). Each
+// shard hears of all its edits first, and then waits for all the holders at once.
 func (s *sender) recallFor(ctx context.Context, edits []shardEdit) error {
 	byShard := map[realm.Shard][]*pb.Edit{}
 	for _, edit := range edits {
@@ -109,7 +124,7 @@ func (s *sender) recallFor(ctx context.Context, edits []shardEdit) error {
 	calls, ctx := errgroup.WithContext(ctx)
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 		calls.Go(func() error {
-			for batch := range slices.Chunk(byShard[shard], batchEdits) {
+			for _, batch := range append(slices.Collect(slices.Chunk(byShard[shard], batchEdits)), nil) {
 				request := &pb.EditsRequest{Header: s.header(shard), Restore: s.restore, Edits: batch}
 				if _, err := wire.RecallAhead.Ask(ctx, s.router, shard, request); err != nil {
 					return err

@@ -49,6 +49,7 @@ type leader struct {
 	briefMaps  *cache.Cache[mapKey, *pb.ListReply_Map]
 	guests     *guests
 	readLeases *readlease.Table
+	ahead      recallsAhead
 	rollCall   rollCall
 	courier    courier
 	closed     closedFiles
@@ -67,7 +68,7 @@ func (s *Service) lead(ctx context.Context, term uint64) {
 		listers: turns[uint64]{width: maxListers}, briefMaps: cache.New[mapKey, *pb.ListReply_Map](briefMapBytes),
 		courier: courier{sent: map[queueID]uint64{}, removed: map[queueID]uint64{}, busy: map[queueID]bool{}},
 	}
-	l.readLeases = readlease.New(term)
+	l.readLeases, l.ahead.changes = readlease.New(term), map[uint64][]*readlease.Change{}
 	l.accounts.book, l.accounts.wake = quota.NewBook(term), make(chan struct{}, 1)
 	s.group.View(func(pebble.Reader) {
 		l.position.Store(s.machine.totals.Position)

@@ -14,9 +14,6 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
-// maxLinks bounds an inode's list of parents.
-const maxLinks = 32000
-
 var errReplan = errors.New("the step was planned on what is no longer so")
 
 // check makes sure that carryOut cannot fail on a part. An errno is final.
@@ -57,7 +54,7 @@ func (u *update) checkLink(edit *pb.Part_LinkEdit) error {
 		return errReplan
 	case len(parents) == 0:
 		return syscall.ENOENT
-	case edit.From == 0 && len(parents) >= maxLinks:
+	case edit.From == 0 && len(parents) >= realm.MaxLinks:
 		return syscall.EMLINK
 	case edit.To == 0 && ino.IsDir():
 		for range u.Entries(ino, nil, realm.Live) {
@@ -178,8 +175,14 @@ func (u *update) editEntry(edit *pb.Part_EntryEdit, made *pb.Inode, time int64) 
 }
 
 func (u *update) editLink(edit *pb.Part_LinkEdit, time int64) *pb.Inode {
-	ino := realm.Ino(edit.Ino)
-	inode := u.Edit(ino)
+	inode := u.Edit(realm.Ino(edit.Ino))
+	u.changeLink(inode, edit, time)
+	u.putInode(inode)
+	return inode
+}
+
+// changeLink takes an inode from Edit, and leaves it to the caller to store it.
+func (u *update) changeLink(inode *pb.Inode, edit *pb.Part_LinkEdit, time int64) {
 	inode.Ctime, inode.Name = time, edit.Name
 	if i := slices.Index(inode.Parents, edit.From); i >= 0 {
 		inode.Parents = slices.Delete(inode.Parents, i, i+1)
@@ -187,15 +190,13 @@ func (u *update) editLink(edit *pb.Part_LinkEdit, time int64) *pb.Inode {
 	if edit.To != 0 {
 		inode.Parents = append(inode.Parents, edit.To)
 	}
-	if !ino.IsDir() || len(inode.Parents) == 0 {
+	if !realm.Ino(inode.Ino).IsDir() || len(inode.Parents) == 0 {
 		inode.Links = uint32(len(inode.Parents))
 	}
 	if inode.Links == 0 {
 		inode.Ancestors = ancestorsOf(u.Reader, realm.Ino(edit.From))
 		u.noteOrphan(inode)
 	}
-	u.putInode(inode)
-	return inode
 }
 
 // noteOrphan lists an inode that has lost its last link, for reap.

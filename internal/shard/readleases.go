@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -54,11 +55,13 @@ func nextEdits(job *pb.Restore, request *pb.EditsRequest) []*pb.Edit {
 }
 
 func brokenByEdits(r records.Reader, edits []*pb.Edit) (broken []wire.ReadLease) {
+	seen := map[uint64]bool{} // A file with many links is slow to read.
 	for _, edit := range edits {
+		ino := edit.GetLink().GetIno() | edit.GetAttributes()
 		if name := edit.GetName(); name != nil {
 			broken = append(broken, wire.ContentsLease(name.Dir))
-		} else if edit.GetCopy() == nil { // A copy has no name yet.
-			broken = append(broken, leasesOn(r, edit.GetLink().GetIno()|edit.GetAttributes())...)
+		} else if edit.GetCopy() == nil && !seen[ino] { // A copy has no name yet.
+			broken, seen[ino] = append(broken, leasesOn(r, ino)...), true
 		}
 	}
 	return broken
@@ -132,18 +135,59 @@ func (l *leader) recallReadLeases(ctx context.Context, who readlease.Changer, le
 	return change.End, nil
 }
 
+// recallsAhead has, by restore, the recalls that were made for its switch. Their leases are granted
+// to nobody until it is over, since a file in its target may be covered by a directory outside.
+type recallsAhead struct {
+	mu      sync.Mutex // May be taken inside a View.
+	changes map[uint64][]*readlease.Change
+}
+
 // recallAhead recalls the leases that a restore's switch will break. Readers and snapshots of
-// its target wait for the switch, and must not thereby wait for a holder.
+// its target wait for the switch, and must not thereby wait for a holder. Only the last request,
+// which has no edits, waits: a holder renews its term until it is recalled, so a wait after each
+// request could take a whole term each time.
 func (l *leader) recallAhead(ctx context.Context, request *pb.EditsRequest) (*pb.Empty, error) {
+	if len(request.Edits) == 0 {
+		return &pb.Empty{}, l.awaitRecallsAhead(ctx, request.Restore)
+	}
 	var broken []wire.ReadLease
 	var index uint64
 	l.group.View(func(state pebble.Reader) {
 		broken, index = brokenByEdits(l.machine.records.Read(state), request.Edits), l.machine.totals.Index
 	})
 	slices.Sort(broken)
-	end, err := l.recallReadLeases(ctx, readlease.Changer{}, slices.Compact(broken), index)
-	end()
-	return &pb.Empty{}, err
+	change := l.readLeases.Recall(readlease.Changer{}, slices.Compact(broken), index)
+	l.guests.wakeAll(change.Wake)
+	l.ahead.mu.Lock()
+	defer l.ahead.mu.Unlock()
+	l.ahead.changes[request.Restore] = append(l.ahead.changes[request.Restore], change)
+	return &pb.Empty{}, nil
+}
+
+func (l *leader) awaitRecallsAhead(ctx context.Context, restore uint64) error {
+	l.ahead.mu.Lock()
+	changes := l.ahead.changes[restore]
+	l.ahead.mu.Unlock()
+	for _, change := range changes {
+		if err := change.Wait(ctx); err != nil {
+			return wire.Unavailable("recalling read leases: %v", err)
+		}
+	}
+	return nil
+}
+
+// endRecallsAhead needs a View.
+func (l *leader) endRecallsAhead() {
+	l.ahead.mu.Lock()
+	defer l.ahead.mu.Unlock()
+	for restore, changes := range l.ahead.changes {
+		if job := l.machine.restores[restore]; job == nil || job.Aborted {
+			for _, change := range changes {
+				change.End()
+			}
+			delete(l.ahead.changes, restore)
+		}
+	}
 }
 
 // grants hands out the leases that go with one read. Its methods need a View.
@@ -232,6 +276,7 @@ func (l *leader) renew(ctx context.Context, request *pb.RenewRequest) (reply *pb
 
 func (l *leader) sweepReadLeases() {
 	l.group.View(func(pebble.Reader) {
+		l.endRecallsAhead()
 		l.readLeases.Sweep(func(session realm.Session) bool { return l.machine.sessions[session] == nil })
 	})
 }

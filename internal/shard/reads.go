@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"syscall"
 	"time"
@@ -330,6 +331,9 @@ func (l *leader) addInode(s scope, g grants, ino realm.Ino, at realm.Position, p
 	return proto.Size(inode) + proto.Size(objectMap)
 }
 
+// snapshotPageBytes is where a list of snapshots is cut. Nothing limits how many hold a directory.
+const snapshotPageBytes = 256 << 10
+
 func (l *leader) snapshots(ctx context.Context, request *pb.SnapshotsRequest) (reply *pb.SnapshotsReply, err error) {
 	reply = &pb.SnapshotsReply{}
 	reply.Position, err = l.read(ctx, 0, func(r records.Reader) error {
@@ -342,18 +346,34 @@ func (l *leader) snapshots(ctx context.Context, request *pb.SnapshotsRequest) (r
 		if outside && request.Sequence == 0 && len(request.Name) == 0 {
 			return errHidden // The part that the caller may see would pass for the whole list.
 		}
-		var holders []*pb.Snapshot
-		if request.Sequence == 0 {
-			holders = r.Holders(dir, request.Name)
-		} else if holder := r.Holder(dir, realm.Position(request.Sequence)); holder != nil {
-			holders = append(holders, holder)
+		size := 0
+		for snapshot := range holdersAskedFor(r, request) {
+			if !s.hasDir(dir, realm.Position(snapshot.Sequence)) {
+				continue
+			}
+			if reply.More = size >= snapshotPageBytes || request.Limit != 0 && len(reply.Snapshots) == int(request.Limit); reply.More {
+				break
+			}
+			reply.Snapshots, size = append(reply.Snapshots, snapshot), size+proto.Size(snapshot)
 		}
-		reply.Snapshots = slices.DeleteFunc(holders, func(snapshot *pb.Snapshot) bool {
-			return !s.hasDir(dir, realm.Position(snapshot.Sequence))
-		})
 		return nil
 	})
 	return reply, err
+}
+
+func holdersAskedFor(r records.Reader, request *pb.SnapshotsRequest) iter.Seq[*pb.Snapshot] {
+	dir, after := realm.Ino(request.Dir), realm.Position(request.After)
+	switch {
+	case request.Sequence != 0:
+		return func(yield func(*pb.Snapshot) bool) {
+			if holder := r.Holder(dir, realm.Position(request.Sequence)); holder != nil {
+				yield(holder)
+			}
+		}
+	case len(request.Name) > 0:
+		return slices.Values(r.HoldersNamed(dir, after, request.Name))
+	}
+	return r.Holders(dir, after, request.Own)
 }
 
 // judge is R8. It needs no barrier: a version that is released by what this node

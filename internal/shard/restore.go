@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -169,6 +170,7 @@ func (u *update) applyEdits(request *pb.EditsRequest) any {
 	if err := u.checkRecalled(brokenByEdits(u.Reader, nextEdits(job, request))); err != nil {
 		return err
 	}
+	relinked := map[uint64]*pb.Inode{}
 	for budget := editBudget; budget > 0 && !u.spent() && job.Applied-request.First < uint64(len(request.Edits)); budget-- {
 		switch what := request.Edits[job.Applied-request.First].What.(type) {
 		case *pb.Edit_Copy_:
@@ -176,13 +178,16 @@ func (u *update) applyEdits(request *pb.EditsRequest) any {
 		case *pb.Edit_Name_:
 			u.restoreName(job, what.Name)
 		case *pb.Edit_Link_:
-			u.restoreLink(job, what.Link)
+			u.restoreLink(job, what.Link, relinked)
 		case *pb.Edit_Attributes:
 			u.restoreAttributes(job, realm.Ino(what.Attributes))
 		}
 		if job.NextObject == 0 {
 			job.Applied++
 		}
+	}
+	for _, ino := range slices.Sorted(maps.Keys(relinked)) {
+		u.putInode(relinked[ino])
 	}
 	kv.Put(u.state, u.keys.restores.Uint(job.Number), job)
 	return &pb.EditsReply{Applied: job.Applied}
@@ -242,15 +247,24 @@ func (u *update) restoreName(job *pb.Restore, edit *pb.Edit_Name) {
 	u.editEntry(&pb.Part_EntryEdit{Dir: edit.Dir, Was: was, Entry: edit.Entry}, nil, job.Time)
 }
 
-func (u *update) restoreLink(job *pb.Restore, edit *pb.Edit_Link) {
-	if u.Inode(realm.Ino(edit.Ino), realm.Live) == nil {
-		return
+// restoreLink leaves a file in `relinked`, to be stored once, at the end of the command. Its record
+// lists all its links, and thousands of them may change. No other kind of edit follows these for a file.
+func (u *update) restoreLink(job *pb.Restore, edit *pb.Edit_Link, relinked map[uint64]*pb.Inode) {
+	inode := relinked[edit.Ino]
+	if inode == nil {
+		if inode = u.Edit(realm.Ino(edit.Ino)); inode == nil {
+			return
+		}
 	}
-	inode := u.editLink(&pb.Part_LinkEdit{Ino: edit.Ino, From: edit.From, To: edit.To, Name: edit.Name}, job.Time)
+	u.changeLink(inode, &pb.Part_LinkEdit{From: edit.From, To: edit.To, Name: edit.Name}, job.Time)
 	if inode.Links == 0 {
 		// Whoever has it open would otherwise write into nothing, and never know.
 		inode.Voided = uint64(realm.Forever)
-		u.Put(inode)
+	}
+	if realm.Ino(edit.Ino).IsDir() {
+		u.putInode(inode)
+	} else {
+		relinked[edit.Ino] = inode
 	}
 }
 

@@ -19,9 +19,9 @@ func TestEveryPageOfASurveyFitsInAMessage(t *testing.T) {
 	m.keys.records = kv.Key("apart from the world's")
 	m.load(state)
 	writer := m.records.Write(state, 1)
-	parents := slices.Repeat([]uint64{uint64(realm.DirIno(2, realm.MaxPosition))}, maxLinks)
+	parents := slices.Repeat([]uint64{uint64(realm.DirIno(2, realm.MaxPosition))}, realm.MaxLinks)
 	for serial := range uint64(files) {
-		writer.Put(&pb.Inode{Ino: uint64(realm.FileIno(1, serial+1)), Mode: syscall.S_IFREG, Links: maxLinks, Parents: parents})
+		writer.Put(&pb.Inode{Ino: uint64(realm.FileIno(1, serial+1)), Mode: syscall.S_IFREG, Links: realm.MaxLinks, Parents: parents})
 	}
 	writer.Finish()
 

@@ -212,10 +212,7 @@ func (l *leader) restore(ctx context.Context, request *pb.RestoreRequest) (*pb.S
 	}
 	reply, err := l.snapshotRequest(ctx, command)
 	if wire.Is(err, pb.Failure_FENCED) {
-		if undo, milestone := l.undoOf(request.Restore); undo != nil {
-			_, err = l.reach(ctx, milestone)
-			reply = &pb.SnapshotReply{Position: milestone.Position, Snapshot: undo}
-		}
+		return l.answerEnded(ctx, request)
 	}
 	return reply, err
 }
@@ -228,21 +225,6 @@ func (m *Machine) restoreOf(ticket *pb.Ticket) uint64 {
 		}
 	}
 	return 0
-}
-
-// undoOf tells the outcome of a rollback that is over, and whose ticket has gone with
-// its session, as when its client was fenced meanwhile. It succeeded if its undo
-// snapshot is there.
-func (l *leader) undoOf(job *pb.Restore) (undo *pb.Snapshot, milestone *pb.Milestone) {
-	l.group.View(func(state pebble.Reader) {
-		for _, dir := range []uint64{job.Snapshot.Dir, job.Target.Dir} {
-			found := kv.Get[pb.Snapshot](state, snapshotKeys.Uint(dir).Bytes(job.Undo.GetName()))
-			if found != nil && found.Created == job.Undo.GetCreated() {
-				undo, milestone = found, l.machine.milestone(state, dir)
-			}
-		}
-	})
-	return undo, milestone
 }
 
 // spread covers the past too, since a directory's set of shards only grows.

@@ -20,6 +20,7 @@
 //	j store              the nonce of its last join
 //	m ...                the cluster map (see package saved)
 //	J number             pb.Restore: a rollback or a clone that is under way
+//	o slot               pb.Receipt: how one of the latest of those ended
 //	S id                 pb.Schedule
 //	A number             pb.Deed
 //	a shelf              how many deeds it has ever had
@@ -57,6 +58,7 @@ var (
 	joinKeys     = prefix.Byte('j')
 	mapKeys      = prefix.Byte('m')
 	restoreKeys  = prefix.Byte('J')
+	receiptKeys  = prefix.Byte('o')
 	scheduleKeys = prefix.Byte('S')
 	deedKeys     = prefix.Byte('A')
 	shelfKeys    = prefix.Byte('a')

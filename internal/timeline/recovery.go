@@ -151,6 +151,7 @@ func (u update) stop(recovery *pb.Recovery, job *pb.Restore) {
 	trace := wire.TraceOf(job)
 	trace.Tried, trace.CutShort = true, job.Stage == pb.Restore_SWITCHING
 	recovery.Stopped = mergeTraces(recovery.Stopped, trace)
+	job.Ticket = &pb.Ticket{} // Its client must not hear that it has succeeded.
 	u.stepRestore(&pb.RestoreStep{Restore: job.Number, Stage: pb.Restore_OVER})
 }
 

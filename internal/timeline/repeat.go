@@ -112,7 +112,7 @@ func (u update) repeat(recovery *pb.Recovery, job *pb.Restore) {
 		return // It no longer shows what the rollback went back to.
 	}
 	name := fmt.Appendf(nil, "before-recovery-%d-%d", recovery.Era, job.Number)
-	job.Undo, job.Wide, job.Levels = &pb.Snapshot{Name: name, Created: u.time, Uid: job.Undo.Uid, Rescue: true, RescueOf: job.Number}, false, 0
+	job.Undo, job.Levels = &pb.Snapshot{Name: name, Created: u.time, Uid: job.Undo.Uid, Rescue: true, RescueOf: job.Number}, 0
 	if u.beginRestore(&pb.RestoreRequest{Ticket: &pb.Ticket{}, Restore: job}).Errno == 0 {
 		// The era has ended every session, so there is no writer whose lease must be void first.
 		u.createSnapshot(job.Undo)

@@ -35,8 +35,10 @@ func (u update) delaysSnapshotOf(dir uint64) bool {
 	if u.isUnfinished(dir) {
 		return true
 	}
+	linked := readDir(u.state, dir).GetLinked()
 	for _, job := range u.restores {
-		if u.under(dir, job.Occupant) && dir != job.Target.Dir || job.Stage == pb.Restore_SWITCHING && (job.Wide || u.under(job.Target.Dir, dir)) {
+		if u.under(dir, job.Occupant) && dir != job.Target.Dir ||
+			job.Stage == pb.Restore_SWITCHING && (slices.Contains(linked, job.Number) || u.under(job.Target.Dir, dir)) {
 			return true
 		}
 	}
@@ -198,6 +200,9 @@ func (u update) stepRestore(step *pb.RestoreStep) any {
 			return wire.Refused(syscall.ECANCELED)
 		}
 	}
+	for _, dir := range step.Linked {
+		u.markLinked(dir, job.Number)
+	}
 	news := &pb.Restoring{}
 	for ; job.Applied-step.First < uint64(len(step.Edits)); job.Applied++ {
 		edit := step.Edits[job.Applied-step.First]
@@ -209,7 +214,7 @@ func (u update) stepRestore(step *pb.RestoreStep) any {
 	}
 	if step.Stage > job.Stage {
 		job.Shards = readDir(u.state, job.Top).GetShards()
-		job.Stage, job.Wide, job.Levels, news.Restore = step.Stage, step.Wide, step.Levels, job
+		job.Stage, job.Levels, news.Restore = step.Stage, step.Levels, job
 	}
 	if proto.Size(news) > 0 {
 		u.emit(&pb.Event{What: &pb.Event_Restoring{Restoring: news}})
@@ -258,7 +263,9 @@ func (u update) answerRestore(job *pb.Restore, errno uint32) {
 			u.deleteSnapshot(&pb.DeleteSnapshotRequest{Dir: undo.Dir, Name: undo.Name})
 		}
 	}
+	milestone := &pb.Milestone{Position: u.totals.Position, Shards: shards}
 	if key := ticketKeys.Uint(job.Ticket.Session).Uint(job.Ticket.Number); kv.Get[pb.SnapshotOutcome](u.state, key) != nil {
-		kv.Put(u.state, key, &pb.SnapshotOutcome{Errno: errno, Snapshot: job.Undo, Milestone: &pb.Milestone{Position: u.totals.Position, Shards: shards}})
+		kv.Put(u.state, key, &pb.SnapshotOutcome{Errno: errno, Snapshot: job.Undo, Milestone: milestone})
 	}
+	u.keepReceipt(&pb.Receipt{Session: job.Ticket.Session, Ticket: job.Ticket.Number, Errno: errno, Undo: job.Undo, Milestone: milestone})
 }

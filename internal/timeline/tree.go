@@ -95,6 +95,9 @@ func (u update) placeDir(ino uint64, dir *pb.TimelineDir, parent uint64, name []
 		u.changeBranch(parent, none, height(dir))
 		u.changeBranch(from, height(dir), none)
 		u.extend(parent, dir.Shards)
+		for _, restore := range dir.Linked {
+			u.markLinked(parent, restore)
+		}
 	}
 }
 
@@ -146,6 +149,21 @@ func (u update) extend(under uint64, shards []uint32) {
 			return // An ancestor's shards include its children's.
 		}
 		dir.Shards = wider
+		kv.Put(u.state, dirKeys.Uint(ino), dir)
+	}
+}
+
+// markLinked makes the snapshots of a directory, and its ancestors', wait for a rollback's switch.
+func (u update) markLinked(under, restore uint64) {
+	isOver := func(number uint64) bool { return u.restores[number] == nil }
+	if isOver(restore) {
+		return
+	}
+	for ino, dir := range u.upward(under) {
+		if slices.Contains(dir.Linked, restore) {
+			return // So have its ancestors.
+		}
+		dir.Linked = append(slices.DeleteFunc(dir.Linked, isOver), restore)
 		kv.Put(u.state, dirKeys.Uint(ino), dir)
 	}
 }

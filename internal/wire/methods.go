@@ -142,6 +142,7 @@ var (
 	Edits   = Method[pb.EditsRequest, pb.EditsReply]{ID: 75, Who: Servers}
 	Discard = Method[pb.DiscardRequest, pb.DiscardReply]{ID: 121, Who: Servers}
 	// RecallAhead applies nothing. It recalls the read leases that the edits will break.
+	// Given no edits, it waits until nobody uses those.
 	RecallAhead = Method[pb.EditsRequest, pb.Empty]{ID: 190, Who: Servers}
 
 	// The timeline makes these in a recovery.

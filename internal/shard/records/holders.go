@@ -2,6 +2,7 @@ package records
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"slices"
 
@@ -144,24 +145,35 @@ func (r Reader) Path(dir realm.Ino) []byte {
 	return append([]byte("/"), bytes.Join(names, []byte("/"))...)
 }
 
-// Holders returns the live snapshots that hold a directory, oldest first. Given a
-// name, it returns only those so called, at a cost that the others do not add to.
-func (r Reader) Holders(dir realm.Ino, name []byte) []*pb.Snapshot {
-	var sequences []realm.Position
-	if ever := (realm.Span{Died: realm.Forever}); len(name) == 0 {
-		sequences = r.table.Holders(r, dir, ever)
-	} else {
-		r.table.Ancestors(r, dir, ever, func(ancestor realm.Ino, part realm.Span) {
-			if sequence := r.named[snapshotName{ancestor, string(name)}]; part.Born < sequence && sequence <= part.Died {
-				sequences = append(sequences, sequence)
+// holdersStride is how many snapshots Holders takes from the table at a time.
+const holdersStride = 256
+
+// Holders yields the live snapshots after a position that hold a directory, oldest first.
+// With own set it leaves out those of ancestors.
+func (r Reader) Holders(dir realm.Ino, after realm.Position, own bool) iter.Seq[*pb.Snapshot] {
+	return func(yield func(*pb.Snapshot) bool) {
+		for span := (realm.Span{Born: after, Died: realm.Forever}); ; {
+			sequences := r.table.Earliest(r, dir, span, own, holdersStride)
+			for _, span.Born = range sequences {
+				if !yield(r.snapshots[span.Born]) {
+					return
+				}
 			}
-		})
+			if len(sequences) < holdersStride {
+				return
+			}
+		}
 	}
-	slices.Sort(sequences)
-	holders := make([]*pb.Snapshot, len(sequences))
-	for i, sequence := range sequences {
-		holders[i] = r.snapshots[sequence]
-	}
+}
+
+// HoldersNamed is Holders for one name, at a cost that the other snapshots do not add to.
+func (r Reader) HoldersNamed(dir realm.Ino, after realm.Position, name []byte) (holders []*pb.Snapshot) {
+	r.table.Ancestors(r, dir, realm.Span{Born: after, Died: realm.Forever}, func(ancestor realm.Ino, part realm.Span) {
+		if sequence := r.named[snapshotName{ancestor, string(name)}]; part.Born < sequence && sequence <= part.Died {
+			holders = append(holders, r.snapshots[sequence])
+		}
+	})
+	slices.SortFunc(holders, func(a, b *pb.Snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	return holders
 }
 

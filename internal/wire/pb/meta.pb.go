@@ -73,7 +73,7 @@ func (x SurveyRequest_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SurveyRequest_Kind.Descriptor instead.
 func (SurveyRequest_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29, 0}
+	return file_meta_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // Event is one entry of the timeline, which every shard applies in order.
@@ -1736,6 +1736,8 @@ type TimelineTotals struct {
 	Witnessed     uint64                 `protobuf:"varint,148,opt,name=witnessed,proto3" json:"witnessed,omitempty"`                           // The highest position that a store has shown to be of a lost history.
 	LastSnapshot  uint64                 `protobuf:"varint,149,opt,name=last_snapshot,json=lastSnapshot,proto3" json:"last_snapshot,omitempty"` // The sequence of the latest that was taken.
 	Unused        bool                   `protobuf:"varint,160,opt,name=unused,proto3" json:"unused,omitempty"`                                 // It has replica groups, and has never opened a session.
+	Receipts      uint64                 `protobuf:"varint,330,opt,name=receipts,proto3" json:"receipts,omitempty"`                             // How many there have been.
+	ReceiptsFrom  uint64                 `protobuf:"varint,331,opt,name=receipts_from,json=receiptsFrom,proto3" json:"receipts_from,omitempty"` // None is forgotten of a restore that ended after this position.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1889,6 +1891,20 @@ func (x *TimelineTotals) GetUnused() bool {
 	return false
 }
 
+func (x *TimelineTotals) GetReceipts() uint64 {
+	if x != nil {
+		return x.Receipts
+	}
+	return 0
+}
+
+func (x *TimelineTotals) GetReceiptsFrom() uint64 {
+	if x != nil {
+		return x.ReceiptsFrom
+	}
+	return 0
+}
+
 type TimelineSession struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Session       *Session               `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -1958,12 +1974,15 @@ func (x *TimelineSession) GetOldestTicket() uint64 {
 }
 
 type TimelineDir struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Parent        uint64                  `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
-	Shards        []uint32                `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"` // All that may hold something below it. Sorted.
-	Name          []byte                  `protobuf:"bytes,10,opt,name=name,proto3" json:"name,omitempty"`
-	Branches      []*TimelineDir_Branches `protobuf:"bytes,120,rep,name=branches,proto3" json:"branches,omitempty"` // By rising height. None has the count 0.
-	Moved         *TimelineDir_Move       `protobuf:"bytes,270,opt,name=moved,proto3" json:"moved,omitempty"`
+	state    protoimpl.MessageState  `protogen:"open.v1"`
+	Parent   uint64                  `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Shards   []uint32                `protobuf:"varint,2,rep,packed,name=shards,proto3" json:"shards,omitempty"` // All that may hold something below it. Sorted.
+	Name     []byte                  `protobuf:"bytes,10,opt,name=name,proto3" json:"name,omitempty"`
+	Branches []*TimelineDir_Branches `protobuf:"bytes,120,rep,name=branches,proto3" json:"branches,omitempty"` // By rising height. None has the count 0.
+	Moved    *TimelineDir_Move       `protobuf:"bytes,270,opt,name=moved,proto3" json:"moved,omitempty"`
+	// The rollbacks that change the link count of a file which has a name at or below it. Its
+	// snapshots wait for their switches. Some may be over.
+	Linked        []uint64 `protobuf:"varint,330,rep,packed,name=linked,proto3" json:"linked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2033,6 +2052,90 @@ func (x *TimelineDir) GetMoved() *TimelineDir_Move {
 	return nil
 }
 
+func (x *TimelineDir) GetLinked() []uint64 {
+	if x != nil {
+		return x.Linked
+	}
+	return nil
+}
+
+// Receipt is the answer to a restore that had begun. It outlasts the session that asked.
+type Receipt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Ticket        uint64                 `protobuf:"varint,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Errno         uint32                 `protobuf:"varint,3,opt,name=errno,proto3" json:"errno,omitempty"`
+	Undo          *Snapshot              `protobuf:"bytes,4,opt,name=undo,proto3" json:"undo,omitempty"`
+	Milestone     *Milestone             `protobuf:"bytes,5,opt,name=milestone,proto3" json:"milestone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_meta_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Receipt) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Receipt) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *Receipt) GetErrno() uint32 {
+	if x != nil {
+		return x.Errno
+	}
+	return 0
+}
+
+func (x *Receipt) GetUndo() *Snapshot {
+	if x != nil {
+		return x.Undo
+	}
+	return nil
+}
+
+func (x *Receipt) GetMilestone() *Milestone {
+	if x != nil {
+		return x.Milestone
+	}
+	return nil
+}
+
 // SnapshotOutcome is the remembered answer to a ticket.
 type SnapshotOutcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2046,7 +2149,7 @@ type SnapshotOutcome struct {
 
 func (x *SnapshotOutcome) Reset() {
 	*x = SnapshotOutcome{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2161,7 @@ func (x *SnapshotOutcome) String() string {
 func (*SnapshotOutcome) ProtoMessage() {}
 
 func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2174,7 @@ func (x *SnapshotOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOutcome.ProtoReflect.Descriptor instead.
 func (*SnapshotOutcome) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotOutcome) GetErrno() uint32 {
@@ -2134,7 +2237,7 @@ type ShardCommand struct {
 
 func (x *ShardCommand) Reset() {
 	*x = ShardCommand{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2249,7 @@ func (x *ShardCommand) String() string {
 func (*ShardCommand) ProtoMessage() {}
 
 func (x *ShardCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2262,7 @@ func (x *ShardCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand.ProtoReflect.Descriptor instead.
 func (*ShardCommand) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardCommand) GetLimits() *Holder {
@@ -2493,7 +2596,7 @@ type ShardTotals struct {
 
 func (x *ShardTotals) Reset() {
 	*x = ShardTotals{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2608,7 @@ func (x *ShardTotals) String() string {
 func (*ShardTotals) ProtoMessage() {}
 
 func (x *ShardTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2621,7 @@ func (x *ShardTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTotals.ProtoReflect.Descriptor instead.
 func (*ShardTotals) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardTotals) GetPosition() uint64 {
@@ -2683,7 +2786,7 @@ type ShardSession struct {
 
 func (x *ShardSession) Reset() {
 	*x = ShardSession{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2798,7 @@ func (x *ShardSession) String() string {
 func (*ShardSession) ProtoMessage() {}
 
 func (x *ShardSession) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2811,7 @@ func (x *ShardSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSession.ProtoReflect.Descriptor instead.
 func (*ShardSession) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShardSession) GetNumber() uint64 {
@@ -2782,7 +2885,7 @@ type RecoveryStep struct {
 
 func (x *RecoveryStep) Reset() {
 	*x = RecoveryStep{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +2897,7 @@ func (x *RecoveryStep) String() string {
 func (*RecoveryStep) ProtoMessage() {}
 
 func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +2910,7 @@ func (x *RecoveryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep.ProtoReflect.Descriptor instead.
 func (*RecoveryStep) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecoveryStep) GetWhat() isRecoveryStep_What {
@@ -2986,7 +3089,7 @@ type EraStart struct {
 
 func (x *EraStart) Reset() {
 	*x = EraStart{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3101,7 @@ func (x *EraStart) String() string {
 func (*EraStart) ProtoMessage() {}
 
 func (x *EraStart) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3114,7 @@ func (x *EraStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraStart.ProtoReflect.Descriptor instead.
 func (*EraStart) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EraStart) GetEra() uint64 {
@@ -3071,7 +3174,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3083,7 +3186,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3096,7 +3199,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Mend) GetTree() []*TreeEdit {
@@ -3156,7 +3259,7 @@ type ShardMend struct {
 
 func (x *ShardMend) Reset() {
 	*x = ShardMend{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3271,7 @@ func (x *ShardMend) String() string {
 func (*ShardMend) ProtoMessage() {}
 
 func (x *ShardMend) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3284,7 @@ func (x *ShardMend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMend.ProtoReflect.Descriptor instead.
 func (*ShardMend) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardMend) GetShard() uint32 {
@@ -3235,7 +3338,7 @@ type StandingRequest struct {
 
 func (x *StandingRequest) Reset() {
 	*x = StandingRequest{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3350,7 @@ func (x *StandingRequest) String() string {
 func (*StandingRequest) ProtoMessage() {}
 
 func (x *StandingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3363,7 @@ func (x *StandingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandingRequest.ProtoReflect.Descriptor instead.
 func (*StandingRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StandingRequest) GetHeader() *Header {
@@ -3291,7 +3394,7 @@ type ShardStanding struct {
 
 func (x *ShardStanding) Reset() {
 	*x = ShardStanding{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3406,7 @@ func (x *ShardStanding) String() string {
 func (*ShardStanding) ProtoMessage() {}
 
 func (x *ShardStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3419,7 @@ func (x *ShardStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStanding.ProtoReflect.Descriptor instead.
 func (*ShardStanding) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardStanding) GetPosition() uint64 {
@@ -3394,7 +3497,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3406,7 +3509,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3419,7 +3522,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SurveyRequest) GetHeader() *Header {
@@ -3456,7 +3559,7 @@ type SurveyReply struct {
 
 func (x *SurveyReply) Reset() {
 	*x = SurveyReply{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3571,7 @@ func (x *SurveyReply) String() string {
 func (*SurveyReply) ProtoMessage() {}
 
 func (x *SurveyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3584,7 @@ func (x *SurveyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyReply.ProtoReflect.Descriptor instead.
 func (*SurveyReply) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SurveyReply) GetEntries() []*Part_EntryEdit {
@@ -3531,7 +3634,7 @@ type TreeLink struct {
 
 func (x *TreeLink) Reset() {
 	*x = TreeLink{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3543,7 +3646,7 @@ func (x *TreeLink) String() string {
 func (*TreeLink) ProtoMessage() {}
 
 func (x *TreeLink) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3556,7 +3659,7 @@ func (x *TreeLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeLink.ProtoReflect.Descriptor instead.
 func (*TreeLink) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TreeLink) GetParent() uint64 {
@@ -3589,7 +3692,7 @@ type Locks struct {
 
 func (x *Locks) Reset() {
 	*x = Locks{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3601,7 +3704,7 @@ func (x *Locks) String() string {
 func (*Locks) ProtoMessage() {}
 
 func (x *Locks) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3614,7 +3717,7 @@ func (x *Locks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Locks.ProtoReflect.Descriptor instead.
 func (*Locks) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Locks) GetLocks() []*Lock {
@@ -3635,7 +3738,7 @@ type Remains struct {
 
 func (x *Remains) Reset() {
 	*x = Remains{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3750,7 @@ func (x *Remains) String() string {
 func (*Remains) ProtoMessage() {}
 
 func (x *Remains) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +3763,7 @@ func (x *Remains) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remains.ProtoReflect.Descriptor instead.
 func (*Remains) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Remains) GetInode() *Inode {
@@ -3690,7 +3793,7 @@ type Relayed struct {
 
 func (x *Relayed) Reset() {
 	*x = Relayed{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3702,7 +3805,7 @@ func (x *Relayed) String() string {
 func (*Relayed) ProtoMessage() {}
 
 func (x *Relayed) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3715,7 +3818,7 @@ func (x *Relayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relayed.ProtoReflect.Descriptor instead.
 func (*Relayed) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Relayed) GetAddress() string {
@@ -3757,7 +3860,7 @@ type Decision_Move struct {
 
 func (x *Decision_Move) Reset() {
 	*x = Decision_Move{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3872,7 @@ func (x *Decision_Move) String() string {
 func (*Decision_Move) ProtoMessage() {}
 
 func (x *Decision_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3816,7 +3919,7 @@ type Decision_Reach struct {
 
 func (x *Decision_Reach) Reset() {
 	*x = Decision_Reach{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3931,7 @@ func (x *Decision_Reach) String() string {
 func (*Decision_Reach) ProtoMessage() {}
 
 func (x *Decision_Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3869,7 +3972,7 @@ type Part_EntryEdit struct {
 
 func (x *Part_EntryEdit) Reset() {
 	*x = Part_EntryEdit{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3881,7 +3984,7 @@ func (x *Part_EntryEdit) String() string {
 func (*Part_EntryEdit) ProtoMessage() {}
 
 func (x *Part_EntryEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3930,7 +4033,7 @@ type Part_LinkEdit struct {
 
 func (x *Part_LinkEdit) Reset() {
 	*x = Part_LinkEdit{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3942,7 +4045,7 @@ func (x *Part_LinkEdit) String() string {
 func (*Part_LinkEdit) ProtoMessage() {}
 
 func (x *Part_LinkEdit) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3996,7 +4099,7 @@ type Seed_Mark struct {
 
 func (x *Seed_Mark) Reset() {
 	*x = Seed_Mark{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4008,7 +4111,7 @@ func (x *Seed_Mark) String() string {
 func (*Seed_Mark) ProtoMessage() {}
 
 func (x *Seed_Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4048,7 +4151,7 @@ type Seed_Session struct {
 
 func (x *Seed_Session) Reset() {
 	*x = Seed_Session{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4060,7 +4163,7 @@ func (x *Seed_Session) String() string {
 func (*Seed_Session) ProtoMessage() {}
 
 func (x *Seed_Session) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4100,7 +4203,7 @@ type TimelineCommand_Replan struct {
 
 func (x *TimelineCommand_Replan) Reset() {
 	*x = TimelineCommand_Replan{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4112,7 +4215,7 @@ func (x *TimelineCommand_Replan) String() string {
 func (*TimelineCommand_Replan) ProtoMessage() {}
 
 func (x *TimelineCommand_Replan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4154,7 +4257,7 @@ type TimelineDir_Branches struct {
 
 func (x *TimelineDir_Branches) Reset() {
 	*x = TimelineDir_Branches{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4166,7 +4269,7 @@ func (x *TimelineDir_Branches) String() string {
 func (*TimelineDir_Branches) ProtoMessage() {}
 
 func (x *TimelineDir_Branches) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4207,7 +4310,7 @@ type TimelineDir_Move struct {
 
 func (x *TimelineDir_Move) Reset() {
 	*x = TimelineDir_Move{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4219,7 +4322,7 @@ func (x *TimelineDir_Move) String() string {
 func (*TimelineDir_Move) ProtoMessage() {}
 
 func (x *TimelineDir_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4260,7 +4363,7 @@ type TimelineDir_Move_Stay struct {
 
 func (x *TimelineDir_Move_Stay) Reset() {
 	*x = TimelineDir_Move_Stay{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4272,7 +4375,7 @@ func (x *TimelineDir_Move_Stay) String() string {
 func (*TimelineDir_Move_Stay) ProtoMessage() {}
 
 func (x *TimelineDir_Move_Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4314,7 +4417,7 @@ type ShardCommand_Acquire struct {
 
 func (x *ShardCommand_Acquire) Reset() {
 	*x = ShardCommand_Acquire{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4326,7 +4429,7 @@ func (x *ShardCommand_Acquire) String() string {
 func (*ShardCommand_Acquire) ProtoMessage() {}
 
 func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4339,7 +4442,7 @@ func (x *ShardCommand_Acquire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Acquire.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Acquire) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20, 0}
+	return file_meta_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *ShardCommand_Acquire) GetSession() uint64 {
@@ -4380,7 +4483,7 @@ type ShardCommand_Orphan struct {
 
 func (x *ShardCommand_Orphan) Reset() {
 	*x = ShardCommand_Orphan{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4392,7 +4495,7 @@ func (x *ShardCommand_Orphan) String() string {
 func (*ShardCommand_Orphan) ProtoMessage() {}
 
 func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4405,7 +4508,7 @@ func (x *ShardCommand_Orphan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Orphan.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Orphan) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20, 1}
+	return file_meta_proto_rawDescGZIP(), []int{21, 1}
 }
 
 func (x *ShardCommand_Orphan) GetSince() uint64 {
@@ -4431,7 +4534,7 @@ type ShardCommand_Reap struct {
 
 func (x *ShardCommand_Reap) Reset() {
 	*x = ShardCommand_Reap{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4443,7 +4546,7 @@ func (x *ShardCommand_Reap) String() string {
 func (*ShardCommand_Reap) ProtoMessage() {}
 
 func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4456,7 +4559,7 @@ func (x *ShardCommand_Reap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Reap.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Reap) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20, 2}
+	return file_meta_proto_rawDescGZIP(), []int{21, 2}
 }
 
 func (x *ShardCommand_Reap) GetOrphans() []*ShardCommand_Orphan {
@@ -4475,7 +4578,7 @@ type ShardCommand_Delivered struct {
 
 func (x *ShardCommand_Delivered) Reset() {
 	*x = ShardCommand_Delivered{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4487,7 +4590,7 @@ func (x *ShardCommand_Delivered) String() string {
 func (*ShardCommand_Delivered) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4500,7 +4603,7 @@ func (x *ShardCommand_Delivered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20, 3}
+	return file_meta_proto_rawDescGZIP(), []int{21, 3}
 }
 
 func (x *ShardCommand_Delivered) GetStretches() []*ShardCommand_Delivered_Stretch {
@@ -4520,7 +4623,7 @@ type ShardCommand_Void struct {
 
 func (x *ShardCommand_Void) Reset() {
 	*x = ShardCommand_Void{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4635,7 @@ func (x *ShardCommand_Void) String() string {
 func (*ShardCommand_Void) ProtoMessage() {}
 
 func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4648,7 @@ func (x *ShardCommand_Void) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Void.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Void) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20, 4}
+	return file_meta_proto_rawDescGZIP(), []int{21, 4}
 }
 
 func (x *ShardCommand_Void) GetRestore() uint64 {
@@ -4574,7 +4677,7 @@ type ShardCommand_Delivered_Stretch struct {
 
 func (x *ShardCommand_Delivered_Stretch) Reset() {
 	*x = ShardCommand_Delivered_Stretch{}
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4586,7 +4689,7 @@ func (x *ShardCommand_Delivered_Stretch) String() string {
 func (*ShardCommand_Delivered_Stretch) ProtoMessage() {}
 
 func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[50]
+	mi := &file_meta_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4599,7 +4702,7 @@ func (x *ShardCommand_Delivered_Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCommand_Delivered_Stretch.ProtoReflect.Descriptor instead.
 func (*ShardCommand_Delivered_Stretch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20, 3, 0}
+	return file_meta_proto_rawDescGZIP(), []int{21, 3, 0}
 }
 
 func (x *ShardCommand_Delivered_Stretch) GetStore() uint32 {
@@ -4644,7 +4747,7 @@ type RecoveryStep_Begin struct {
 
 func (x *RecoveryStep_Begin) Reset() {
 	*x = RecoveryStep_Begin{}
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4656,7 +4759,7 @@ func (x *RecoveryStep_Begin) String() string {
 func (*RecoveryStep_Begin) ProtoMessage() {}
 
 func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[51]
+	mi := &file_meta_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4669,7 +4772,7 @@ func (x *RecoveryStep_Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_Begin.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_Begin) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23, 0}
+	return file_meta_proto_rawDescGZIP(), []int{24, 0}
 }
 
 func (x *RecoveryStep_Begin) GetEra() uint64 {
@@ -4727,7 +4830,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4739,7 +4842,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[52]
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4752,7 +4855,7 @@ func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_SetAside.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_SetAside) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23, 1}
+	return file_meta_proto_rawDescGZIP(), []int{24, 1}
 }
 
 func (x *RecoveryStep_SetAside) GetRestore() uint64 {
@@ -4927,7 +5030,7 @@ const file_meta_proto_rawDesc = "" +
 	"\rShardSighting\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aapplied\x18\x02 \x01(\x04R\aapplied\x12'\n" +
-	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xf5\x03\n" +
+	"\x05point\x18\x03 \x01(\v2\x11.realmfs.LogPointR\x05point\"\xb8\x04\n" +
 	"\x0eTimelineTotals\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tforgotten\x18\x02 \x01(\x04R\tforgotten\x12\x1c\n" +
@@ -4947,19 +5050,22 @@ const file_meta_proto_rawDesc = "" +
 	"\x05index\x18\x93\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\twitnessed\x18\x94\x01 \x01(\x04R\twitnessed\x12$\n" +
 	"\rlast_snapshot\x18\x95\x01 \x01(\x04R\flastSnapshot\x12\x17\n" +
-	"\x06unused\x18\xa0\x01 \x01(\bR\x06unused\"\xa4\x01\n" +
+	"\x06unused\x18\xa0\x01 \x01(\bR\x06unused\x12\x1b\n" +
+	"\breceipts\x18\xca\x02 \x01(\x04R\breceipts\x12$\n" +
+	"\rreceipts_from\x18\xcb\x02 \x01(\x04R\freceiptsFrom\"\xa4\x01\n" +
 	"\x0fTimelineSession\x12*\n" +
 	"\asession\x18\x01 \x01(\v2\x10.realmfs.SessionR\asession\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12*\n" +
 	"\adecided\x18\x03 \x01(\v2\x10.realmfs.AttemptR\adecided\x12#\n" +
-	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\x8d\x03\n" +
+	"\roldest_ticket\x18\x04 \x01(\x04R\foldestTicket\"\xa6\x03\n" +
 	"\vTimelineDir\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x12\n" +
 	"\x04name\x18\n" +
 	" \x01(\fR\x04name\x129\n" +
 	"\bbranches\x18x \x03(\v2\x1d.realmfs.TimelineDir.BranchesR\bbranches\x120\n" +
-	"\x05moved\x18\x8e\x02 \x01(\v2\x19.realmfs.TimelineDir.MoveR\x05moved\x1a8\n" +
+	"\x05moved\x18\x8e\x02 \x01(\v2\x19.realmfs.TimelineDir.MoveR\x05moved\x12\x17\n" +
+	"\x06linked\x18\xca\x02 \x03(\x04R\x06linked\x1a8\n" +
 	"\bBranches\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\rR\x06height\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x1a\x92\x01\n" +
@@ -4968,7 +5074,13 @@ const file_meta_proto_rawDesc = "" +
 	"\x05stays\x18\x04 \x03(\v2\x1e.realmfs.TimelineDir.Move.StayR\x05stays\x1a8\n" +
 	"\x04Stay\x12\x16\n" +
 	"\x06within\x18\x01 \x01(\x04R\x06within\x12\x18\n" +
-	"\aarrived\x18\x02 \x01(\x04R\aarrived\"\xb7\x01\n" +
+	"\aarrived\x18\x02 \x01(\x04R\aarrived\"\xaa\x01\n" +
+	"\aReceipt\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\x04R\x06ticket\x12\x14\n" +
+	"\x05errno\x18\x03 \x01(\rR\x05errno\x12%\n" +
+	"\x04undo\x18\x04 \x01(\v2\x11.realmfs.SnapshotR\x04undo\x120\n" +
+	"\tmilestone\x18\x05 \x01(\v2\x12.realmfs.MilestoneR\tmilestone\"\xb7\x01\n" +
 	"\x0fSnapshotOutcome\x12\x14\n" +
 	"\x05errno\x18\x01 \x01(\rR\x05errno\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x120\n" +
@@ -5156,7 +5268,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -5178,203 +5290,206 @@ var file_meta_proto_goTypes = []any{
 	(*TimelineTotals)(nil),                 // 17: realmfs.TimelineTotals
 	(*TimelineSession)(nil),                // 18: realmfs.TimelineSession
 	(*TimelineDir)(nil),                    // 19: realmfs.TimelineDir
-	(*SnapshotOutcome)(nil),                // 20: realmfs.SnapshotOutcome
-	(*ShardCommand)(nil),                   // 21: realmfs.ShardCommand
-	(*ShardTotals)(nil),                    // 22: realmfs.ShardTotals
-	(*ShardSession)(nil),                   // 23: realmfs.ShardSession
-	(*RecoveryStep)(nil),                   // 24: realmfs.RecoveryStep
-	(*EraStart)(nil),                       // 25: realmfs.EraStart
-	(*Mend)(nil),                           // 26: realmfs.Mend
-	(*ShardMend)(nil),                      // 27: realmfs.ShardMend
-	(*StandingRequest)(nil),                // 28: realmfs.StandingRequest
-	(*ShardStanding)(nil),                  // 29: realmfs.ShardStanding
-	(*SurveyRequest)(nil),                  // 30: realmfs.SurveyRequest
-	(*SurveyReply)(nil),                    // 31: realmfs.SurveyReply
-	(*TreeLink)(nil),                       // 32: realmfs.TreeLink
-	(*Locks)(nil),                          // 33: realmfs.Locks
-	(*Remains)(nil),                        // 34: realmfs.Remains
-	(*Relayed)(nil),                        // 35: realmfs.Relayed
-	(*Decision_Move)(nil),                  // 36: realmfs.Decision.Move
-	(*Decision_Reach)(nil),                 // 37: realmfs.Decision.Reach
-	(*Part_EntryEdit)(nil),                 // 38: realmfs.Part.EntryEdit
-	(*Part_LinkEdit)(nil),                  // 39: realmfs.Part.LinkEdit
-	(*Seed_Mark)(nil),                      // 40: realmfs.Seed.Mark
-	(*Seed_Session)(nil),                   // 41: realmfs.Seed.Session
-	(*TimelineCommand_Replan)(nil),         // 42: realmfs.TimelineCommand.Replan
-	(*TimelineDir_Branches)(nil),           // 43: realmfs.TimelineDir.Branches
-	(*TimelineDir_Move)(nil),               // 44: realmfs.TimelineDir.Move
-	(*TimelineDir_Move_Stay)(nil),          // 45: realmfs.TimelineDir.Move.Stay
-	(*ShardCommand_Acquire)(nil),           // 46: realmfs.ShardCommand.Acquire
-	(*ShardCommand_Orphan)(nil),            // 47: realmfs.ShardCommand.Orphan
-	(*ShardCommand_Reap)(nil),              // 48: realmfs.ShardCommand.Reap
-	(*ShardCommand_Delivered)(nil),         // 49: realmfs.ShardCommand.Delivered
-	(*ShardCommand_Void)(nil),              // 50: realmfs.ShardCommand.Void
-	(*ShardCommand_Delivered_Stretch)(nil), // 51: realmfs.ShardCommand.Delivered.Stretch
-	(*RecoveryStep_Begin)(nil),             // 52: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_SetAside)(nil),          // 53: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 54: realmfs.Snapshot
-	(*Empty)(nil),                          // 55: realmfs.Empty
-	(*MapChange)(nil),                      // 56: realmfs.MapChange
-	(*Quota)(nil),                          // 57: realmfs.Quota
-	(*Restore)(nil),                        // 58: realmfs.Restore
-	(*Inode)(nil),                          // 59: realmfs.Inode
-	(*Changes)(nil),                        // 60: realmfs.Changes
-	(*Header)(nil),                         // 61: realmfs.Header
-	(*LogPoint)(nil),                       // 62: realmfs.LogPoint
-	(*Holder)(nil),                         // 63: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 64: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 65: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 66: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 67: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 68: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 69: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 70: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 71: realmfs.KeepRequest
-	(*Chore)(nil),                          // 72: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 73: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 74: realmfs.Cluster
-	(*Recovery)(nil),                       // 75: realmfs.Recovery
-	(*Session)(nil),                        // 76: realmfs.Session
-	(*Schedule)(nil),                       // 77: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 78: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 79: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 80: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 81: realmfs.LossRequest
-	(*Mark)(nil),                           // 82: realmfs.Mark
-	(*Outcome)(nil),                        // 83: realmfs.Outcome
-	(*Claims)(nil),                         // 84: realmfs.Claims
-	(*TreeEdit)(nil),                       // 85: realmfs.TreeEdit
-	(*RestoreTrace)(nil),                   // 86: realmfs.RestoreTrace
-	(*Lock)(nil),                           // 87: realmfs.Lock
-	(*Entry)(nil),                          // 88: realmfs.Entry
-	(*Place)(nil),                          // 89: realmfs.Place
+	(*Receipt)(nil),                        // 20: realmfs.Receipt
+	(*SnapshotOutcome)(nil),                // 21: realmfs.SnapshotOutcome
+	(*ShardCommand)(nil),                   // 22: realmfs.ShardCommand
+	(*ShardTotals)(nil),                    // 23: realmfs.ShardTotals
+	(*ShardSession)(nil),                   // 24: realmfs.ShardSession
+	(*RecoveryStep)(nil),                   // 25: realmfs.RecoveryStep
+	(*EraStart)(nil),                       // 26: realmfs.EraStart
+	(*Mend)(nil),                           // 27: realmfs.Mend
+	(*ShardMend)(nil),                      // 28: realmfs.ShardMend
+	(*StandingRequest)(nil),                // 29: realmfs.StandingRequest
+	(*ShardStanding)(nil),                  // 30: realmfs.ShardStanding
+	(*SurveyRequest)(nil),                  // 31: realmfs.SurveyRequest
+	(*SurveyReply)(nil),                    // 32: realmfs.SurveyReply
+	(*TreeLink)(nil),                       // 33: realmfs.TreeLink
+	(*Locks)(nil),                          // 34: realmfs.Locks
+	(*Remains)(nil),                        // 35: realmfs.Remains
+	(*Relayed)(nil),                        // 36: realmfs.Relayed
+	(*Decision_Move)(nil),                  // 37: realmfs.Decision.Move
+	(*Decision_Reach)(nil),                 // 38: realmfs.Decision.Reach
+	(*Part_EntryEdit)(nil),                 // 39: realmfs.Part.EntryEdit
+	(*Part_LinkEdit)(nil),                  // 40: realmfs.Part.LinkEdit
+	(*Seed_Mark)(nil),                      // 41: realmfs.Seed.Mark
+	(*Seed_Session)(nil),                   // 42: realmfs.Seed.Session
+	(*TimelineCommand_Replan)(nil),         // 43: realmfs.TimelineCommand.Replan
+	(*TimelineDir_Branches)(nil),           // 44: realmfs.TimelineDir.Branches
+	(*TimelineDir_Move)(nil),               // 45: realmfs.TimelineDir.Move
+	(*TimelineDir_Move_Stay)(nil),          // 46: realmfs.TimelineDir.Move.Stay
+	(*ShardCommand_Acquire)(nil),           // 47: realmfs.ShardCommand.Acquire
+	(*ShardCommand_Orphan)(nil),            // 48: realmfs.ShardCommand.Orphan
+	(*ShardCommand_Reap)(nil),              // 49: realmfs.ShardCommand.Reap
+	(*ShardCommand_Delivered)(nil),         // 50: realmfs.ShardCommand.Delivered
+	(*ShardCommand_Void)(nil),              // 51: realmfs.ShardCommand.Void
+	(*ShardCommand_Delivered_Stretch)(nil), // 52: realmfs.ShardCommand.Delivered.Stretch
+	(*RecoveryStep_Begin)(nil),             // 53: realmfs.RecoveryStep.Begin
+	(*RecoveryStep_SetAside)(nil),          // 54: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 55: realmfs.Snapshot
+	(*Empty)(nil),                          // 56: realmfs.Empty
+	(*MapChange)(nil),                      // 57: realmfs.MapChange
+	(*Quota)(nil),                          // 58: realmfs.Quota
+	(*Restore)(nil),                        // 59: realmfs.Restore
+	(*Inode)(nil),                          // 60: realmfs.Inode
+	(*Changes)(nil),                        // 61: realmfs.Changes
+	(*Header)(nil),                         // 62: realmfs.Header
+	(*LogPoint)(nil),                       // 63: realmfs.LogPoint
+	(*Holder)(nil),                         // 64: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 65: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 66: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 67: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 68: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 69: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 70: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 71: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 72: realmfs.KeepRequest
+	(*Chore)(nil),                          // 73: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 74: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 75: realmfs.Cluster
+	(*Recovery)(nil),                       // 76: realmfs.Recovery
+	(*Session)(nil),                        // 77: realmfs.Session
+	(*Schedule)(nil),                       // 78: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 79: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 80: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 81: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 82: realmfs.LossRequest
+	(*Mark)(nil),                           // 83: realmfs.Mark
+	(*Outcome)(nil),                        // 84: realmfs.Outcome
+	(*Claims)(nil),                         // 85: realmfs.Claims
+	(*TreeEdit)(nil),                       // 86: realmfs.TreeEdit
+	(*RestoreTrace)(nil),                   // 87: realmfs.RestoreTrace
+	(*Lock)(nil),                           // 88: realmfs.Lock
+	(*Entry)(nil),                          // 89: realmfs.Entry
+	(*Place)(nil),                          // 90: realmfs.Place
 }
 var file_meta_proto_depIdxs = []int32{
-	54,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	55,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	55,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	56,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
 	5,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	56,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	57,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	3,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	57,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
-	27,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
+	58,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	28,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	2,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	54,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	58,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
-	36,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
+	55,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	59,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	37,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
 	4,   // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
-	36,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	59,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
-	37,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
-	38,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
-	39,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	60,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
+	37,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
+	60,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
+	38,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
+	39,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
+	40,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
+	61,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
 	4,   // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	6,   // 19: realmfs.Prepared.part:type_name -> realmfs.Part
-	61,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	62,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	7,   // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
-	40,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	62,  // 23: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	62,  // 24: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	41,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
+	63,  // 23: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	63,  // 24: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 25: realmfs.Events.events:type_name -> realmfs.Event
 	12,  // 26: realmfs.Events.seed:type_name -> realmfs.Seed
-	25,  // 27: realmfs.Events.era:type_name -> realmfs.EraStart
-	62,  // 28: realmfs.Events.seen:type_name -> realmfs.LogPoint
-	40,  // 29: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
-	40,  // 30: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
-	36,  // 31: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	54,  // 32: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
-	41,  // 33: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	56,  // 34: realmfs.Seed.map:type_name -> realmfs.MapChange
-	57,  // 35: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	61,  // 36: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	63,  // 37: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	64,  // 38: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	65,  // 39: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	66,  // 40: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	67,  // 41: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	26,  // 27: realmfs.Events.era:type_name -> realmfs.EraStart
+	63,  // 28: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	41,  // 29: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
+	41,  // 30: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
+	37,  // 31: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
+	55,  // 32: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	42,  // 33: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
+	57,  // 34: realmfs.Seed.map:type_name -> realmfs.MapChange
+	58,  // 35: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	62,  // 36: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	64,  // 37: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	65,  // 38: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	66,  // 39: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	67,  // 40: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	68,  // 41: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	5,   // 42: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	68,  // 43: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
-	42,  // 44: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	69,  // 45: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	70,  // 46: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	71,  // 47: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	69,  // 43: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	43,  // 44: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
+	70,  // 45: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	71,  // 46: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	72,  // 47: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
 	16,  // 48: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	72,  // 49: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	73,  // 50: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
-	24,  // 51: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	74,  // 52: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	62,  // 53: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	75,  // 54: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	76,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	73,  // 49: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	74,  // 50: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	25,  // 51: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
+	75,  // 52: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	63,  // 53: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	76,  // 54: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	77,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	4,   // 56: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
-	43,  // 57: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
-	44,  // 58: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	54,  // 59: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
-	13,  // 60: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	77,  // 61: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	63,  // 62: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
-	11,  // 63: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	78,  // 64: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
-	7,   // 65: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
-	46,  // 66: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
-	48,  // 67: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
-	49,  // 68: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	79,  // 69: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	62,  // 70: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	80,  // 71: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
-	50,  // 72: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	81,  // 73: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	81,  // 74: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	82,  // 75: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
-	40,  // 76: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	83,  // 77: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
-	13,  // 78: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
-	4,   // 79: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	84,  // 80: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	53,  // 81: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	52,  // 82: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	26,  // 83: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	55,  // 84: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	58,  // 85: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	62,  // 86: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	62,  // 87: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	56,  // 88: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	57,  // 89: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	85,  // 90: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	54,  // 91: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	54,  // 92: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	27,  // 93: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	36,  // 94: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	6,   // 95: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	54,  // 96: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	59,  // 97: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	61,  // 98: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	56,  // 99: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	86,  // 100: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	61,  // 101: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 102: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	38,  // 103: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	59,  // 104: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	36,  // 105: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	54,  // 106: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	87,  // 107: realmfs.Locks.locks:type_name -> realmfs.Lock
-	59,  // 108: realmfs.Remains.inode:type_name -> realmfs.Inode
-	63,  // 109: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	88,  // 110: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	4,   // 111: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	56,  // 112: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	45,  // 113: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	47,  // 114: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	51,  // 115: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	56,  // 116: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	86,  // 117: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
-	89,  // 118: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	27,  // 119: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	120, // [120:120] is the sub-list for method output_type
-	120, // [120:120] is the sub-list for method input_type
-	120, // [120:120] is the sub-list for extension type_name
-	120, // [120:120] is the sub-list for extension extendee
-	0,   // [0:120] is the sub-list for field type_name
+	44,  // 57: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
+	45,  // 58: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
+	55,  // 59: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	13,  // 60: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
+	55,  // 61: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	13,  // 62: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
+	78,  // 63: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	64,  // 64: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	11,  // 65: realmfs.ShardCommand.advance:type_name -> realmfs.Events
+	79,  // 66: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	7,   // 67: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
+	47,  // 68: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
+	49,  // 69: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
+	50,  // 70: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
+	80,  // 71: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	63,  // 72: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	81,  // 73: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	51,  // 74: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
+	82,  // 75: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	82,  // 76: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	83,  // 77: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	41,  // 78: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
+	84,  // 79: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	13,  // 80: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
+	4,   // 81: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
+	85,  // 82: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	54,  // 83: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	53,  // 84: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	27,  // 85: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	56,  // 86: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	59,  // 87: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	63,  // 88: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	63,  // 89: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	57,  // 90: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	58,  // 91: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	86,  // 92: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	55,  // 93: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	55,  // 94: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	28,  // 95: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	37,  // 96: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	6,   // 97: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	55,  // 98: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	60,  // 99: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	62,  // 100: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	57,  // 101: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	87,  // 102: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	62,  // 103: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 104: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	39,  // 105: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	60,  // 106: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	37,  // 107: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	55,  // 108: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	88,  // 109: realmfs.Locks.locks:type_name -> realmfs.Lock
+	60,  // 110: realmfs.Remains.inode:type_name -> realmfs.Inode
+	64,  // 111: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	89,  // 112: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	4,   // 113: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	57,  // 114: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	46,  // 115: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	48,  // 116: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	52,  // 117: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	57,  // 118: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	87,  // 119: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
+	90,  // 120: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	28,  // 121: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	122, // [122:122] is the sub-list for method output_type
+	122, // [122:122] is the sub-list for method input_type
+	122, // [122:122] is the sub-list for extension type_name
+	122, // [122:122] is the sub-list for extension extendee
+	0,   // [0:122] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5423,7 +5538,7 @@ func file_meta_proto_init() {
 		(*TimelineCommand_DiscardRestore)(nil),
 		(*TimelineCommand_Roster)(nil),
 	}
-	file_meta_proto_msgTypes[20].OneofWrappers = []any{
+	file_meta_proto_msgTypes[21].OneofWrappers = []any{
 		(*ShardCommand_Advance)(nil),
 		(*ShardCommand_Commit)(nil),
 		(*ShardCommand_Prepare)(nil),
@@ -5443,8 +5558,8 @@ func file_meta_proto_init() {
 		(*ShardCommand_SweepFile)(nil),
 		(*ShardCommand_SweepSession)(nil),
 	}
-	file_meta_proto_msgTypes[21].OneofWrappers = []any{}
-	file_meta_proto_msgTypes[23].OneofWrappers = []any{
+	file_meta_proto_msgTypes[22].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[24].OneofWrappers = []any{
 		(*RecoveryStep_SetAside_)(nil),
 		(*RecoveryStep_Halt)(nil),
 		(*RecoveryStep_Begin_)(nil),
@@ -5456,14 +5571,14 @@ func file_meta_proto_init() {
 		(*RecoveryStep_Witness)(nil),
 		(*RecoveryStep_Untold)(nil),
 	}
-	file_meta_proto_msgTypes[28].OneofWrappers = []any{}
+	file_meta_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -346,9 +346,6 @@ type Restore struct {
 	// far it has got with the objects of the next.
 	Applied    uint64 `protobuf:"varint,10,opt,name=applied,proto3" json:"applied,omitempty"`
 	NextObject uint64 `protobuf:"varint,11,opt,name=next_object,json=nextObject,proto3" json:"next_object,omitempty"`
-	// It changes the link count of a file that has a name elsewhere, so during the
-	// switch snapshots of every directory wait.
-	Wide bool `protobuf:"varint,12,opt,name=wide,proto3" json:"wide,omitempty"`
 	// Only in a clone of a directory: its copy, and once it is switching, the shards that have a part of that.
 	Top    uint64   `protobuf:"varint,330,opt,name=top,proto3" json:"top,omitempty"`
 	Shards []uint32 `protobuf:"varint,331,rep,packed,name=shards,proto3" json:"shards,omitempty"`
@@ -477,13 +474,6 @@ func (x *Restore) GetNextObject() uint64 {
 	return 0
 }
 
-func (x *Restore) GetWide() bool {
-	if x != nil {
-		return x.Wide
-	}
-	return false
-}
-
 func (x *Restore) GetTop() uint64 {
 	if x != nil {
 		return x.Top
@@ -534,6 +524,7 @@ type RestoreRequest struct {
 	Restore          *Restore               `protobuf:"bytes,2,opt,name=restore,proto3" json:"restore,omitempty"`
 	FlushNanoseconds int64                  `protobuf:"varint,100,opt,name=flush_nanoseconds,json=flushNanoseconds,proto3" json:"flush_nanoseconds,omitempty"` // Of a rollback, as in CreateSnapshotRequest.
 	Refusal          uint32                 `protobuf:"varint,270,opt,name=refusal,proto3" json:"refusal,omitempty"`                                           // Set by the leader: an errno that becomes the ticket's answer.
+	Since            uint64                 `protobuf:"varint,330,opt,name=since,proto3" json:"since,omitempty"`                                               // A position that the timeline had reached before the ticket was first sent.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -592,6 +583,13 @@ func (x *RestoreRequest) GetFlushNanoseconds() int64 {
 func (x *RestoreRequest) GetRefusal() uint32 {
 	if x != nil {
 		return x.Refusal
+	}
+	return 0
+}
+
+func (x *RestoreRequest) GetSince() uint64 {
+	if x != nil {
+		return x.Since
 	}
 	return 0
 }
@@ -910,9 +908,9 @@ type RestoreStep struct {
 	Edits         []*TreeEdit            `protobuf:"bytes,3,rep,name=edits,proto3" json:"edits,omitempty"`
 	Stage         Restore_Stage          `protobuf:"varint,4,opt,name=stage,proto3,enum=realmfs.Restore_Stage" json:"stage,omitempty"` // Afterwards, unless it is further already.
 	Errno         uint32                 `protobuf:"varint,5,opt,name=errno,proto3" json:"errno,omitempty"`                            // It is refused, which it can be only while it is building.
-	Wide          bool                   `protobuf:"varint,6,opt,name=wide,proto3" json:"wide,omitempty"`
-	Levels        uint32                 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"`                   // With SWITCHING: see Restore.
-	TakeUndo      bool                   `protobuf:"varint,7,opt,name=take_undo,json=takeUndo,proto3" json:"take_undo,omitempty"` // The step does nothing but take the undo snapshot.
+	Linked        []uint64               `protobuf:"varint,330,rep,packed,name=linked,proto3" json:"linked,omitempty"`                 // Directories outside the target: see TimelineDir.linked.
+	Levels        uint32                 `protobuf:"varint,120,opt,name=levels,proto3" json:"levels,omitempty"`                        // With SWITCHING: see Restore.
+	TakeUndo      bool                   `protobuf:"varint,7,opt,name=take_undo,json=takeUndo,proto3" json:"take_undo,omitempty"`      // The step does nothing but take the undo snapshot.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -982,11 +980,11 @@ func (x *RestoreStep) GetErrno() uint32 {
 	return 0
 }
 
-func (x *RestoreStep) GetWide() bool {
+func (x *RestoreStep) GetLinked() []uint64 {
 	if x != nil {
-		return x.Wide
+		return x.Linked
 	}
-	return false
+	return nil
 }
 
 func (x *RestoreStep) GetLevels() uint32 {
@@ -1788,7 +1786,7 @@ const file_restore_proto_rawDesc = "" +
 	"\x04Pair\x12 \n" +
 	"\x03was\x18\x01 \x01(\v2\x0e.realmfs.EntryR\x03was\x12 \n" +
 	"\x03now\x18\x02 \x01(\v2\x0e.realmfs.EntryR\x03now\x12\x14\n" +
-	"\x05alone\x18\x03 \x01(\bR\x05alone\"\x81\x05\n" +
+	"\x05alone\x18\x03 \x01(\bR\x05alone\"\xf3\x04\n" +
 	"\aRestore\x12-\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12&\n" +
 	"\x06source\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x06source\x12&\n" +
@@ -1803,8 +1801,7 @@ const file_restore_proto_rawDesc = "" +
 	"\aapplied\x18\n" +
 	" \x01(\x04R\aapplied\x12\x1f\n" +
 	"\vnext_object\x18\v \x01(\x04R\n" +
-	"nextObject\x12\x12\n" +
-	"\x04wide\x18\f \x01(\bR\x04wide\x12\x11\n" +
+	"nextObject\x12\x11\n" +
 	"\x03top\x18\xca\x02 \x01(\x04R\x03top\x12\x17\n" +
 	"\x06shards\x18\xcb\x02 \x03(\rR\x06shards\x12\x12\n" +
 	"\x04deed\x18\r \x01(\x04R\x04deed\x12\x16\n" +
@@ -1814,12 +1811,13 @@ const file_restore_proto_rawDesc = "" +
 	"\x05Stage\x12\f\n" +
 	"\bBUILDING\x10\x00\x12\r\n" +
 	"\tSWITCHING\x10\x01\x12\b\n" +
-	"\x04OVER\x10\x02\"\xad\x01\n" +
+	"\x04OVER\x10\x02J\x04\b\f\x10\r\"\xc4\x01\n" +
 	"\x0eRestoreRequest\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.realmfs.TicketR\x06ticket\x12*\n" +
 	"\arestore\x18\x02 \x01(\v2\x10.realmfs.RestoreR\arestore\x12+\n" +
 	"\x11flush_nanoseconds\x18d \x01(\x03R\x10flushNanoseconds\x12\x19\n" +
-	"\arefusal\x18\x8e\x02 \x01(\rR\arefusal\"\x82\x03\n" +
+	"\arefusal\x18\x8e\x02 \x01(\rR\arefusal\x12\x15\n" +
+	"\x05since\x18\xca\x02 \x01(\x04R\x05since\"\x82\x03\n" +
 	"\x04Edit\x12(\n" +
 	"\x04copy\x18\x01 \x01(\v2\x12.realmfs.Edit.CopyH\x00R\x04copy\x12(\n" +
 	"\x04name\x18\x02 \x01(\v2\x12.realmfs.Edit.NameH\x00R\x04name\x12(\n" +
@@ -1859,16 +1857,16 @@ const file_restore_proto_rawDesc = "" +
 	"\x04MOVE\x10\x01\x12\n" +
 	"\n" +
 	"\x06REMOVE\x10\x02\x12\t\n" +
-	"\x05REACH\x10\x03\"\xf3\x01\n" +
+	"\x05REACH\x10\x03\"\xfe\x01\n" +
 	"\vRestoreStep\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12'\n" +
 	"\x05edits\x18\x03 \x03(\v2\x11.realmfs.TreeEditR\x05edits\x12,\n" +
 	"\x05stage\x18\x04 \x01(\x0e2\x16.realmfs.Restore.StageR\x05stage\x12\x14\n" +
-	"\x05errno\x18\x05 \x01(\rR\x05errno\x12\x12\n" +
-	"\x04wide\x18\x06 \x01(\bR\x04wide\x12\x16\n" +
+	"\x05errno\x18\x05 \x01(\rR\x05errno\x12\x17\n" +
+	"\x06linked\x18\xca\x02 \x03(\x04R\x06linked\x12\x16\n" +
 	"\x06levels\x18x \x01(\rR\x06levels\x12\x1b\n" +
-	"\ttake_undo\x18\a \x01(\bR\btakeUndo\"/\n" +
+	"\ttake_undo\x18\a \x01(\bR\btakeUndoJ\x04\b\x06\x10\a\"/\n" +
 	"\x13AbortRestoreRequest\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\"d\n" +
 	"\vVoidRequest\x12'\n" +

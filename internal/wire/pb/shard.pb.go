@@ -1061,6 +1061,9 @@ type SnapshotsRequest struct {
 	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`            // If set, only those with this name.
 	For           *Holder                `protobuf:"bytes,70,opt,name=for,proto3" json:"for,omitempty"`             // From a server: answer as to this caller.
 	Sequence      uint64                 `protobuf:"varint,270,opt,name=sequence,proto3" json:"sequence,omitempty"` // If set, only this one.
+	Own           bool                   `protobuf:"varint,330,opt,name=own,proto3" json:"own,omitempty"`           // Only those that were taken of the directory itself.
+	After         uint64                 `protobuf:"varint,331,opt,name=after,proto3" json:"after,omitempty"`       // Only those with a higher sequence.
+	Limit         uint32                 `protobuf:"varint,332,opt,name=limit,proto3" json:"limit,omitempty"`       // At most so many, unless it is 0. A page may be shorter in any case.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1130,10 +1133,32 @@ func (x *SnapshotsRequest) GetSequence() uint64 {
 	return 0
 }
 
+func (x *SnapshotsRequest) GetOwn() bool {
+	if x != nil {
+		return x.Own
+	}
+	return false
+}
+
+func (x *SnapshotsRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *SnapshotsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 type SnapshotsReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Snapshots     []*Snapshot            `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Snapshots     []*Snapshot            `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // Oldest first.
+	More          bool                   `protobuf:"varint,330,opt,name=more,proto3" json:"more,omitempty"`        // Others follow the last.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1180,6 +1205,13 @@ func (x *SnapshotsReply) GetSnapshots() []*Snapshot {
 		return x.Snapshots
 	}
 	return nil
+}
+
+func (x *SnapshotsReply) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 // Takes a file's write lease, recalling it from its holder. It gives up with
@@ -4389,16 +4421,20 @@ const file_shard_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\x1aB\n" +
 	"\x03Map\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12)\n" +
-	"\aobjects\x18\x02 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\xa1\x01\n" +
+	"\aobjects\x18\x02 \x03(\v2\x0f.realmfs.ObjectR\aobjects\"\xe2\x01\n" +
 	"\x10SnapshotsRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12!\n" +
 	"\x03for\x18F \x01(\v2\x0f.realmfs.HolderR\x03for\x12\x1b\n" +
-	"\bsequence\x18\x8e\x02 \x01(\x04R\bsequence\"]\n" +
+	"\bsequence\x18\x8e\x02 \x01(\x04R\bsequence\x12\x11\n" +
+	"\x03own\x18\xca\x02 \x01(\bR\x03own\x12\x15\n" +
+	"\x05after\x18\xcb\x02 \x01(\x04R\x05after\x12\x15\n" +
+	"\x05limit\x18\xcc\x02 \x01(\rR\x05limit\"r\n" +
 	"\x0eSnapshotsReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12/\n" +
-	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\"{\n" +
+	"\tsnapshots\x18\x02 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\x13\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\"{\n" +
 	"\x0eAcquireRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x10\n" +
 	"\x03ino\x18\x02 \x01(\x04R\x03ino\x12\x18\n" +

@@ -831,8 +831,9 @@ type SnapshotReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Snapshot      *Snapshot              `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Pending       bool                   `protobuf:"varint,40,opt,name=pending,proto3" json:"pending,omitempty"`   // A rollback or a clone is not over yet,
-	Restored      uint64                 `protobuf:"varint,41,opt,name=restored,proto3" json:"restored,omitempty"` // and has dealt with so many names.
+	Pending       bool                   `protobuf:"varint,40,opt,name=pending,proto3" json:"pending,omitempty"`                          // A rollback or a clone is not over yet,
+	Restored      uint64                 `protobuf:"varint,41,opt,name=restored,proto3" json:"restored,omitempty"`                        // and has dealt with so many names.
+	NeverBegan    bool                   `protobuf:"varint,330,opt,name=never_began,json=neverBegan,proto3" json:"never_began,omitempty"` // Nor will it, since the session has ended. Another session may ask again.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -893,6 +894,13 @@ func (x *SnapshotReply) GetRestored() uint64 {
 		return x.Restored
 	}
 	return 0
+}
+
+func (x *SnapshotReply) GetNeverBegan() bool {
+	if x != nil {
+		return x.NeverBegan
+	}
+	return false
 }
 
 // A store joins each time it starts, and gets a new incarnation. With id 0 it
@@ -2279,12 +2287,14 @@ const file_timeline_proto_rawDesc = "" +
 	"\x03dir\x18\x02 \x01(\x04R\x03dir\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12!\n" +
 	"\vsurrendered\x18\xb4\x01 \x01(\x06R\vsurrendered\x12\x1b\n" +
-	"\bsequence\x18\x8e\x02 \x01(\x04R\bsequence\"\x90\x01\n" +
+	"\bsequence\x18\x8e\x02 \x01(\x04R\bsequence\"\xb2\x01\n" +
 	"\rSnapshotReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12-\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x11.realmfs.SnapshotR\bsnapshot\x12\x18\n" +
 	"\apending\x18( \x01(\bR\apending\x12\x1a\n" +
-	"\brestored\x18) \x01(\x04R\brestored\"\xee\x01\n" +
+	"\brestored\x18) \x01(\x04R\brestored\x12 \n" +
+	"\vnever_began\x18\xca\x02 \x01(\bR\n" +
+	"neverBegan\"\xee\x01\n" +
 	"\vJoinRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
