@@ -10,15 +10,22 @@
 shards on which the target lies. If some have a part and not all have the whole, it makes a new rollback to the same snapshot, and `status` names its undo snapshot.
 One that is whole, or wholly lost, is left alone, since a repeat also takes back later work.
 
+Where the snapshot is lost too, or the repeat is refused or given up, no whole state is left to serve. The same goes for a clone of which a shard has lost its part. Before anybody is served, the recovery then
+renames the target `NAME.half-done-ERA` in its own directory, and `status` says so (`internal/timeline/aside.go`). The old path gives ENOENT, also after the recovery is accepted, and nothing is deleted. For the root, each entry is renamed.
+To close the target until the acceptance was the other way. That would have held up the snapshots of all its ancestors, and the operator could not have looked at it or mended it.
+
+What remains is a rollback that the shards have forgotten, because 1,024 rollbacks and clones have followed it. A fix was worked out but not made. The shards would keep every trace and hand them over in pages. The list
+of stopped restores would have to leave the recovery's record, which is written with each command of the timeline and sent to each store, and repeats would have to share a comparison of the groups.
+
 **Test** `TestARecoveryRepeatsAHalfDoneRollback` in `internal/lab/sim/half_rollback_test.go`, whose first form was expected to fail until this fix.
-`TestARecoveryRepeatsNoRollbackThatIsWhole` covers the other side. The reproducer passes.
+`TestARecoveryRepeatsNoRollbackThatIsWhole` covers the other side. The reproducer passes. `lost_rollback_test.go` beside it has a lost snapshot (of a shot, and of the root), a refused repeat and half of a clone, which all fail without the renaming, and a whole clone that must stay.
 
 **Cost** What was saved under the target after the rollback, on the crew that survived, moves from the live tree to the snapshot `before-recovery-ERA-N`. That also
 happens if the shard that went back holds part of the target, but had nothing to change. The recovery compares the groups once more for each repeat. No store has
-joined by then, so only the era's own gap keeps the numbers of its copies apart from those of a lost era (see [eras](eras.md)).
+joined by then, so only the era's own gap keeps the numbers of its copies apart from those of a lost era (see [eras](eras.md)). What is renamed must be renamed back by hand, and a whole target is renamed too if a shard
+that holds part of it cannot show that it has its part. Each renaming takes one more comparison. Whoever reaches the directory by its inode, as a mount that is limited to it does, still sees it.
 
-**Known issue** A forced recovery can still leave half of a rollback if the snapshot that it went back to is lost too, or if the repeat is refused, and half of a clone. `status` names each.
-`TestNoRecoveryLeavesHalfOfARollbackToALostSnapshot` shows it.
+**Known issue** A forced recovery can leave half of a rollback or a clone, without a word, if 1,024 others followed it in the lost time. `TestARecoveryFindsAHalfDoneRollbackAmongThousands` shows it.
 
 **Attack** A second reader broke it in four ways. All are fixed, and each has a test in `internal/lab/sim/repeat_test.go` that failed first.
 
@@ -36,3 +43,5 @@ recovery left nothing half done. The repeat stays where the lost shard had nothi
 
 A third reader broke two of those fixes: [a deleted snapshot returned](bug-deleted-rescue-snapshot-returns.md), and the traces that now stay made a later recovery
 [repeat a rollback that was whole](bug-recovery-repeats-a-whole-rollback.md). Both are fixed.
+
+Nobody has attacked the renaming yet. Try a loss during it, a target that was moved after the rollback, and nested targets.

@@ -1,6 +1,6 @@
 # A rollback waits for slow readers one after another, and holds up snapshots for as long
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Broken promise.
 
@@ -14,10 +14,11 @@ with a read-only credential and a session for each directory. By the code, it ca
 **Cause** `recallFor` (internal/restore/sender.go:104) sends the edits in batches of 128, one after another, and `recallAhead` (internal/shard/readleases.go:139) waits for each batch's holders.
 A holder whose lease has not been recalled yet goes on renewing its term, so each batch can find one with a fresh term. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Recall everything first and wait once: let `recallAhead` only queue the recalls, and add one last call that waits for all of them. With leases off this reproducer passes.
-The trap: a file whose first link is outside the tree is covered by a lease that can be granted again before the switch, where `edits` then waits for it batch by batch.
-Keep every recalled lease blocked until the restore ends.
+**Fix** A shard only queues the recalls for each batch, and a last call waits for them all. The recalled leases are granted to nobody until the restore is over, which also covers a file whose first link is outside the tree.
 
-**Test** `TestARollbackWaitsForReadersOnce` in `client/rollback_readers_test.go`. It is expected to fail.
+**Test** `TestARollbackWaitsForReadersOnce` in `client/rollback_readers_test.go`, with read leases on. The rollback takes 0.55 s, and 7.2 s without the fix.
 
-**Known issue** A rollback waits half a second for each unreachable reader in turn, and snapshots wait with it. Mounts without read leases don't cause that.
+**Cost** One more call to each shard. Wire 5. A directory outside that covers such a file has no read leases during the switch. A shard's new leader does not know of those, and may grant them: the switch then recalls them
+itself, which is safe but may take a further term for each batch.
+
+**Attack** None yet. No test has readers of a file whose first link is outside. A snapshot below the target still waits for the whole rollback, and so for that one term.

@@ -7,11 +7,12 @@ and one from before the first rollback, and `status` did not say that it might b
 
 **Cause** A repeat is refused if its snapshot is gone. This kind stays, as `before-recovery-ERA-remains-N`, and the repeat found it by its sequence.
 
-**Fix** A recovery repeats no rollback to a snapshot that it has itself renamed so. `status` says that it may be half done, as for [any lost snapshot](bug-raft-half-done-rollback-is-served.md).
+**Fix** Such a snapshot records the era in which it was renamed, and no rollback from before that era is repeated to it. The target is then treated as for [any lost snapshot](bug-raft-half-done-rollback-is-served.md).
 
-**Test** `TestARecoveryRepeatsNoRollbackToTheRemainsOfARescue` in `internal/lab/sim/rescue_test.go`, which fails without the fix.
+**Test** `TestARecoveryRepeatsNoRollbackToTheRemainsOfARescue` in `internal/lab/sim/rescue_test.go`, which fails without the fix, as does `TestARecoveryThatBeginsAgainRepeatsNoRollbackToRemains` with the first one.
 
 **Cost** The repeat is also left out where the remains happen to have everything.
 
 **Attack** It was found by attacking [an earlier fix](bug-recovery-repeats-a-whole-rollback.md). A second reader read the fix, and ran no test of their own. A rollback that somebody makes to remains on purpose is still repeated, as it should be.
-By reading, a recovery that begins again in a new era just after renaming the rescue would not know the name, and would repeat. Its undo snapshot then keeps what was live.
+They suspected that the first fix, which knew the remains by their name, failed if the recovery began again in a new era. That was right where the timeline's crew had started on old disks unforced:
+the second era took the remains for whole, left them their old name, and rolled back to them. A forced crew remembers that it has gone back, so there they were renamed again.

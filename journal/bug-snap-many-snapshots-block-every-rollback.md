@@ -1,6 +1,6 @@
 # Any user can stop every listing of `.snap`, diff, clone and rollback in the cluster, in half a minute
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Security (denial of service), and a broken promise.
 
@@ -16,10 +16,11 @@ Before that, all four work.
 **Cause** internal/shard/reads.go:328-341 answers Snapshots with all holders in one message, and wire.go:220 refuses a reply above 8 MiB. A directory's holders include all its ancestors' snapshots.
 The whole list is fetched just to check one sequence in client/diff.go:57, internal/mount/restore.go:38 and internal/restore/restore.go:91, and for a test of emptiness in client/restore.go:91. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Page the call, and let it ask for one sequence, or for a directory's own snapshots only. Use those forms in the four places.
-client/snapshots.go:265 and control.go's serveList fetch the whole list for each page, so they need the pages too, or a listing takes quadratic time.
-The trap: a limit for each directory does not bound the reply, since up to 2,048 ancestors add theirs, and past ancestors too. A limit would also let a user make the schedule's snapshots fail.
+**Fix** A shard answers in pages of 256 KiB, by age. Diffs, clones, rollbacks and the console ask for one sequence, and a rollback asks whether a directory has any of its own. `snapshot list` asks the shard for just the page
+that it passes on. A listing of `.snap` fetches the list once, and sorts it by name.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/snap-many-snapshots-block-every-rollback/run`. It is expected to fail.
+**Test** `TestAShotIsReviewedUnderMoreSnapshotsThanOneReplyHas` in `internal/lab/sim`, which fails without the fix. The original reproducer, with 33,000 snapshots, passes.
 
-**Known issue** Tens of thousands of snapshots of one directory make `ls .snap`, diffs, clones and rollbacks fail below it. Let only trusted users write to the top directories.
+**Cost** Wire 5. A long list is not of one instant, like that of any directory. A mount holds all of it while `.snap` is open.
+
+**Attack** None yet. Try names that are deleted and used again during a listing, and a limited credential from which most snapshots are hidden.

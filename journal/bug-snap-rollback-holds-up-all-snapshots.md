@@ -1,6 +1,6 @@
 # One rollback with hard links holds up every snapshot in the cluster, for 19 s with 10,000 links and about two minutes with 32,000
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Hang, and a broken promise.
 
@@ -15,10 +15,13 @@ common in a studio, though thousands of links are not. If a shard of that rollba
 internal/restore/plan.go:123-130 sends one edit for each link, and each decodes and rewrites the whole list of parents (internal/shard/part.go:180-198). So the switch is quadratic.
 restoreLink (internal/shard/restore.go:275) does not check the limit on links. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Replace Wide with the directories that hold the outside names, and delay only the snapshots at or above those. Change all of one inode's links in one edit.
-Refuse the rollback with EMLINK while it builds, or bring the file back as a new inode, if it would pass the limit.
-The trap: those outside directories are not frozen and may move, so the timeline must test them against its present tree, as it does the target.
+**Fix** While it builds, a rollback tells the timeline which directories outside have names of the files whose link counts it changes. The timeline marks those and their ancestors, and a marked directory that
+moves takes the mark to its new ancestors. Only snapshots of marked directories wait for the switch, since only they could show half of it. A shard stores such a file once for each command, not once for each link.
+A rollback that would give a file more than 32,000 links is refused with EMLINK before it switches.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/snap-rollback-holds-up-all-snapshots/run`. It is expected to fail.
+**Test** `TestARollbackOfLinksDelaysOnlyTheSnapshotsThatShowThem` in `internal/lab/sim` holds a switch and moves the outside directory, and fails without the fix. `TestARollbackRestoresManyLinksOfOneFile` checks the counts, and
+`TestARollbackGivesNoFileTooManyLinks` (`heavy`) the limit. With the original reproducer and read leases on, the other show's slowest snapshot took 0.07 s.
 
-**Known issue** A rollback of thousands of hard links to a file outside holds up every snapshot. Avoid such links between shots.
+**Cost** One more entry of the timeline for every 128 outside directories. The former ancestors of one that moves stay marked until the rollback ends. A refusal for too many links comes after the writers have lost their leases.
+
+**Attack** None yet. Try an outside directory that moves while the rollback builds, a new leader in between, and many files with links in many directories.

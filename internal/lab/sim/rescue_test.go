@@ -55,7 +55,7 @@ func TestARecoveryThatBeginsAgainNamesTheSnapshotWithTheLaterSaves(t *testing.T)
 		old := c.backUp(1)
 		must(errors.Join(shot.rollBack(ctx, client.RestoreOptions{}), shot.write(ctx, "later", "later")))
 
-		must(c.recoverTwice(ctx, old, 1))
+		must(c.recoverTwice(ctx, old.restore, 1))
 		recovery, err := c.awaitRecovery(ctx)
 		must(err)
 		viewer := c.Connect("viewer").FS()
@@ -95,7 +95,8 @@ func TestARecoveryRepeatsNoRollbackToTheRemainsOfARescue(t *testing.T) {
 	})
 }
 
-// The recovery begins again once it has renamed the rescue, and has repeated the first rollback.
+// The recovery begins again once it has renamed the rescue, and has repeated the first rollback. Nobody
+// has forced the crew, so a shard of the timeline's own does not know that it has gone back.
 func TestARecoveryThatBeginsAgainRepeatsNoRollbackToRemains(t *testing.T) {
 	onEitherCrew(t, func(t *testing.T, ctx context.Context, c *Cluster, must func(error), crew int) {
 		shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
@@ -110,14 +111,20 @@ func TestARecoveryThatBeginsAgainRepeatsNoRollbackToRemains(t *testing.T) {
 		rescue, err := painter.FindSnapshot(ctx, shot.dir, recovery.Stopped[0].Undo)
 		must(err)
 		_, err = painter.Rollback(ctx, client.Place{Dir: shot.dir}, rescue, client.RestoreOptions{})
-		must(errors.Join(err, c.recoverTwice(ctx, old, 1-crew)))
-		_, err = c.awaitRecovery(ctx)
+		must(err)
+		c.Net.Isolate("render")
+		c.Net.Isolate("painter")
+		must(c.recoverTwice(ctx, func(context.Context) error { old.startAll(); return nil }, 1-crew))
+		recovery, err = c.awaitRecovery(ctx)
 		must(errors.Join(err, shot.isGood(ctx, c.Connect("viewer").FS())))
+		if !slices.ContainsFunc(recovery.Stopped, func(job admin.RestoreReport) bool { return job.Undo == "" }) {
+			t.Errorf("status says that all have been repeated: %+v", recovery.Stopped)
+		}
 	})
 }
 
 // recoverTwice puts old disks back, and forces a crew again just after the recovery has repeated a rollback.
-func (c *Cluster) recoverTwice(ctx context.Context, old *backup, crew int) error {
+func (c *Cluster) recoverTwice(ctx context.Context, putBack func(context.Context) error, crew int) error {
 	// The comparison that follows the repeat gets no answer.
 	var edited, repeated atomic.Bool
 	c.Net.SetHook(func(call simnet.Call) simnet.Fate {
@@ -131,7 +138,7 @@ func (c *Cluster) recoverTwice(ctx context.Context, old *backup, crew int) error
 		return simnet.Fate{DropRequest: true}
 	})
 	defer c.Net.SetHook(nil)
-	if err := old.restore(ctx); err != nil {
+	if err := putBack(ctx); err != nil {
 		return err
 	}
 	err := Await(ctx, func(context.Context) error {

@@ -1,0 +1,74 @@
+//go:build knownbugs
+
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/known"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+func TestAnUnconfirmedWriteOfAnUnreachableClientOutlastsARollback(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "late-write-is-overwritten-by-a-rollback", func(t *testing.T) {
+		supervise(t, func(s supervised) {
+			s.write("x/f", "old")
+			first, writer := s.snapshot("x", "first"), s.Connect("writer")
+			s.a = writer.FS()
+			file := s.dirty("x/f", []byte("late"))
+			s.Net.Isolate("writer")
+			undo := s.rollBack("x", first)
+			s.Net.Heal()
+			err := file.Close(s.ctx)
+			if holds(s.ctx, s.b, "x/f", "late") != nil && holds(s.ctx, s.b, "x/.snap/"+undo.Name+"/f", "late") != nil {
+				t.Errorf("the write is in neither the live tree nor the undo snapshot, and the close gave %v", err)
+			}
+		})
+	})
+}
+
+func TestAnInterruptedRollbackHasNotHappened(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "rollback-with-an-unknown-outcome", func(t *testing.T) {
+		supervise(t, func(s supervised) {
+			s.write("x/f", "old")
+			first, x := s.snapshot("x", "first"), s.dir("x")
+			s.write("x/f", "new")
+			s.Net.SetHook(func(call simnet.Call) simnet.Fate {
+				return simnet.Fate{DropReply: call.Request.Method == wire.Restore.ID}
+			})
+			interrupted, cancel := context.WithTimeout(s.ctx, time.Second)
+			defer cancel()
+			if _, err := s.boss.Rollback(interrupted, x, first, client.RestoreOptions{}); err != nil {
+				s.wantFile("x/f", "new")
+			}
+		})
+	})
+}
+
+// So many clones follow the rollback that the shards forget it. Then a crew goes back to before it.
+func TestARecoveryFindsAHalfDoneRollbackAmongThousands(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "raft-half-done-rollback-is-served", func(t *testing.T) {
+		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
+			shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
+			must(err)
+			old := c.backUp(1)
+			must(shot.rollBack(ctx, client.RestoreOptions{}))
+			for i := range 1024 {
+				from, to := client.Place{Dir: shot.dir, Name: "frame"}, client.Place{Dir: client.Root, Name: fmt.Sprint(i)}
+				must(shot.render.Clone(ctx, from, shot.good, to, client.RestoreOptions{}))
+			}
+			must(old.restore(ctx))
+			_, err = c.awaitRecovery(ctx)
+			must(errors.Join(err, shot.isGood(ctx, c.Connect("viewer").FS())))
+		})
+	})
+}
