@@ -16,7 +16,7 @@ import (
 )
 
 // Each of 40 readers works in one shot of a show, and hears of recalls only with its own next read.
-func TestARollbackWaitsForReadersOnce(t *testing.T) {
+func TestARollbackWaitsForAllItsReadersAtOnce(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const shots, frames = 40, 128

@@ -18,7 +18,7 @@ What remains is a rollback that the shards have forgotten, because 1,024 rollbac
 of stopped restores would have to leave the recovery's record, which is written with each command of the timeline and sent to each store, and repeats would have to share a comparison of the groups.
 
 **Test** `TestARecoveryRepeatsAHalfDoneRollback` in `internal/lab/sim/half_rollback_test.go`, whose first form was expected to fail until this fix.
-`TestARecoveryRepeatsNoRollbackThatIsWhole` covers the other side. The reproducer passes. `lost_rollback_test.go` beside it has a lost snapshot (of a shot, and of the root), a refused repeat and half of a clone, which all fail without the renaming, and a whole clone that must stay.
+`TestARecoveryRepeatsNoRollbackThatIsWhole` covers the other side. The reproducer passes. `lost_rollback_test.go` beside it has a lost snapshot (of a shot, and of the root), a refused repeat and half of a clone, which all fail without the renaming, a loss just after the renaming, and a whole clone that must stay.
 
 **Cost** What was saved under the target after the rollback, on the crew that survived, moves from the live tree to the snapshot `before-recovery-ERA-N`. That also
 happens if the shard that went back holds part of the target, but had nothing to change. The recovery compares the groups once more for each repeat. No store has
@@ -44,4 +44,4 @@ recovery left nothing half done. The repeat stays where the lost shard had nothi
 A third reader broke two of those fixes: [a deleted snapshot returned](bug-deleted-rescue-snapshot-returns.md), and the traces that now stay made a later recovery
 [repeat a rollback that was whole](bug-recovery-repeats-a-whole-rollback.md). Both are fixed.
 
-Nobody has attacked the renaming yet. Try a loss during it, a target that was moved after the rollback, and nested targets.
+Nobody has attacked the renaming yet. Try a target that was moved after the rollback, and nested targets.

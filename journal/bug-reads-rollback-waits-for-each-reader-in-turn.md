@@ -16,7 +16,7 @@ A holder whose lease has not been recalled yet goes on renewing its term, so eac
 
 **Fix** A shard only queues the recalls for each batch, and a last call waits for them all. The recalled leases are granted to nobody until the restore is over, which also covers a file whose first link is outside the tree.
 
-**Test** `TestARollbackWaitsForReadersOnce` in `client/rollback_readers_test.go`, with read leases on. The rollback takes 0.55 s, and 7.2 s without the fix.
+**Test** `TestARollbackWaitsForAllItsReadersAtOnce` in `client/rollback_readers_test.go`, with read leases on. The rollback takes 0.55 s, and 7.2 s without the fix.
 
 **Cost** One more call to each shard. Wire 5. A directory outside that covers such a file has no read leases during the switch. A shard's new leader does not know of those, and may grant them: the switch then recalls them
 itself, which is safe but may take a further term for each batch.

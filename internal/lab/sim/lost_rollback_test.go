@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 // expectSetAside checks that a path gives ENOENT after a recovery, and that status says where it
@@ -22,7 +25,7 @@ func expectSetAside(ctx context.Context, c *Cluster, must func(error), path stri
 	must(err)
 	mark := fmt.Sprint(".half-done-", recovery.Era)
 	if _, err := c.Connect("visitor").FS().Stat(ctx, path); !errors.Is(err, syscall.ENOENT) {
-		must(fmt.Errorf("%s is half done, and gives %v", path, err))
+		must(errors.Join(fmt.Errorf("%s is half done, and does not give ENOENT", path), err))
 	}
 	if !slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.Contains(problem, " is half done") }) {
 		must(fmt.Errorf("status says %q", status.Problems))
@@ -103,5 +106,43 @@ func TestARecoveryLeavesAWholeCloneInItsPlace(t *testing.T) {
 		must(old.restore(ctx))
 		_, err = c.awaitRecovery(ctx)
 		must(errors.Join(err, holds(ctx, c.Connect("viewer").FS(), "/shot/take/clone/frame", "good")))
+	})
+}
+
+// The same old disks are put back again just after the shot has been renamed.
+func TestWhatIsHalfDoneStaysAsideWhenTheRecoveryBeginsAgain(t *testing.T) {
+	onEitherCrew(t, func(_ *testing.T, ctx context.Context, c *Cluster, must func(error), crew int) {
+		shot := &spreadShot{render: c.Connect("render"), path: "/shot"}
+		fs := shot.render.FS()
+		must(errors.Join(fs.MkdirAll(ctx, "/shot/take", 0o755), shot.write(ctx, "frame", "first"), fs.Mkdir(ctx, "/.snap/keeps-the-data", 0o755)))
+		old := c.backUp(crew)
+		must(shot.write(ctx, "frame", "good"))
+		var err error
+		shot.dir, err = fs.Resolve(ctx, "/shot")
+		must(err)
+		shot.good, err = shot.render.CreateSnapshot(ctx, shot.dir, "good", client.SnapshotOptions{})
+		must(errors.Join(err, shot.write(ctx, "frame", "bad"), shot.rollBack(ctx, client.RestoreOptions{})))
+
+		// The comparison that follows the renaming gets no answer.
+		var looked, renamed atomic.Bool
+		c.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			if call.Request.Method == wire.Lookup.ID && call.From != "render" {
+				looked.Store(true)
+			} else if call.Request.Method == wire.Survey.ID && looked.Load() {
+				renamed.Store(true)
+				return simnet.Fate{DropRequest: true}
+			}
+			return simnet.Fate{}
+		})
+		must(old.restore(ctx))
+		must(Await(ctx, func(context.Context) error {
+			if !renamed.Load() {
+				return errors.New("the shot has not been renamed")
+			}
+			return nil
+		}))
+		must(old.restore(ctx))
+		c.Net.SetHook(nil)
+		expectSetAside(ctx, c, must, "/shot")
 	})
 }
