@@ -438,3 +438,8 @@ spoil the timing of `TestPausedWriters`, and may have made [the late pipe](bug-s
 `TestRecoveryStopsAndNamesARollbackThatCannotBeFinished` and `TestRecoveryNamesARollbackThatOnlySomeCrewsRemember` follow the advice of `status`. That now includes renaming the shot back, if
 [the recovery has set it aside](bug-raft-half-done-rollback-is-served.md). They demand the same as before. `TestNoRecoveryLeavesHalfOfARollbackToALostSnapshot` allowed any error, and now demands ENOENT, the line in `status` and the
 surviving frame. The control package's stand-in for a mount now returns one full page of snapshots, since the shard does the paging.
+## The tests of stores, and two lists of methods
+
+`depot.setUp`, which was `farm.setUp`, in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.
+`TestAReadOfAGivenUpVersionFails` now waits for health before the loss, and also demands that a read waits until the version is given up. `TestEachRoleMayCallTheseMethodsOnly` admits
+[the new method `Losses`](bug-leads-given-up-frame-is-safe-to-review.md) for every role, and the test of bad input sends it nonsense too.
