@@ -57,6 +57,7 @@ type inode struct {
 	unfinished bool     // It has been made or changed since it last had no writers.
 	mark       uint64   // The number of the mark that it has at its shard, or 0.
 	quotas     []uint64 // Those that limit its bytes, as of its lease or its last commit.
+	untold     bool     // Its last commit's answer had no room for those.
 	asking     bool     // For those.
 	lease      lease
 	context    atomic.Pointer[pb.Context] // The newest heard of. Staging reads it without Client.mu.

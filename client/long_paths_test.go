@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/admin"
+	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -17,13 +19,7 @@ import (
 func TestListsAreWholeHoweverLongTheirPathsAre(t *testing.T) {
 	const depth, count = 600, 60
 	run(t, func(w *world) {
-		dirs := []client.Node{client.Root}
-		for range depth {
-			made, err := w.a.Make(w.ctx, client.Place{Dir: dirs[len(dirs)-1], Name: strings.Repeat("d", 255)}, client.Spec{Mode: syscall.S_IFDIR | 0o755})
-			w.ok(err)
-			dirs = append(dirs, made.Node)
-		}
-		dirs = dirs[len(dirs)-count:]
+		dirs := w.descend(strings.Repeat("d", 255), depth)[depth-count:]
 		for i, dir := range dirs {
 			w.ok(second(w.a.CreateSnapshot(w.ctx, dir, "s", client.SnapshotOptions{})))
 			w.ok(second(w.a.AddSchedule(w.ctx, dir, client.Schedule{Name: fmt.Sprint(i), Pattern: "none", Every: time.Hour, Last: 1})))
@@ -86,4 +82,35 @@ func (w *world) quotaPaths(deepest client.Node) (above, below []string) {
 		}
 	}
 	return above, below
+}
+
+// descend makes directories with one name, each in the one before, and returns them.
+func (w *world) descend(name string, depth int) (dirs []client.Node) {
+	for dir := client.Root; len(dirs) < depth; dirs = append(dirs, dir) {
+		made, err := w.a.Make(w.ctx, client.Place{Dir: dir, Name: name}, client.Spec{Mode: syscall.S_IFDIR | 0o755})
+		w.ok(err)
+		dir = made.Node
+	}
+	return dirs
+}
+
+// The paths at which one version shows are longer than a message may be.
+func TestFsckNamesALostFileHoweverLongItsPathsAre(t *testing.T) {
+	const depth, snapshots = 600, 60
+	runWith(t, sim.Options{Stores: 3}, func(w *world) {
+		dir := w.descend(strings.Repeat("d", 255), depth)[depth-1]
+		f, err := w.a.Open(w.ctx, client.Place{Dir: dir, Name: "frame"}, client.OpenOptions{Flags: create})
+		w.ok(err)
+		w.write(f, 0, noise(1, 100))
+		w.write(f, 2*mib, noise(2, 100))
+		w.ok(f.Close(w.ctx))
+		for i := range snapshots {
+			w.ok(second(w.a.CreateSnapshot(w.ctx, dir, fmt.Sprint(i), client.SnapshotOptions{})))
+		}
+		lost := w.loseAllData().LostFiles
+		w.equal("names of the lost file", len(lost), snapshots+1)
+		for _, file := range lost {
+			w.equal("what is lost in snapshot "+file.Snapshot, file.Ranges, []admin.LostRange{{Length: 100}, {Offset: 2 * mib, Length: 100}})
+		}
+	})
 }

@@ -9,46 +9,25 @@ import (
 )
 
 // GivenUp reports whether an operator has given up any of the file's committed bytes for lost.
-// It asks the shards each time, even of a snapshot, since a copy may yet turn up.
+// It asks the shard each time, even of a snapshot, since a copy may yet turn up.
 func (f *File) GivenUp(ctx context.Context) (bool, error) {
-	c := f.client
-	c.mu.Lock()
-	size := f.inode.record.Size
-	c.mu.Unlock()
-	var versions []*pb.Version
-	for index := uint64(0); index*realm.ObjectSize < size; index++ {
-		object, err := c.committedObject(ctx, f.inode, index)
-		if err != nil {
-			return false, err
-		}
-		if object != nil {
-			versions = append(versions, object.Version)
-		}
-		if len(versions) == wire.MaxVersionsPerPage {
-			if givenUp, err := c.anyGivenUp(ctx, versions); givenUp || err != nil {
-				return givenUp, err
-			}
-			versions = nil
-		}
-	}
-	return c.anyGivenUp(ctx, versions)
+	node := f.inode.node
+	return f.client.askLosses(ctx, node.shard(), &pb.LossesRequest{Snapshot: node.Snapshot, Ino: node.Ino})
 }
 
-// anyGivenUp takes a page of versions at most, and Client.mu.
-func (c *Client) anyGivenUp(ctx context.Context, versions []*pb.Version) (bool, error) {
-	byShard := map[realm.Shard][]*pb.Version{}
-	for _, version := range versions {
-		shard := realm.Shard(version.GetShard())
-		byShard[shard] = append(byShard[shard], version)
-	}
-	for shard, versions := range byShard {
-		c.mu.Lock()
-		header := c.header(shard, c.session)
-		c.mu.Unlock()
-		reply, err := ask(ctx, c, wire.Losses, shard, &pb.LossRequest{Header: header, Versions: versions})
-		if err != nil || reply.GivenUp {
+func (c *Client) isGivenUp(ctx context.Context, version *pb.Version) (bool, error) {
+	return c.askLosses(ctx, realm.Shard(version.GetShard()), &pb.LossesRequest{Versions: []*pb.Version{version}})
+}
+
+// askLosses takes Client.mu.
+func (c *Client) askLosses(ctx context.Context, shard realm.Shard, request *pb.LossesRequest) (bool, error) {
+	c.mu.Lock()
+	request.Header = c.header(shard, c.session)
+	c.mu.Unlock()
+	for {
+		reply, err := ask(ctx, c, wire.Losses, shard, request)
+		if request.FirstObject = reply.GetResume(); request.FirstObject == 0 {
 			return reply.GetGivenUp(), err
 		}
 	}
-	return false, nil
 }

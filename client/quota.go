@@ -125,7 +125,7 @@ func (c *Client) SpaceAt(ctx context.Context, node Node) (Space, error) {
 
 // learnRoom takes the quotas that count a file.
 func (c *Client) learnRoom(s *session, n *inode, quotas []*pb.Quota) {
-	n.quotas = nil
+	n.quotas, n.untold = nil, false
 	for _, q := range quotas {
 		if q.Bytes > 0 {
 			n.quotas = append(n.quotas, q.Dir)
@@ -152,6 +152,13 @@ func (c *Client) learnLimits(s *session, commit *writelog.Commit, reply *pb.Comm
 		return
 	}
 	c.limited.Store(true)
+	for _, outcome := range reply.Outcomes {
+		for _, record := range outcome.Inodes {
+			if n := c.inodes[Node{Ino: record.Ino}]; n != nil {
+				n.untold = true // Unless it is among the limits.
+			}
+		}
+	}
 	for _, limits := range reply.Limits {
 		if n := c.inodes[Node{Ino: limits.Ino}]; n != nil {
 			c.learnRoom(s, n, limits.Quotas)
@@ -188,7 +195,8 @@ func (f *File) prepareToGrowLocked(ctx context.Context, splits bool, size func(n
 	c, n := f.client, f.inode
 	for asked := false; ; asked = true {
 		s, err := f.prepareLocked(ctx, splits)
-		if err != nil || len(n.quotas) == 0 || s.fits(n, size(n.size())) {
+		known := asked || !n.untold
+		if err != nil || known && (len(n.quotas) == 0 || s.fits(n, size(n.size()))) {
 			return s, err
 		} else if asked {
 			return nil, syscall.EDQUOT

@@ -67,7 +67,7 @@ var causes = [...]struct{ one, several, response, advice string }{
 	},
 	unheard: {
 		"answers, but the timeline does not hear from it", "answer, but the timeline does not hear from them",
-		"clients use the other copies", "check the network from there to the meta nodes",
+		"clients use the other copies", "check the network from there to the meta nodes, and back",
 	},
 	starting: {one: "has only just started", several: "have only just started"},
 	untold:   {one: "has yet to be told by a shard what to hold", several: "have yet to be told by a shard what to hold"},

@@ -93,6 +93,8 @@ func (s *survey) askStores(ctx context.Context, cluster *placement.Map, uninform
 		case status.HungSeconds > 0:
 			report.State, report.cause, report.Why = Silent, hung, fmt.Sprintf("its disk has given no answer, or only errors, for %d s", status.HungSeconds)
 			continue
+		case store.GetDown() && store.GetIncarnation() > status.Incarnation: // Being taken for down has ended that one.
+			report.cause = unheard
 		case store.GetId() == 0 || store.GetIncarnation() != status.Incarnation:
 			report.cause = starting
 		case store.GetDown() || store.GetOut():

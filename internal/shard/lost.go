@@ -13,6 +13,9 @@ import (
 	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
+// lossesPerPage is how many objects are looked at while commits wait.
+const lossesPerPage = 256
+
 func (l *leader) locate(ctx context.Context, request *pb.LocateRequest) (*pb.LocateReply, error) {
 	if err := l.barrier(ctx); err != nil {
 		return nil, err
@@ -38,12 +41,42 @@ func (l *leader) found(ctx context.Context, request *pb.LossRequest) (*pb.Empty,
 	return &pb.Empty{}, l.run(ctx, &pb.ShardCommand{What: &pb.ShardCommand_Found{Found: request}})
 }
 
-func (l *leader) losses(ctx context.Context, request *pb.LossRequest) (*pb.LossesReply, error) {
+func (l *leader) losses(ctx context.Context, request *pb.LossesRequest) (*pb.LossesReply, error) {
 	if err := l.barrier(ctx); err != nil {
 		return nil, err
 	}
+	if request.Ino != 0 {
+		return l.lossesOfFile(ctx, request)
+	}
 	judged, err := l.judge(ctx, &pb.JudgeRequest{Versions: request.Versions})
 	return &pb.LossesReply{GivenUp: slices.Contains(judged.GetVerdicts(), pb.JudgeReply_GIVEN_UP)}, err
+}
+
+// lossesOfFile counts a page in objects, so that holes cost nothing.
+func (l *leader) lossesOfFile(ctx context.Context, request *pb.LossesRequest) (*pb.LossesReply, error) {
+	if err := l.catchUp(ctx, request.Snapshot); err != nil {
+		return nil, err
+	}
+	reply, ino, at := &pb.LossesReply{}, realm.Ino(request.Ino), realm.Position(request.Snapshot)
+	_, err := l.view(request.Snapshot, func(r records.Reader) error {
+		file, err := scopeOf(ctx, r).stat(request.Header.Session, ino, at)
+		if err != nil {
+			return err
+		}
+		count := 0
+		for object := range r.Objects(ino, request.FirstObject, objectCount(file.Size), at) {
+			if count++; count > lossesPerPage {
+				reply.Resume = object.Index
+				break
+			}
+			if _, givenUp := r.VersionState(object.Version); givenUp && !records.Hidden(file, object) {
+				reply.GivenUp = true
+				break
+			}
+		}
+		return nil
+	})
+	return reply, err
 }
 
 func (l *leader) checkOwnPage(versions []*pb.Version) error {

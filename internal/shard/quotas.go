@@ -18,7 +18,11 @@ import (
 // How quotas are enforced. The leader refuses names. It never refuses bytes, which a
 // client has accepted long before their commit (R14): it tells the client the room.
 
-const quotasPerPage = 64
+const (
+	quotasPerPage = 64
+	// maxLimitsTold ends the list of quotas in the answer to a commit, which must fit in a message.
+	maxLimitsTold = 1 << 14
+)
 
 func (l *leader) quotas(ctx context.Context, request *pb.QuotasRequest) (reply *pb.QuotasReply, err error) {
 	m, ino := l.machine, realm.Ino(request.Ino)
@@ -79,10 +83,12 @@ func (l *leader) byteLimits(r records.Reader, file *pb.Inode) (limits []*pb.Quot
 }
 
 func (l *leader) outcomeLimits(r records.Reader, outcomes []*pb.Outcome) (all []*pb.CommitReply_Limits) {
+	told := 0
 	for _, outcome := range outcomes {
 		for _, inode := range outcome.Inodes {
-			if inode.Mode&syscall.S_IFMT == syscall.S_IFREG {
-				all = append(all, &pb.CommitReply_Limits{Ino: inode.Ino, Quotas: l.byteLimits(r, inode)})
+			if inode.Mode&syscall.S_IFMT == syscall.S_IFREG && told < maxLimitsTold {
+				quotas := l.byteLimits(r, inode)
+				all, told = append(all, &pb.CommitReply_Limits{Ino: inode.Ino, Quotas: quotas}), told+len(quotas)
 			}
 		}
 	}

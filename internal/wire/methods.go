@@ -143,8 +143,8 @@ var (
 	GiveUp         = Method[pb.LossRequest, pb.Empty]{ID: 151, Who: Administrators}
 	// Found is for a store that has a sound copy of a version that was given up.
 	Found = Method[pb.LossRequest, pb.Empty]{ID: 152, Who: Servers}
-	// Losses is for a client that knows the versions' names, which cannot be guessed.
-	Losses = Method[pb.LossRequest, pb.LossesReply]{ID: 153, Who: Everyone}
+	// Losses is for a client that may see the file, or knows the versions' names, which cannot be guessed.
+	Losses = Method[pb.LossesRequest, pb.LossesReply]{ID: 153, Who: Everyone}
 
 	// The timeline and other shards make these.
 	Prepare = Method[pb.PrepareRequest, pb.PrepareReply]{ID: 70, Who: Servers}

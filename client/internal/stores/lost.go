@@ -18,7 +18,7 @@ func (p *Pool) GoneIfGivenUp(ctx context.Context, version *pb.Version, failure e
 	ctx, cancel := context.WithTimeout(ctx, wire.LongPoll)
 	defer cancel()
 	// If the shard does not answer, the next try asks again.
-	if givenUp, _ := p.GivenUp(ctx, []*pb.Version{version}); givenUp {
+	if givenUp, _ := p.GivenUp(ctx, version); givenUp {
 		return fmt.Errorf("%w, and an operator has given it up", ErrGone)
 	}
 	return failure

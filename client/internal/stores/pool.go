@@ -43,8 +43,8 @@ const (
 type Pool struct {
 	StagedObjects, StagedBytes, Moved, FetchedBytes, Hedged atomic.Uint64
 
-	// GivenUp asks the shards whether any of some versions has been given up. It is set before the first read.
-	GivenUp func(context.Context, []*pb.Version) (bool, error)
+	// GivenUp asks the shard whether a version has been given up. It is set before the first read.
+	GivenUp func(context.Context, *pb.Version) (bool, error)
 
 	ctx       context.Context
 	node      *wire.Node

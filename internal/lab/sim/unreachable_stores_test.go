@@ -89,6 +89,9 @@ func TestAStoreWhosePortClosesIsReplacedUntilItOpens(t *testing.T) {
 				d.t.Fatalf("a store that only one meta can call is still a member of %v", group)
 			}
 		}
+		if problems := fmt.Sprint(d.status().Problems); !strings.Contains(problems, "does not hear from it") {
+			d.t.Errorf("status should point to the network, but says %s", problems)
+		}
 		d.Net.SetHook(nil)
 		d.setUp(d.awaitHealth(10 * time.Minute))
 	})

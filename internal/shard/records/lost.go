@@ -2,6 +2,7 @@ package records
 
 import (
 	"bytes"
+	"cmp"
 	"path"
 	"slices"
 
@@ -53,7 +54,7 @@ func Locate(state pebble.Reader, prefix kv.Key, shard realm.Shard, request *pb.L
 	// The keys of old records come before those of live ones.
 	for _, keys := range []kv.Key{r.oldKeys(objectKind, nil), r.liveKey(objectKind, nil)} {
 		for key, v := range kv.Under(state, keys) {
-			if bytes.Compare(key, request.After) <= 0 {
+			if bytes.Compare(key, request.After[:min(len(key), len(request.After))]) < 0 {
 				continue
 			}
 			object := decode[pb.Object](v)
@@ -66,12 +67,18 @@ func Locate(state pebble.Reader, prefix kv.Key, shard realm.Shard, request *pb.L
 				_, _, life.Died = r.splitOld(key)
 			}
 			for _, use := range r.usesOf(realm.Ino(key.UintAt(len(keys))), object, life) {
+				// A page may end within an object, whose snapshots and links have no limit.
+				place := kv.Key(bytes.Clone(key)).Uint(use.Snapshot).Uint(use.Dir)
+				if bytes.Compare(place, request.After) <= 0 {
+					continue
+				}
+				use.DirPath = r.pathOfUse(use)
 				use.Offset, use.Length, use.GivenUp = object.Index*realm.ObjectSize, object.Length, lost
 				reply.Uses, size = append(reply.Uses, use), size+len(use.DirPath)+len(use.SnapshotName)+64
-			}
-			if size >= locateBytes {
-				reply.Resume = bytes.Clone(key)
-				return reply
+				if size >= locateBytes {
+					reply.Resume = place
+					return reply
+				}
 			}
 		}
 	}
@@ -79,14 +86,13 @@ func Locate(state pebble.Reader, prefix kv.Key, shard realm.Shard, request *pb.L
 }
 
 // usesOf returns the places at which a file shows during the life of one of its objects.
+// They come in the order of snapshot and directory, and have no paths yet.
 func (r Reader) usesOf(ino realm.Ino, object *pb.Object, life realm.Span) (uses []*pb.LocateReply_Use) {
 	inSnapshots := func(state value, span realm.Span) {
 		for _, dir := range dirsShowing(state, object) {
 			for _, sequence := range r.table.Holders(r, dir, span) {
 				snapshot := r.snapshots[sequence]
-				uses = append(uses, &pb.LocateReply_Use{
-					Snapshot: snapshot.Sequence, SnapshotName: snapshot.Name, Dir: uint64(dir), DirPath: r.pathIn(snapshot, dir), Ino: uint64(ino),
-				})
+				uses = append(uses, &pb.LocateReply_Use{Snapshot: snapshot.Sequence, SnapshotName: snapshot.Name, Dir: uint64(dir), Ino: uint64(ino)})
 			}
 		}
 	}
@@ -97,11 +103,21 @@ func (r Reader) usesOf(ino realm.Ino, object *pb.Object, life realm.Span) (uses 
 		inSnapshots(state, life.Within(realm.Span{Born: state.born(), Died: realm.Forever}))
 		for _, dir := range dirsShowing(state, object) {
 			if life.Died == realm.Forever {
-				uses = append(uses, &pb.LocateReply_Use{Dir: uint64(dir), DirPath: r.Path(dir), Ino: uint64(ino)})
+				uses = append(uses, &pb.LocateReply_Use{Dir: uint64(dir), Ino: uint64(ino)})
 			}
 		}
 	}
+	slices.SortFunc(uses, func(a, b *pb.LocateReply_Use) int {
+		return cmp.Or(cmp.Compare(a.Snapshot, b.Snapshot), cmp.Compare(a.Dir, b.Dir))
+	})
 	return uses
+}
+
+func (r Reader) pathOfUse(use *pb.LocateReply_Use) []byte {
+	if use.Snapshot == 0 {
+		return r.Path(realm.Ino(use.Dir))
+	}
+	return r.pathIn(r.Snapshot(realm.Position(use.Snapshot)), realm.Ino(use.Dir))
 }
 
 // dirsShowing returns each directory that links to a state of a file, once, unless that state hides the object.

@@ -1831,6 +1831,7 @@ type CommitReply struct {
 	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	Outcomes []*Outcome             `protobuf:"bytes,2,rep,name=outcomes,proto3" json:"outcomes,omitempty"` // Of a prefix of the steps.
 	// If the cluster has any quota: those that limit the bytes of the outcomes' files.
+	// Files are left out once the list is long.
 	Limited       bool                  `protobuf:"varint,80,opt,name=limited,proto3" json:"limited,omitempty"`
 	Limits        []*CommitReply_Limits `protobuf:"bytes,81,rep,name=limits,proto3" json:"limits,omitempty"`
 	Point         *LogPoint             `protobuf:"bytes,147,opt,name=point,proto3" json:"point,omitempty"`
@@ -3731,17 +3732,94 @@ func (x *LossRequest) GetVersions() []*Version {
 	return nil
 }
 
-// Losses takes a LossRequest, and changes nothing.
+// Losses asks whether any of some versions has been given up, or any of a page of a file's.
+type LossesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Versions      []*Version             `protobuf:"bytes,2,rep,name=versions,proto3" json:"versions,omitempty"` // At most wire.MaxVersionsPerPage.
+	Snapshot      uint64                 `protobuf:"varint,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Ino           uint64                 `protobuf:"varint,4,opt,name=ino,proto3" json:"ino,omitempty"` // If set, the versions are this file's instead.
+	FirstObject   uint64                 `protobuf:"varint,5,opt,name=first_object,json=firstObject,proto3" json:"first_object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossesRequest) Reset() {
+	*x = LossesRequest{}
+	mi := &file_shard_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossesRequest) ProtoMessage() {}
+
+func (x *LossesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossesRequest.ProtoReflect.Descriptor instead.
+func (*LossesRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *LossesRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *LossesRequest) GetVersions() []*Version {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *LossesRequest) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *LossesRequest) GetIno() uint64 {
+	if x != nil {
+		return x.Ino
+	}
+	return 0
+}
+
+func (x *LossesRequest) GetFirstObject() uint64 {
+	if x != nil {
+		return x.FirstObject
+	}
+	return 0
+}
+
 type LossesReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	GivenUp       bool                   `protobuf:"varint,1,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"` // Some of the versions have been.
+	GivenUp       bool                   `protobuf:"varint,1,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	Resume        uint64                 `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"` // The next page's first_object, or 0 at the end.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LossesReply) Reset() {
 	*x = LossesReply{}
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3753,7 +3831,7 @@ func (x *LossesReply) String() string {
 func (*LossesReply) ProtoMessage() {}
 
 func (x *LossesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3766,7 +3844,7 @@ func (x *LossesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossesReply.ProtoReflect.Descriptor instead.
 func (*LossesReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{46}
+	return file_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LossesReply) GetGivenUp() bool {
@@ -3774,6 +3852,13 @@ func (x *LossesReply) GetGivenUp() bool {
 		return x.GivenUp
 	}
 	return false
+}
+
+func (x *LossesReply) GetResume() uint64 {
+	if x != nil {
+		return x.Resume
+	}
+	return 0
 }
 
 // Locate finds where some versions are used, and all that have been given up. It
@@ -3789,7 +3874,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +3886,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +3899,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{47}
+	return file_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LocateRequest) GetHeader() *Header {
@@ -3848,7 +3933,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3860,7 +3945,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3873,7 +3958,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{48}
+	return file_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LocateReply) GetUses() []*LocateReply_Use {
@@ -3902,7 +3987,7 @@ type CrossingsRequest struct {
 
 func (x *CrossingsRequest) Reset() {
 	*x = CrossingsRequest{}
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3914,7 +3999,7 @@ func (x *CrossingsRequest) String() string {
 func (*CrossingsRequest) ProtoMessage() {}
 
 func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3927,7 +4012,7 @@ func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsRequest.ProtoReflect.Descriptor instead.
 func (*CrossingsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{49}
+	return file_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CrossingsRequest) GetHeader() *Header {
@@ -3955,7 +4040,7 @@ type CrossingsReply struct {
 
 func (x *CrossingsReply) Reset() {
 	*x = CrossingsReply{}
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3967,7 +4052,7 @@ func (x *CrossingsReply) String() string {
 func (*CrossingsReply) ProtoMessage() {}
 
 func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3980,7 +4065,7 @@ func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply.ProtoReflect.Descriptor instead.
 func (*CrossingsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{50}
+	return file_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CrossingsReply) GetPosition() uint64 {
@@ -4015,7 +4100,7 @@ type ListReply_Map struct {
 
 func (x *ListReply_Map) Reset() {
 	*x = ListReply_Map{}
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4027,7 +4112,7 @@ func (x *ListReply_Map) String() string {
 func (*ListReply_Map) ProtoMessage() {}
 
 func (x *ListReply_Map) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4067,7 +4152,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4079,7 +4164,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4119,7 +4204,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4131,7 +4216,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4172,7 +4257,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4184,7 +4269,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4238,7 +4323,7 @@ type LocateReply_Use struct {
 
 func (x *LocateReply_Use) Reset() {
 	*x = LocateReply_Use{}
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4250,7 +4335,7 @@ func (x *LocateReply_Use) String() string {
 func (*LocateReply_Use) ProtoMessage() {}
 
 func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4263,7 +4348,7 @@ func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply_Use.ProtoReflect.Descriptor instead.
 func (*LocateReply_Use) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{48, 0}
+	return file_shard_proto_rawDescGZIP(), []int{49, 0}
 }
 
 func (x *LocateReply_Use) GetSnapshot() uint64 {
@@ -4333,7 +4418,7 @@ type CrossingsReply_Crossing struct {
 
 func (x *CrossingsReply_Crossing) Reset() {
 	*x = CrossingsReply_Crossing{}
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4430,7 @@ func (x *CrossingsReply_Crossing) String() string {
 func (*CrossingsReply_Crossing) ProtoMessage() {}
 
 func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4443,7 @@ func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply_Crossing.ProtoReflect.Descriptor instead.
 func (*CrossingsReply_Crossing) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{50, 0}
+	return file_shard_proto_rawDescGZIP(), []int{51, 0}
 }
 
 func (x *CrossingsReply_Crossing) GetDir() uint64 {
@@ -4707,9 +4792,16 @@ const file_shard_proto_rawDesc = "" +
 	"\bgiven_up\x18\x96\x01 \x01(\x04R\agivenUp\"d\n" +
 	"\vLossRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
-	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"(\n" +
+	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"\xb7\x01\n" +
+	"\rLossesRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
+	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\x04R\bsnapshot\x12\x10\n" +
+	"\x03ino\x18\x04 \x01(\x04R\x03ino\x12!\n" +
+	"\ffirst_object\x18\x05 \x01(\x04R\vfirstObject\"@\n" +
 	"\vLossesReply\x12\x19\n" +
-	"\bgiven_up\x18\x01 \x01(\bR\agivenUp\"|\n" +
+	"\bgiven_up\x18\x01 \x01(\bR\agivenUp\x12\x16\n" +
+	"\x06resume\x18\x02 \x01(\x04R\x06resume\"|\n" +
 	"\rLocateRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
 	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x14\n" +
@@ -4751,7 +4843,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
@@ -4801,75 +4893,76 @@ var file_shard_proto_goTypes = []any{
 	(*AuditRequest)(nil),            // 45: realmfs.AuditRequest
 	(*AuditReply)(nil),              // 46: realmfs.AuditReply
 	(*LossRequest)(nil),             // 47: realmfs.LossRequest
-	(*LossesReply)(nil),             // 48: realmfs.LossesReply
-	(*LocateRequest)(nil),           // 49: realmfs.LocateRequest
-	(*LocateReply)(nil),             // 50: realmfs.LocateReply
-	(*CrossingsRequest)(nil),        // 51: realmfs.CrossingsRequest
-	(*CrossingsReply)(nil),          // 52: realmfs.CrossingsReply
-	(*ListReply_Map)(nil),           // 53: realmfs.ListReply.Map
-	(*AttendReply_NewContext)(nil),  // 54: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),      // 55: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),           // 56: realmfs.Staged.Holder
-	(*LocateReply_Use)(nil),         // 57: realmfs.LocateReply.Use
-	(*CrossingsReply_Crossing)(nil), // 58: realmfs.CrossingsReply.Crossing
-	(*LogPoint)(nil),                // 59: realmfs.LogPoint
-	(*Place)(nil),                   // 60: realmfs.Place
-	(*Entry)(nil),                   // 61: realmfs.Entry
-	(*Inode)(nil),                   // 62: realmfs.Inode
-	(*Object)(nil),                  // 63: realmfs.Object
-	(*Holder)(nil),                  // 64: realmfs.Holder
-	(*Snapshot)(nil),                // 65: realmfs.Snapshot
-	(*Context)(nil),                 // 66: realmfs.Context
-	(*Quota)(nil),                   // 67: realmfs.Quota
-	(*Xattr)(nil),                   // 68: realmfs.Xattr
-	(*Version)(nil),                 // 69: realmfs.Version
+	(*LossesRequest)(nil),           // 48: realmfs.LossesRequest
+	(*LossesReply)(nil),             // 49: realmfs.LossesReply
+	(*LocateRequest)(nil),           // 50: realmfs.LocateRequest
+	(*LocateReply)(nil),             // 51: realmfs.LocateReply
+	(*CrossingsRequest)(nil),        // 52: realmfs.CrossingsRequest
+	(*CrossingsReply)(nil),          // 53: realmfs.CrossingsReply
+	(*ListReply_Map)(nil),           // 54: realmfs.ListReply.Map
+	(*AttendReply_NewContext)(nil),  // 55: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),      // 56: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),           // 57: realmfs.Staged.Holder
+	(*LocateReply_Use)(nil),         // 58: realmfs.LocateReply.Use
+	(*CrossingsReply_Crossing)(nil), // 59: realmfs.CrossingsReply.Crossing
+	(*LogPoint)(nil),                // 60: realmfs.LogPoint
+	(*Place)(nil),                   // 61: realmfs.Place
+	(*Entry)(nil),                   // 62: realmfs.Entry
+	(*Inode)(nil),                   // 63: realmfs.Inode
+	(*Object)(nil),                  // 64: realmfs.Object
+	(*Holder)(nil),                  // 65: realmfs.Holder
+	(*Snapshot)(nil),                // 66: realmfs.Snapshot
+	(*Context)(nil),                 // 67: realmfs.Context
+	(*Quota)(nil),                   // 68: realmfs.Quota
+	(*Xattr)(nil),                   // 69: realmfs.Xattr
+	(*Version)(nil),                 // 70: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	3,  // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
-	59, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
+	60, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
 	2,  // 2: realmfs.RenewRequest.header:type_name -> realmfs.Header
 	4,  // 3: realmfs.RenewReply.leases:type_name -> realmfs.Leases
 	2,  // 4: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	60, // 5: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	61, // 6: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	62, // 7: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	63, // 8: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	61, // 5: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	62, // 6: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	63, // 7: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	64, // 8: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	4,  // 9: realmfs.LookupReply.leases:type_name -> realmfs.Leases
-	62, // 10: realmfs.LookupReply.dir:type_name -> realmfs.Inode
+	63, // 10: realmfs.LookupReply.dir:type_name -> realmfs.Inode
 	12, // 11: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
-	59, // 12: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
+	60, // 12: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
 	2,  // 13: realmfs.StatRequest.header:type_name -> realmfs.Header
-	62, // 14: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	63, // 15: realmfs.StatReply.objects:type_name -> realmfs.Object
+	63, // 14: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	64, // 15: realmfs.StatReply.objects:type_name -> realmfs.Object
 	4,  // 16: realmfs.StatReply.leases:type_name -> realmfs.Leases
 	12, // 17: realmfs.StatReply.listings:type_name -> realmfs.ListReply
-	59, // 18: realmfs.StatReply.point:type_name -> realmfs.LogPoint
+	60, // 18: realmfs.StatReply.point:type_name -> realmfs.LogPoint
 	2,  // 19: realmfs.ListRequest.header:type_name -> realmfs.Header
-	61, // 20: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	62, // 21: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	62, // 22: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	62, // 20: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	63, // 21: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	63, // 22: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	4,  // 23: realmfs.ListReply.leases:type_name -> realmfs.Leases
-	53, // 24: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
-	59, // 25: realmfs.ListReply.point:type_name -> realmfs.LogPoint
+	54, // 24: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
+	60, // 25: realmfs.ListReply.point:type_name -> realmfs.LogPoint
 	2,  // 26: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	64, // 27: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	65, // 28: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	65, // 27: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	66, // 28: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,  // 29: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	62, // 30: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	63, // 31: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	66, // 32: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	67, // 33: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	59, // 34: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
+	63, // 30: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	64, // 31: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	67, // 32: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	68, // 33: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	60, // 34: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
 	2,  // 35: realmfs.AttendRequest.header:type_name -> realmfs.Header
 	2,  // 36: realmfs.FinishedRequest.header:type_name -> realmfs.Header
 	19, // 37: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
 	4,  // 38: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	54, // 39: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	55, // 39: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
 	2,  // 40: realmfs.CommitRequest.header:type_name -> realmfs.Header
 	24, // 41: realmfs.CommitRequest.steps:type_name -> realmfs.Step
 	25, // 42: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	55, // 43: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	59, // 44: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
+	56, // 43: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	60, // 44: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
 	26, // 45: realmfs.Step.changes:type_name -> realmfs.Changes
 	30, // 46: realmfs.Step.make:type_name -> realmfs.Make
 	31, // 47: realmfs.Step.link:type_name -> realmfs.Link
@@ -4878,50 +4971,52 @@ var file_shard_proto_depIdxs = []int32{
 	35, // 50: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
 	36, // 51: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
 	38, // 52: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	62, // 53: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	63, // 53: realmfs.Outcome.inodes:type_name -> realmfs.Inode
 	37, // 54: realmfs.Outcome.conflict:type_name -> realmfs.Lock
 	27, // 55: realmfs.Changes.files:type_name -> realmfs.FileChange
 	16, // 56: realmfs.Changes.claims:type_name -> realmfs.Claims
 	29, // 57: realmfs.FileChange.objects:type_name -> realmfs.Staged
 	28, // 58: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	63, // 59: realmfs.Staged.object:type_name -> realmfs.Object
-	56, // 60: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	60, // 61: realmfs.Make.place:type_name -> realmfs.Place
-	60, // 62: realmfs.Link.place:type_name -> realmfs.Place
-	60, // 63: realmfs.Remove.place:type_name -> realmfs.Place
+	64, // 59: realmfs.Staged.object:type_name -> realmfs.Object
+	57, // 60: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	61, // 61: realmfs.Make.place:type_name -> realmfs.Place
+	61, // 62: realmfs.Link.place:type_name -> realmfs.Place
+	61, // 63: realmfs.Remove.place:type_name -> realmfs.Place
 	32, // 64: realmfs.Remove.remover:type_name -> realmfs.Remover
-	60, // 65: realmfs.Rename.from:type_name -> realmfs.Place
-	60, // 66: realmfs.Rename.to:type_name -> realmfs.Place
+	61, // 65: realmfs.Rename.from:type_name -> realmfs.Place
+	61, // 66: realmfs.Rename.to:type_name -> realmfs.Place
 	32, // 67: realmfs.Rename.remover:type_name -> realmfs.Remover
 	28, // 68: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	68, // 69: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	69, // 69: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
 	0,  // 70: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
 	37, // 71: realmfs.SetLock.lock:type_name -> realmfs.Lock
 	2,  // 72: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	69, // 73: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	70, // 73: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
 	1,  // 74: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	59, // 75: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
+	60, // 75: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
 	2,  // 76: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	69, // 77: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	69, // 78: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	70, // 77: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	70, // 78: realmfs.NamedReply.versions:type_name -> realmfs.Version
 	2,  // 79: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
 	2,  // 80: realmfs.AuditRequest.header:type_name -> realmfs.Header
 	2,  // 81: realmfs.LossRequest.header:type_name -> realmfs.Header
-	69, // 82: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,  // 83: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	69, // 84: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	57, // 85: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,  // 86: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	58, // 87: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	63, // 88: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	66, // 89: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	67, // 90: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	61, // 91: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	70, // 82: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,  // 83: realmfs.LossesRequest.header:type_name -> realmfs.Header
+	70, // 84: realmfs.LossesRequest.versions:type_name -> realmfs.Version
+	2,  // 85: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	70, // 86: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	58, // 87: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,  // 88: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	59, // 89: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	64, // 90: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	67, // 91: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	68, // 92: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	62, // 93: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -4948,7 +5043,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
