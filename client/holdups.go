@@ -23,6 +23,7 @@ const closeGrace = time.Second
 type holdUp struct {
 	// It has lost writes, or may have lost stores, and no program has heard. Otherwise its inode has lost locks of it.
 	writes, stores bool
+	storedAt       uint64 // The tick of the first write-back that may have had those stores.
 	path           string // Found when it is first needed.
 }
 
@@ -45,7 +46,9 @@ func (f *File) heardLocked() {
 		f.reviewHoldUpLocked()
 	}
 	for other, h := range f.client.holdUps {
-		if other.inode == f.inode && other.process == f.process && f.process != 0 {
+		// An exec keeps a process's id, and a later process can get it again. But the kernel writes a
+		// mapping back before either, so a handle that is older than the write-back is no later program's.
+		if other.inode == f.inode && other.process == f.process && f.process != 0 && f.openedAt < h.storedAt {
 			h.stores = false
 			other.reviewHoldUpLocked()
 		}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/realmfs/realmfs/client"
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
@@ -123,23 +122,50 @@ func TestAWriteBackThatIsLostWithItsSessionMustBeHeardOfByEachProcess(t *testing
 
 // An exec keeps a process's id, and a later process can get it again.
 func TestALaterProgramWithTheSameProcessIDDoesNotHearForTheStorer(t *testing.T) {
-	known.Bug(t, "mount-lost-store-is-reported-by-process-id", func(t *testing.T) {
-		run(t, func(w *world) {
-			w.save(w.a, "f", []byte("old!"))
-			storer, carrier := w.open(w.a, "f", os.O_RDWR), w.open(w.a, "f", os.O_RDWR)
-			storer.MappedBy(1)
-			carrier.MappedBy(2)
-			w.ok(second(carrier.Write(w.ctx, client.Write{Data: []byte("page"), WriteBack: true})))
-			w.fence(w.a)
-			time.Sleep(3 * time.Second)
-			w.fails(carrier.Sync(w.ctx), syscall.EIO)
-			w.fails(storer.Release(w.ctx), syscall.EIO)
-			w.fails(w.a.FS().Mkdir(w.ctx, "done", 0o755), syscall.EIO)
+	for name, beforeTheFence := range map[string]bool{"it begins before the fence": true, "or after it": false} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(w *world) {
+				w.save(w.a, "f", []byte("old!"))
+				openAs := func(process uint32) *client.File {
+					f := w.open(w.a, "f", os.O_RDWR)
+					f.MappedBy(process)
+					return f
+				}
+				storer, carrier := openAs(1), openAs(2)
+				w.ok(second(carrier.Write(w.ctx, client.Write{Data: []byte("page"), WriteBack: true})))
+				var later *client.File
+				if beforeTheFence {
+					later = openAs(1)
+				}
+				w.fence(w.a)
+				time.Sleep(3 * time.Second)
+				w.fails(carrier.Sync(w.ctx), syscall.EIO)
+				w.fails(storer.Release(w.ctx), syscall.EIO)
+				w.fails(w.a.FS().Mkdir(w.ctx, "done", 0o755), syscall.EIO)
 
-			later := w.open(w.a, "f", os.O_RDWR)
-			later.MappedBy(1)
-			w.fails(second(later.Write(w.ctx, client.Write{Data: []byte("next")})), syscall.EIO)
-			w.fails(w.a.FS().Mkdir(w.ctx, "done", 0o755), syscall.EIO)
+				if !beforeTheFence {
+					later = openAs(1)
+				}
+				w.fails(second(later.Write(w.ctx, client.Write{Data: []byte("next")})), syscall.EIO)
+				w.fails(w.a.FS().Mkdir(w.ctx, "done", 0o755), syscall.EIO)
+			})
 		})
+	}
+}
+
+func TestAConfirmedWriteBackDoesNotKeepANewerHandleFromHearing(t *testing.T) {
+	run(t, func(w *world) {
+		page := client.Write{Data: []byte("page"), WriteBack: true}
+		older := w.open(w.a, "f", os.O_CREATE|os.O_RDWR)
+		older.MappedBy(1)
+		w.ok(second(older.Write(w.ctx, page)))
+		w.ok(older.Sync(w.ctx))
+		newer := w.open(w.a, "f", os.O_RDWR)
+		newer.MappedBy(1)
+		w.ok(second(newer.Write(w.ctx, page)))
+		w.fence(w.a)
+		time.Sleep(3 * time.Second)
+		w.fails(newer.Sync(w.ctx), syscall.EIO)
+		w.mkdir(w.a, "done")
 	})
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"syscall"
@@ -83,6 +84,7 @@ func (f *File) refuseWriteBackLocked(err error) error {
 	}
 	// What a fence has cost a mapping shows only now, since the kernel had kept the stores.
 	if slices.Contains([]error{errFenced, errLost, errLocks, errStuck}, err) {
+		f.noteWriteBackLocked()
 		f.client.holdUpForStoresLocked(append([]*File{f}, f.inode.mappers...))
 	}
 	return f.tellKernelLocked(err)
@@ -91,14 +93,28 @@ func (f *File) refuseWriteBackLocked(err error) error {
 // holdUpForStoresLocked holds the loss of stores against the handles that may have made them.
 func (c *Client) holdUpForStoresLocked(mappers []*File) {
 	for _, f := range mappers {
-		if !f.heard {
-			c.holdUpLocked(f).stores = true
+		if f.heard {
+			continue
+		}
+		if h := c.holdUpLocked(f); !h.stores {
+			h.stores, h.storedAt = true, cmp.Or(f.writtenBackAt, c.stamp().tick)
+		}
+	}
+}
+
+// noteWriteBackLocked comes before a write-back is logged. It gives each handle that may have made the
+// stores the tick of the first write-back since it was opened, or since all of them were last confirmed.
+func (f *File) noteWriteBackLocked() {
+	first, now := !f.inode.hasMappedChanges(), f.client.stamp().tick
+	for _, mapper := range f.inode.mappers {
+		if first || mapper.writtenBackAt == 0 {
+			mapper.writtenBackAt = now
 		}
 	}
 }
 
 // MappedBy names the process that may store through a mapping of this handle. The kernel writes a page
-// back through any one handle, so each such process must hear of its loss, through any of its own.
+// back through any one handle, so each such process must hear of its loss, through any that it had by then.
 func (f *File) MappedBy(process uint32) {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()

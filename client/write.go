@@ -147,6 +147,9 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	case w.Basis != 0 && w.Basis != f.basisLocked():
 		err = ErrOtherBasis
 	default:
+		if w.WriteBack {
+			f.noteWriteBackLocked()
+		}
 		was := n.size()
 		ch := s.log.Write(n, f, offset, w.Data, copies)
 		ch.DropPrivileges(privilegesToDrop(ctx))

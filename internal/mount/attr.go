@@ -162,7 +162,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 		r.refreshTwins(attr)
 	}
 	f.table.answer(r.node, attr, out)
-	r.node.length.impose(in.Pid, attr.Size)
+	r.node.length.impose(attr.Size)
 	return fuse.OK
 }
 

@@ -29,6 +29,9 @@ func (r *request) opened(file *client.File, flags uint32, out *fuse.OpenOut) err
 	}
 	out.Fh = handle
 	r.noteOpen(out.Fh, flags)
+	if flags&openFlags != syscall.O_RDONLY { // Without its release, the file would count as unfinished for good.
+		r.lingering.Store(handle, r.kernel.Linger())
+	}
 	if r.node.id.ReadOnly() {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
@@ -76,6 +79,9 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	f.noteRelease(in.Fh, file)
 	if err := file.Release(f.ctx); err != nil && f.ctx.Err() == nil {
 		f.log.Warn("releasing a file", "inode", n.id.Ino, "error", err)
+	}
+	if over, found := f.lingering.LoadAndDelete(in.Fh); found {
+		over.(func())()
 	}
 }
 

@@ -11,28 +11,29 @@ import (
 	"github.com/realmfs/realmfs/internal/wire"
 )
 
-// length bounds the size that the kernel has for a live file. The mount cannot know that size.
-// The kernel discards the one in an answer, and the end that a short read shows, if since
-// it made the request it has taken another answer, or been stirred: by a notification, a
-// write or a setattr.
+// length bounds the size that the kernel has for a live file. The kernel discards the one in an
+// answer if since it made the request it has taken another answer, or been stirred: by a
+// notification, a write or a setattr.
 type length struct {
-	mu          sync.Mutex
-	least, most uint64
-	rising      bool        // The kernel has yet to hear of least.
-	newest      client.Attr // Of all that the mount has passed on.
-	offered     uint64      // The greatest size that it has been told since the latest stirs began.
-	stirring    int         // How many stirs are under way.
-	stirred     time.Time   // When one last began or ended.
-	calm        *calm       // Nil during a stir, and until something happens after it.
+	mu sync.Mutex
+	// least and limit are bounds, and only a measurement lowers limit (gauge.go). most is an
+	// estimate that costs nothing, and serves to spare notifications.
+	least, most, limit uint64
+	rising             bool        // The kernel has yet to hear of least.
+	newest             client.Attr // Of all that the mount has passed on.
+	offered            uint64      // The greatest size that it has been told since the latest stirs began.
+	stirring           int         // How many stirs are under way.
+	calm               *calm       // Nil during a stir, and until something happens after it.
 	// goal is what the latest refresh aims at. A page that has been filled since ends at ceiling.
 	goal    client.Attr
 	ceiling uint64
-	// cutter has truncated the file. Until it has woken, the kernel may still have the size uncut.
-	cutter sleeper
-	uncut  uint64
+	// forced is the greatest recent size that the kernel takes whatever has crossed. It may not have yet.
+	forced   uint64
+	forcedAt time.Time
 	// readers have had pages cut short. Each looks at the size when it wakes, so nothing may stir before.
-	readers []sleeper
-	reads   []*pageRead // Those that are under way.
+	readers      []sleeper
+	gauges       int // How many reads are lowering the size. A stir would undo that.
+	measurements []*measurement
 }
 
 // sleeper is a thread that has an answer, and may not have acted on it yet. Its next request shows
@@ -51,7 +52,6 @@ func (s sleeper) hasWoken() bool { return time.Since(s.since) > wakeLimit }
 // within `offered`. Only a thread's later requests show when it made one, and dealt with it.
 type calm struct {
 	witnesses map[uint32]testimony
-	refused   spans // Pages whose next read will have been made in the calm.
 }
 
 type testimony int
@@ -92,21 +92,10 @@ func (l *length) mayExceed(size uint64) bool {
 func (l *length) arrive(thread uint32) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.arriveLocked(thread)
-}
-
-// arriveLocked reports whether the request is known to have been made in the present calm.
-func (l *length) arriveLocked(thread uint32) (dated bool) {
-	if l.cutter.thread == thread {
-		l.cutter = sleeper{}
-	}
 	l.readers = slices.DeleteFunc(l.readers, func(s sleeper) bool { return s.thread == thread || s.hasWoken() })
-	c := l.calmLocked()
-	testimony := c.witnesses[thread]
-	if testimony == toldSize {
+	if c := l.calmLocked(); c.witnesses[thread] == toldSize {
 		l.most, c.witnesses = min(l.most, l.offered), nil
 	}
-	return testimony != 0
 }
 
 // depart notes that a thread's request is answered, with a size or without.
@@ -133,8 +122,8 @@ func (l *length) tell(attr client.Attr) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.seeLocked(attr)
-	l.offerLocked(attr.Size)
-	l.most = max(l.most, attr.Size)
+	l.allowLocked(attr.Size)
+	l.least, l.most, l.offered = min(l.least, attr.Size), max(l.most, attr.Size), max(l.offered, attr.Size)
 }
 
 func (l *length) seeLocked(attr client.Attr) {
@@ -143,24 +132,38 @@ func (l *length) seeLocked(attr client.Attr) {
 	}
 }
 
-// offerLocked notes a size that the kernel may take.
-func (l *length) offerLocked(size uint64) {
-	l.least, l.offered = min(l.least, size), max(l.offered, size)
-	for _, read := range l.reads {
-		read.offered = max(read.offered, size)
+// allowLocked notes a size that the kernel may take.
+func (l *length) allowLocked(size uint64) {
+	l.limit = max(l.limit, size)
+	for _, m := range l.measurements {
+		m.offered = max(m.offered, size)
 	}
 }
 
-// impose notes a size that the kernel takes whatever has crossed: that of a truncation or a setattr.
-func (l *length) impose(thread uint32, size uint64) {
+// forceLocked notes a size that it will take even if a notification comes first.
+func (l *length) forceLocked(size uint64) {
+	if l.allowLocked(size); size >= l.forced || time.Since(l.forcedAt) > wakeLimit {
+		l.forced, l.forcedAt = size, time.Now()
+	}
+}
+
+// isOvertaken reports whether pages may have been cut short of attr's size since it was true. If not,
+// none will be until the kernel has dealt with the present answer, or is sure to discard it.
+func (l *length) isOvertaken(attr client.Attr) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.cutter.hasWoken() {
-		l.uncut = 0
+	l.allowLocked(attr.Size)
+	return attr.Precedes(l.newest) && attr.Size > l.least
+}
+
+// impose notes a size that the kernel takes whatever has crossed: that of a truncation or a setattr.
+func (l *length) impose(size uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.rising {
+		l.forced = 0 // Earlier writes and truncations are over, since the kernel has locked the file.
 	}
-	if size < l.most {
-		l.cutter, l.uncut = sleeper{thread, time.Now()}, max(l.uncut, l.most)
-	}
+	l.forceLocked(size)
 	l.least, l.most, l.calm = min(l.least, size), size, nil
 }
 
@@ -168,6 +171,7 @@ func (l *length) impose(thread uint32, size uint64) {
 func (l *length) grew(end uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.forceLocked(end)
 	l.most, l.offered, l.calm = max(l.most, end), max(l.offered, end), nil
 }
 
@@ -179,7 +183,7 @@ func (l *length) stir() (over func()) {
 		if l.stirring == 0 {
 			l.offered = 0
 		}
-		l.stirring, l.stirred, l.calm = l.stirring+more, time.Now(), nil
+		l.stirring, l.calm = l.stirring+more, nil
 	}
 	count(1)
 	return func() { count(-1) }
@@ -187,6 +191,9 @@ func (l *length) stir() (over func()) {
 
 // awaitReaders must come before a stir.
 func (l *length) awaitReaders(ctx context.Context) {
+	for began := time.Now(); l.isGauged() && time.Since(began) < wakeLimit && wire.Sleep(ctx, time.Millisecond) == nil; {
+		continue
+	}
 	l.mu.Lock()
 	earlier := slices.Clone(l.readers)
 	l.mu.Unlock()
@@ -195,6 +202,12 @@ func (l *length) awaitReaders(ctx context.Context) {
 			continue
 		}
 	}
+}
+
+func (l *length) isGauged() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.gauges > 0
 }
 
 func (l *length) sleeps(reader sleeper) bool {
@@ -235,6 +248,7 @@ func (l *length) rise(attr client.Attr) uint64 {
 	defer l.mu.Unlock()
 	l.seeLocked(attr)
 	size := min(attr.Size, l.newest.Size, l.ceiling)
+	l.forceLocked(size)
 	l.least, l.most, l.rising = max(l.least, size), max(l.most, size), true
 	return size
 }

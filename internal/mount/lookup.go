@@ -18,6 +18,9 @@ const maxOtherNames = 16
 func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	r := f.begin(interrupt, in)
 	defer r.end()
+	if r.isSecret(name) {
+		return r.answerSecret(name, out)
+	}
 	at := place{r.node, name}
 	claim, isClaim := control.ParseClaim(name)
 	if isClaim && r.node.id.SnapDir {

@@ -45,18 +45,20 @@ type Config struct {
 type fileSystem struct {
 	fuse.RawFileSystem
 
-	ctx    context.Context // Ends with the mount.
-	client *client.Client
-	kernel *device.Device
-	log    *slog.Logger
-	table  *table
-	desk   control.Desk
-	proofs proofs
-	files  handles[client.File]
-	dirs   handles[listing]
-	copies allowance // For originals.
+	ctx     context.Context // Ends with the mount.
+	client  *client.Client
+	kernel  *device.Device
+	log     *slog.Logger
+	table   *table
+	secrets *secrets
+	desk    control.Desk
+	proofs  proofs
+	files   handles[client.File]
+	dirs    handles[listing]
+	copies  allowance // For originals.
 
 	audiences   sync.Map // Has an *audience for the number of each open file (reports.go).
+	lingering   sync.Map // Has the result of Linger for the number of each file that is open for writing.
 	interrupted sync.Map // Has a key for each *client.File whose latest fsync or lock gave up.
 }
 
@@ -78,6 +80,7 @@ func Run(ctx context.Context, config Config) error {
 		log:           config.Log,
 		table:         newTable(),
 	}
+	f.secrets = f.table.newSecrets(dir)
 	f.copies.Store(maxOriginals)
 	entrance := &lobby{f, make(chan struct{})}
 	if len(config.Client) > 0 {

@@ -27,8 +27,8 @@ import (
 //  1. Before an open or a lock returns, a cached read begins, or the kernel hears of a
 //     greater size, pages that are older than the file are dropped, and then the kernel's size
 //     is raised. Both are done by notifications, which it cannot discard (refresh).
-//  2. Pages are not filled short of a size that the kernel may go on believing, because it
-//     would take the rest for zeros (shortread.go).
+//  2. Pages are not filled short of a size that the kernel may have, because it would take
+//     the rest for zeros (shortread.go). The mount first lowers that size, and measures it (gauge.go).
 //  3. A write-back saves only what has been stored. It never lengthens the file, and puts
 //     back no byte that a write() or another client has changed since the page was read
 //     (writeback.go). So old pages may be seen until rule 1 applies, but do no harm.
@@ -36,8 +36,9 @@ import (
 //     touch. A page that is dropped while a system call is filling it loses those bytes. The
 //     kernel drops all pages when it is told a new mtime, so it is not told one (steadyMtime).
 //
-// Two things are beyond the mount. It cannot see when a thread acts on an answer, so rule 2 takes
-// that to be within wakeLimit. And the kernel drops all pages at each mmap of a direct handle.
+// Two things are beyond the mount. A thread takes a page and then looks at the size, and nothing
+// shows whether one is between the two when the size rises. And the kernel drops all pages at each
+// mmap of a direct handle.
 
 var pageSize = uint64(os.Getpagesize())
 
@@ -114,7 +115,7 @@ func (r *request) admit(handle uint64, flags uint32, attr client.Attr) (uint32, 
 			other.pages.order.Unlock()
 		}
 		n.pages.mirror.Renew(attr)
-		n.length.impose(r.caller.Pid, 0)
+		n.length.impose(0)
 		r.refreshTwins(attr)
 	}
 	if how.direct {
@@ -244,6 +245,9 @@ func (r *request) prepareAnswer(n *node, attr client.Attr, handle uint64) error 
 	l := &n.length
 	if l.arrive(r.caller.Pid); !r.table.isOpenFile(n) {
 		return nil
+	}
+	if l.isOvertaken(attr) {
+		r.void(n)
 	}
 	// A notification makes the kernel discard this answer, and only an answer can lower its size.
 	// A seek and a read go on with the size that it has then, so they get none if that may be too great.

@@ -181,10 +181,7 @@ type systemCall struct {
 	flags  uint64
 }
 
-var (
-	pageFault   = systemCall{number: -1} // The thread waits in the kernel, and has made no call.
-	unknownCall = systemCall{number: -2}
-)
+var unknownCall = systemCall{number: -1}
 
 // splices reports whether the kernel may try the rest again after an error, and still return a count.
 func (c systemCall) splices() bool {
@@ -220,9 +217,7 @@ func (r *request) systemCall() systemCall {
 // parseSystemCall reads the format of proc_pid_syscall(5).
 func parseSystemCall(text string) systemCall {
 	fields := strings.Fields(text)
-	if len(fields) == 3 && fields[0] == "-1" {
-		return pageFault
-	} else if len(fields) < 7 {
+	if len(fields) < 7 {
 		return unknownCall
 	}
 	number, err := strconv.Atoi(fields[0])

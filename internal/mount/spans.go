@@ -46,7 +46,4 @@ func (all spans) gaps(s span) []span {
 	return slices.DeleteFunc(append(gaps, s), span.isEmpty)
 }
 
-// has reports whether all of s is in the set.
-func (all spans) has(s span) bool { return len(all.gaps(s)) == 0 }
-
 func (s span) isEmpty() bool { return s.end <= s.start }

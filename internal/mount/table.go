@@ -25,7 +25,7 @@ const forever = 365 * 24 * time.Hour
 type node struct {
 	id      client.Node
 	number  uint64         // The kernel's name for it. No number is used twice.
-	claim   *control.Claim // Set for a made-up file, whose id is that of its directory (access.go).
+	claim   *control.Claim // Set for a made-up file, whose id is that of its directory (access.go), and for that of secrets.
 	standIn *standIn
 
 	// The table's lock guards these.

@@ -7,7 +7,7 @@
 // sockets, and the calls that cannot block are made without telling the scheduler.
 //
 // The process must not open a file in its own mount: package os would add it to that
-// poller, which asks the file system and waits.
+// poller, which asks the file system and waits. A bare descriptor with O_PATH does no harm.
 package device
 
 import (
@@ -57,6 +57,7 @@ const (
 
 // Device is the connection of one mount.
 type Device struct {
+	dir      string
 	file     *os.File
 	conn     syscall.RawConn
 	protocol *fuse.ProtocolServer
@@ -64,6 +65,7 @@ type Device struct {
 	dismiss  func() // It ends the guard.
 
 	mapsDirect atomic.Bool
+	lingering  lingering
 
 	workers sync.WaitGroup
 	spare   atomic.Int32
@@ -86,7 +88,7 @@ func Mount(dir string, fs fuse.RawFileSystem, options fuse.MountOptions, log *sl
 	}
 	d := &Device{
 		file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, &options), log: log,
-		turn: make(chan *buffer), ended: make(chan error),
+		dir: dir, turn: make(chan *buffer), ended: make(chan error),
 	}
 	d.conn, _ = d.file.SyscallConn() // Fails only on nil.
 	if d.dismiss, err = guard(dir); err != nil {
@@ -104,6 +106,7 @@ func (d *Device) Serve(abandon func()) error {
 	abandon()
 	close(d.turn)
 	d.workers.Wait()
+	d.lingering.end()
 	d.dismiss()
 	// The poller knows of no other error here than the end of the connection.
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != unix.ENODEV {
