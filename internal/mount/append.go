@@ -2,9 +2,13 @@ package mount
 
 import (
 	"os"
+	"runtime"
 
 	"golang.org/x/sys/unix"
 )
+
+// narrowPwritev2 is the call's number in a 32-bit program. No call of a 64-bit one has it.
+var narrowPwritev2 = map[string]int{"amd64": 379, "arm64": 393}
 
 // appends reports whether the caller's write is an append, given what its descriptor says.
 //
@@ -16,7 +20,7 @@ func (r *request) appends(byDescriptor bool) bool {
 		return byDescriptor
 	}
 	call := r.systemCall()
-	if call.number != unix.SYS_PWRITEV2 {
+	if narrow, known := narrowPwritev2[runtime.GOARCH]; call.number != unix.SYS_PWRITEV2 && (!known || call.number != narrow) {
 		return byDescriptor
 	}
 	return call.flags&unix.RWF_APPEND != 0 || byDescriptor && call.flags&unix.RWF_NOAPPEND == 0

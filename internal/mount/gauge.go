@@ -204,6 +204,7 @@ func (g *gauge) lower(attr client.Attr, tried chan<- struct{}) {
 		g.kernel.ForgetPages(g.node.number, int64(last.start), int64(pageSize))
 		over()
 	}
+	defer g.node.length.beginOwnCut(attr.Size)()
 	if fd, err := g.secrets.open(secret{g.node, &attr}); err == nil {
 		_ = unix.Close(fd) // It is only a path.
 	}

@@ -34,6 +34,7 @@ type length struct {
 	readers      []sleeper
 	gauges       int // How many reads are lowering the size. A stir would undo that.
 	measurements []*measurement
+	cuts         []*cut
 }
 
 // sleeper is a thread that has an answer, and may not have acted on it yet. Its next request shows
@@ -93,6 +94,7 @@ func (l *length) arrive(thread uint32) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.readers = slices.DeleteFunc(l.readers, func(s sleeper) bool { return s.thread == thread || s.hasWoken() })
+	l.cuts = slices.DeleteFunc(l.cuts, func(c *cut) bool { return thread != 0 && c.thread == thread || c.isOver() })
 	if c := l.calmLocked(); c.witnesses[thread] == toldSize {
 		l.most, c.witnesses = min(l.most, l.offered), nil
 	}
@@ -145,15 +147,6 @@ func (l *length) forceLocked(size uint64) {
 	if l.allowLocked(size); size >= l.forced || time.Since(l.forcedAt) > wakeLimit {
 		l.forced, l.forcedAt = size, time.Now()
 	}
-}
-
-// isOvertaken reports whether pages may have been cut short of attr's size since it was true. If not,
-// none will be until the kernel has dealt with the present answer, or is sure to discard it.
-func (l *length) isOvertaken(attr client.Attr) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.allowLocked(attr.Size)
-	return attr.Precedes(l.newest) && attr.Size > l.least
 }
 
 // impose notes a size that the kernel takes whatever has crossed: that of a truncation or a setattr.
@@ -232,7 +225,7 @@ func (f *fileSystem) lengthen(n *node, attr client.Attr) {
 		return
 	}
 	f.notify(n, func() {
-		if size := l.rise(attr); size > 0 {
+		if size := l.rise(f.ctx, attr); size > 0 {
 			f.kernel.ForgetAttr(n.number) // An older answer may be on its way.
 			f.kernel.Lengthen(n.number, size)
 		}
@@ -243,11 +236,11 @@ func (f *fileSystem) lengthen(n *node, attr client.Attr) {
 }
 
 // rise returns the size to give the kernel. That is less than attr's, if a truncation has overtaken it.
-func (l *length) rise(attr client.Attr) uint64 {
-	l.mu.Lock()
+func (l *length) rise(ctx context.Context, attr client.Attr) uint64 {
+	target := func() uint64 { return min(attr.Size, l.newest.Size, l.ceiling) }
+	l.awaitCuts(ctx, target)
 	defer l.mu.Unlock()
-	l.seeLocked(attr)
-	size := min(attr.Size, l.newest.Size, l.ceiling)
+	size := target()
 	l.forceLocked(size)
 	l.least, l.most, l.rising = max(l.least, size), max(l.most, size), true
 	return size

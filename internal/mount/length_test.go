@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,5 +56,55 @@ func TestPagesEndShortOnlyWhereTheKernelsSizeHasBeenMeasured(t *testing.T) {
 				t.Errorf("%s: a short answer is taken to be safe: %v", c.name, got)
 			}
 		})
+	}
+}
+
+func TestTheSizeIsNotRaisedOverACutThatIsUnderWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const was, is, grown = 9000, 100, 5000
+		var l length
+		l.answer(bystander, was)
+		l.offer(bystander, client.Attr{Size: is}, true, false)
+		l.tell(client.Attr{Size: is})
+		if l.outgrowsCut(client.Attr{Size: is}, is) || !l.outgrowsCut(client.Attr{Size: grown}, pageSize) {
+			t.Error("only pages that go on beyond the cut must void its answer")
+		}
+		over, risen := l.beginOwnCut(is), make(chan uint64, 1)
+		go func() { risen <- l.rise(t.Context(), l.beginRefresh(client.Attr{Size: grown})) }()
+		time.Sleep(time.Minute)
+		if len(risen) > 0 {
+			t.Error("the size has risen during the mount's own cut")
+		}
+		l.offer(bystander, client.Attr{Size: is}, true, false)
+		over()
+		time.Sleep(wakeLimit / 2)
+		if len(risen) > 0 {
+			t.Error("it has risen before the cut's caller has woken")
+		}
+		l.arrive(bystander)
+		time.Sleep(wakeLimit / 4)
+		if len(risen) == 0 {
+			t.Error("it has not risen after that")
+		}
+	})
+}
+
+func TestEveryOpenFileHasItsTurn(t *testing.T) {
+	var nodes []*node
+	for number := range uint64(2*turnsPerPoll + 1) {
+		n := &node{number: 10 + number}
+		nodes = append(nodes, n, n)
+	}
+	var latest uint64
+	turns := map[*node]int{}
+	for range 2*turnsPerPoll + 1 {
+		for _, n := range nextInTurn(slices.Clone(nodes), latest) {
+			turns[n], latest = turns[n]+1, n.number
+		}
+	}
+	for _, n := range nodes {
+		if turns[n] != turnsPerPoll {
+			t.Errorf("node %d has had %d turns", n.number, turns[n])
+		}
 	}
 }

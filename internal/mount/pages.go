@@ -29,6 +29,7 @@ import (
 //     is raised. Both are done by notifications, which it cannot discard (refresh).
 //  2. Pages are not filled short of a size that the kernel may have, because it would take
 //     the rest for zeros (shortread.go). The mount first lowers that size, and measures it (gauge.go).
+//     Nor is the size raised while the kernel may still be clearing pages for a smaller one (cuts.go).
 //  3. A write-back saves only what has been stored. It never lengthens the file, and puts
 //     back no byte that a write() or another client has changed since the page was read
 //     (writeback.go). So old pages may be seen until rule 1 applies, but do no harm.
@@ -51,8 +52,9 @@ func (s span) wholePages() span {
 
 // access is how a handle uses the page cache.
 type access struct {
-	direct   bool   // Its reads and writes go past the cache.
-	mappable bool   // It allows a shared mapping that can be stored to.
+	direct   bool // Its reads and writes go past the cache.
+	mappable bool // It allows a shared mapping that can be stored to.
+	reads    bool
 	reader   uint32 // The process that has opened it, if it is direct and can read (growth.go).
 }
 
@@ -66,8 +68,8 @@ func (r *request) accessFor(flags uint32) access {
 		mode != syscall.O_WRONLY && !r.kernel.MapsDirectHandles() ||
 		mode != syscall.O_RDONLY && flags&syscall.O_DSYNC != 0 ||
 		mode == syscall.O_RDONLY && r.table.mayHaveStores(r.node.id)
-	how := access{direct: !cached, mappable: mode == syscall.O_RDWR}
-	if how.direct && mode != syscall.O_WRONLY {
+	how := access{direct: !cached, mappable: mode == syscall.O_RDWR, reads: mode != syscall.O_WRONLY}
+	if how.direct && how.reads {
 		how.reader = processOf(r.caller.Pid)
 	}
 	return how
@@ -246,9 +248,6 @@ func (r *request) prepareAnswer(n *node, attr client.Attr, handle uint64) error 
 	if l.arrive(r.caller.Pid); !r.table.isOpenFile(n) {
 		return nil
 	}
-	if l.isOvertaken(attr) {
-		r.void(n)
-	}
 	// A notification makes the kernel discard this answer, and only an answer can lower its size.
 	// A seek and a read go on with the size that it has then, so they get none if that may be too great.
 	var due bool
@@ -260,11 +259,13 @@ func (r *request) prepareAnswer(n *node, attr client.Attr, handle uint64) error 
 	default:
 		due = !l.reaches(attr.Size + 1) // Otherwise the size changes, and the kernel drops the pages by itself.
 	}
-	if !due {
-		return nil
+	if due {
+		if r.refresh(n, attr); r.ctx.Err() != nil {
+			return syscall.EINTR // Given an answer, the killed caller would wait for the same pages in the kernel.
+		}
 	}
-	if r.refresh(n, attr); r.ctx.Err() != nil {
-		return syscall.EINTR // Given an answer, the killed caller would wait for the same pages in the kernel.
+	if l.offer(r.caller.Pid, attr, n.pages.mayHaveAny(), handle != 0) {
+		r.void(n)
 	}
 	return nil
 }

@@ -18,54 +18,68 @@ const (
 // a short answer with zeros, and gives them out as far as its size goes. It would take a new size from
 // that answer, but not if anything has crossed it. So the size is lowered first (gauge.go).
 func (r *request) readWithoutFalseZeros(file *client.File, buffer []byte, offset uint64) (int, error) {
-	l := &r.node.length
-	l.arrive(r.caller.Pid)
-	var g *gauge
-	for began := time.Now(); ; {
-		read := shortRead{thread: r.caller.Pid, waited: g != nil}
-		var err error
-		if read.before, err = file.Stat(r.ctx, client.Recent); err != nil {
-			return 0, err
+	r.node.length.arrive(r.caller.Pid)
+	n, safe, err := r.tryPages(file, buffer, offset, &shortRead{})
+	if err != nil || safe {
+		return n, err
+	}
+	g, unreachable := r.newGauge(span{offset, offset + uint64(len(buffer))})
+	if unreachable != nil { // As after umount -l. Programs that still run there must be able to map a file that has shrunk.
+		if n, safe, err = r.tryPages(file, buffer, offset, &shortRead{byEstimate: true}); err == nil && !safe {
+			r.log.Warn("a file has shrunk, and the kernel cannot be told", "inode", r.node.id.Ino, "error", unreachable)
+			return 0, syscall.ESTALE
 		}
-		n, err := file.ReadAt(r.ctx, buffer, int64(offset))
-		if err != nil || n == len(buffer) {
+		return n, err
+	}
+	defer g.close()
+	for began := time.Now(); time.Since(began) < shortReadLimit; {
+		read := &shortRead{waited: true}
+		if n, safe, err = r.tryPages(file, buffer, offset, read); err != nil || safe {
 			return n, err
 		}
-		if read.after, err = file.Stat(r.ctx, client.Recent); err != nil {
-			return 0, err
-		}
-		if read.end = offset + uint64(n); l.mayEndAt(read) {
-			return n, nil
-		}
-		if g == nil {
-			if g, err = r.newGauge(span{offset, offset + uint64(len(buffer))}); err != nil {
-				r.log.Warn("a file has shrunk, and the kernel cannot be told", "inode", r.node.id.Ino, "error", err)
-				return 0, syscall.ESTALE
-			}
-			defer g.close()
-			began = time.Now()
-		} else if time.Since(began) > shortReadLimit {
-			return 0, syscall.ESTALE
-		} else if wire.Sleep(r.ctx, shortReadPause) != nil {
+		if g.lowerTo(read.after); wire.Sleep(r.ctx, shortReadPause) != nil {
 			return 0, syscall.EINTR
 		}
-		g.lowerTo(read.after)
 	}
+	return 0, syscall.ESTALE
 }
 
-// shortRead is a read for the page cache that has met the file's end.
+// tryPages reads, and reports whether the result may be given to the kernel.
+func (r *request) tryPages(file *client.File, buffer []byte, offset uint64, read *shortRead) (n int, safe bool, err error) {
+	if read.before, err = file.Stat(r.ctx, client.Recent); err != nil {
+		return 0, false, err
+	}
+	if n, err = file.ReadAt(r.ctx, buffer, int64(offset)); err != nil {
+		return 0, false, err
+	}
+	if read.after, err = file.Stat(r.ctx, client.Recent); err != nil {
+		return 0, false, err
+	}
+	l := &r.node.length
+	read.thread, read.end = r.caller.Pid, offset+uint64(n)
+	if n < len(buffer) && !l.mayEndAt(*read) {
+		return 0, false, nil
+	}
+	if l.outgrowsCut(read.after, read.end) && n > 0 {
+		r.void(r.node)
+	}
+	return n, true, nil
+}
+
+// shortRead is a read for the page cache that may have met the file's end.
 type shortRead struct {
 	thread        uint32
 	end           uint64
 	before, after client.Attr
 	waited        bool
+	byEstimate    bool // The kernel's size cannot be measured.
 }
 
 // mayEndAt reports whether a read may be answered short, and notes it if so.
 func (l *length) mayEndAt(read shortRead) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if read.end < l.limit {
+	if read.end < l.limit && (!read.byEstimate || read.end < l.most) {
 		return false
 	}
 	if read.waited {

@@ -3,7 +3,9 @@ package mounts
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 	"unsafe"
@@ -11,25 +13,39 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
 )
 
 // It is not parallel, since mounts would follow the other tests' files too.
 func TestAnAsynchronousReadSeesAFileGrow(t *testing.T) {
-	if os.Geteuid() != 0 {
-		labtest.Skip(t, "only root's mount is sure to see its callers")
-	}
-	playAll(t, scenario{"io_submit", func(t *testing.T, d dirs) {
-		context := setUpAIO(t)
-		write(t, d.a+"/log", "first ")
-		file := open(t, d.b+"/log", os.O_RDONLY)
-		write(t, d.a+"/log", "first second")
-		labtest.Eventually(t, 30*time.Second, func() error {
-			if got := readAsynchronously(t, context, file, 6); got != "second" {
-				return fmt.Errorf("read %q at the old end", got)
-			}
-			return nil
-		})
+	playAll(t, scenario{"io_submit", testAsynchronousRead})
+}
+
+func TestAnAsynchronousReadSeesAFileGrowInAContainer(t *testing.T) {
+	cluster := startInContainers(t)
+	testAsynchronousRead(t, dirs{cluster.MountPath(0), cluster.MountPath(1)})
+}
+
+// startInContainers gives each mount a pid namespace, if root runs it.
+func startInContainers(t *testing.T) *local.Cluster {
+	return labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(node local.Node, cmd *exec.Cmd) {
+		if node.Kind == local.Mount && os.Geteuid() == 0 {
+			cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
+		}
 	}})
+}
+
+func testAsynchronousRead(t *testing.T, d dirs) {
+	context := setUpAIO(t)
+	write(t, d.a+"/log", "first ")
+	file := open(t, d.b+"/log", os.O_RDONLY)
+	write(t, d.a+"/log", "first second")
+	labtest.Eventually(t, 30*time.Second, func() error {
+		if got := readAsynchronously(t, context, file, 6); got != "second" {
+			return fmt.Errorf("read %q at the old end", got)
+		}
+		return nil
+	})
 }
 
 func setUpAIO(t *testing.T) (context uintptr) {

@@ -125,6 +125,9 @@ func testLastPageOfAShrunkFile(t *testing.T, d dirs, step func(*os.File) error) 
 		}
 		return step(file)
 	})
+	if sent, err := send(file); err != nil || string(sent) != strings.Repeat("x", page+100) {
+		t.Fatalf("sendfile then gave %d bytes, of which %d are zeros, and %v", len(sent), bytes.Count(sent, []byte{0}), err)
+	}
 }
 
 func writeFirstByte(file *os.File) error {

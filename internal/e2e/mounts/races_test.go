@@ -16,8 +16,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/realmfs/realmfs/internal/lab/labtest"
 )
 
 func TestRacesWithTheKernelsCache(t *testing.T) {
@@ -41,9 +39,6 @@ func TestRacesWithTheKernelsCache(t *testing.T) {
 			testLastPageOfAShrunkFile(t, d, func(file *os.File) error { return unix.Fstat(int(file.Fd()), new(unix.Stat_t)) })
 		}},
 		scenario{"and beside writes", func(t *testing.T, d dirs) {
-			if os.Geteuid() != 0 {
-				labtest.Skip(t, "only root's mount can tell a page fault from sendfile")
-			}
 			testLastPageOfAShrunkFile(t, d, writeFirstByte)
 		}},
 		scenario{"two mounts share pages", testTwoMountsSharePages},
@@ -51,6 +46,11 @@ func TestRacesWithTheKernelsCache(t *testing.T) {
 		scenario{"O_TRUNC is not undone", testTruncatingOpenBesideWriteBacks},
 		scenario{"a page that cannot be merged gives an error", testStoresBeyondTheOriginals},
 	)
+}
+
+func TestAShrunkFilesLastPageBesideWritesInAContainer(t *testing.T) {
+	cluster := startInContainers(t)
+	testLastPageOfAShrunkFile(t, dirs{cluster.MountPath(0), cluster.MountPath(1)}, writeFirstByte)
 }
 
 // cat reads a file to its end, and does not ask for its size.

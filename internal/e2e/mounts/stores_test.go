@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -166,6 +168,21 @@ func TestAWriteAppendsAsItsOwnFlagsSay(t *testing.T) {
 		file := afterAnotherMountsAppend(t, d, 0)
 		_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("third")}, -1, unix.RWF_APPEND)
 		check(t, errors.Join(err, file.Close()))
+		wantFile(t, d.b+"/log", "first second third")
+	}}, scenario{"from a 32-bit program", func(t *testing.T, d dirs) {
+		program := filepath.Join(t.TempDir(), "append")
+		build := exec.Command("go", "build", "-buildvcs=false", "-o", program, "./testdata/append")
+		build.Env = append(os.Environ(), "GOARCH=386", "CGO_ENABLED=0")
+		if runtime.GOARCH != "amd64" || build.Run() != nil {
+			t.Skip("no such program can be built here")
+		}
+		appender := exec.Command(program)
+		appender.Stdout = afterAnotherMountsAppend(t, d, 0)
+		if err := appender.Run(); errors.Is(err, unix.ENOEXEC) {
+			t.Skip("this kernel runs no such program")
+		} else {
+			check(t, err)
+		}
 		wantFile(t, d.b+"/log", "first second third")
 	}}, scenario{"a later append has the right offset", func(t *testing.T, d dirs) {
 		file := afterAnotherMountsAppend(t, d, os.O_APPEND)

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package mounts
 
 import (
@@ -12,34 +10,72 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 )
 
-// The mapping puts the file's release off until the mount is paused, so that the unmount overtakes it.
+var secondMount = local.Node{Kind: local.Mount, Index: 1}
+
+// These tests are not parallel: another test's fork would inherit the descriptor, and keep the mount busy.
 func TestAnUnmountRightAfterACloseLeavesTheFileFinished(t *testing.T) {
-	t.Parallel()
-	labtest.NeedFUSE(t)
-	known.RacyBug(t, "mount-unmount-leaves-closed-file-unfinished", func(t *testing.T) {
-		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
-		node, other := local.Node{Kind: local.Mount, Index: 1}, cluster.MountPath(0)
-		file := open(t, cluster.MountPath(1)+"/cache.0001.vdb", os.O_CREATE|os.O_RDWR)
-		_, err := file.WriteString("whole")
-		check(t, err)
-		mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_PRIVATE)
-		check(t, errors.Join(err, file.Close(), cluster.Pause(node)))
-		check(t, errors.Join(unix.Munmap(mapping), unix.Unmount(cluster.MountPath(1), 0), cluster.Resume(node)))
-		labtest.Eventually(t, 20*time.Second, func() error {
-			if pid, _ := cluster.Process(node); pid != 0 {
-				return errors.New("the mount's process has not ended")
-			}
-			return nil
-		})
-		check(t, os.Mkdir(other+"/.snap/after", 0o755))
-		report, _ := exec.Command(labtest.Binary(t), "snapshot", "frames", other, "after").CombinedOutput()
-		if strings.Contains(string(report), "being written") {
-			t.Errorf("the file was closed before the unmount:\n%s", report)
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root's mount can outlast an unmount")
+	}
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	testUnmountRightAfterAClose(t, cluster, cluster.MountPath(1))
+}
+
+// The mapping puts the file's release off until the mount is paused, so that the unmount overtakes it.
+func testUnmountRightAfterAClose(t *testing.T, cluster *local.Cluster, top string) {
+	file := open(t, top+"/cache.0001.vdb", os.O_CREATE|os.O_RDWR)
+	_, err := file.WriteString("whole")
+	check(t, err)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ, unix.MAP_PRIVATE)
+	check(t, errors.Join(err, file.Close(), cluster.Pause(secondMount), unix.Munmap(mapping)))
+	check(t, errors.Join(unix.Unmount(top, 0), cluster.Resume(secondMount)))
+	if report := framesAfterTheUnmount(t, cluster); strings.Contains(report, "being written") {
+		t.Errorf("the file was closed before the unmount:\n%s", report)
+	}
+}
+
+// When the mount wakes, it finds the same as after a clean unmount: a close, and then no file system.
+func TestAForcedUnmountUnderAWriterLeavesTheFileUnfinished(t *testing.T) {
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can force an unmount")
+	}
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	file := open(t, cluster.MountPath(1)+"/cache.0001.vdb", os.O_CREATE|os.O_WRONLY)
+	_, err := file.WriteString("half")
+	inherited, dupErr := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	check(t, errors.Join(err, dupErr, unix.Close(inherited), cluster.Pause(secondMount)))
+	check(t, unix.Unmount(cluster.MountPath(1), unix.MNT_FORCE|unix.MNT_DETACH))
+	_ = file.Close() // The connection has ended.
+	check(t, cluster.Resume(secondMount))
+	if report := framesAfterTheUnmount(t, cluster); !strings.Contains(report, "being written") {
+		t.Errorf("the file was open at the unmount:\n%s", report)
+	}
+}
+
+func framesAfterTheUnmount(t *testing.T, cluster *local.Cluster) string {
+	labtest.Eventually(t, time.Minute, func() error {
+		if pid, _ := cluster.Process(secondMount); pid != 0 {
+			return errors.New("the mount's process has not ended")
 		}
+		return nil
 	})
+	other := cluster.MountPath(0)
+	check(t, os.Mkdir(other+"/.snap/after", 0o755))
+	report, _ := exec.Command(labtest.Binary(t), "snapshot", "frames", other, "after").CombinedOutput()
+	return string(report)
+}
+
+func TestAFileThatHasShrunkCanBeMappedOnADetachedMount(t *testing.T) {
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can call umount(2)")
+	}
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
+	write(t, cluster.MountPath(0)+"/cache", strings.Repeat("x", 3*page))
+	file := open(t, cluster.MountPath(0)+"/cache", os.O_RDWR)
+	check(t, errors.Join(unix.Unmount(cluster.MountPath(0), unix.MNT_DETACH), file.Truncate(page+100)))
+	wantLoad(t, mapToRead(t, file, 2*page), page+99, 'x')
 }
