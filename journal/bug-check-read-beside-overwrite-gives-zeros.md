@@ -11,31 +11,46 @@ but not if any other answer or notification has crossed the request.
 kernel's cache, and their attributes last for no time. That settles `read` from Linux 6.6 on.
 
 The cache still serves mappings, `sendfile`, `splice`, `O_RDWR|O_SYNC`, readers of a file whose writable mapping is in use, and all reads before 6.6, where
-a direct handle cannot be mapped. For those the mount keeps bounds on the kernel's size (`length.go`). While that may exceed the file's, read-ahead is refused,
-and a single page is answered short only if nothing has crossed it. Otherwise it waits, and after 5 s gets ESTALE (`shortread.go`).
+a direct handle cannot be mapped. For those there are two rules.
 
-That cannot be exact. The kernel samples its version before the mount sees a request, acts on an answer when the caller next runs, and reports neither. Only an
-answer can lower its size. A file's last page cannot be refused on suspicion either, or a mapping would get SIGBUS inside the file.
+*No page is answered short until the kernel's size is known to be no greater* (`shortread.go`). No message of FUSE tells or lowers that size, so the mount becomes its own caller (`gauge.go`). It looks up a
+secret name and answers with the file's node. `statx` with `AT_STATX_DONT_SYNC` on that descriptor shows the kernel's size, and a second lookup lowers it. That needs no procfs and no privilege.
+It replaced the guesses at whether a short answer would be taken, and the page that was given on suspicion after 250 ms.
+
+*The size is not raised while a thread may still be acting on a smaller one* (`cuts.go`). `fuse_change_attributes` sets the size, drops its lock, and then calls `truncate_pagecache`, which clears the
+rest of the last page in place. If the file has grown again by then, a whole crowd finds those zeros. A read that brings newer bytes voids such an answer first.
 
 | Tried | Result |
 |---|---|
 | Taking two equal answers in a row as accepted | Still 450 KB of zeros: in a crowd both are discarded. Only one thread's successive requests prove anything. |
 | Telling a smaller size with the old pages in place | The kernel clears the rest of the last page while a pipe still refers to it. |
+| Trusting a short answer that nothing seems to have crossed | Zeros in 2 of 3 runs of 20 s, with 24 readers by `sendfile` on six busy cores: 14 readings of 19,000. |
+| The first rule alone | Still 13 readings of 4,200 in such a run, all at one moment. A file that only grew had none in 11,600, which pointed to the late clearing. |
+| Both rules | No zeros and no errors in 9 such runs, with 48,000 readings. |
+
+**What no fix can reach.** `filemap_splice_read` and `filemap_read` take a page, and then read the size, with no lock and no request between. A page at the end has zeros beyond it. If the thread is
+preempted just there, and the file grows meanwhile, it gives those out. Dropping the page does not wait for its holders, and the true bytes cannot be put in first, since `fuse_notify_store` raises the size
+before it copies. The only other ways are never to raise the size of an open file, which gives a mapping SIGBUS inside it, or to refuse every last page. `fuse_splice_read` uses the pages even for a direct handle.
+A patch that makes it copy instead has been posted, and would end all this for `sendfile`.
+
+**Left to try.** A thread that has an answer and makes no further request is still taken to have acted on it after 250 ms, and a write on the same mount does not wait for a cut. The mount could void every ordinary
+answer that changes a size, and make each such change by its own lookup, whose end it sees. That was not built: the first such lookup needs a lock on the top, which the caller may hold.
 
 The mount answers `copy_file_range` itself (`copy.go`), which takes `cp` off the cache, unless the target is mapped, has `O_SYNC`, or [has bytes in the pages that the copy touches](bug-mount-copy-loses-mapped-stores.md).
 
-**Test** `TestRacesWithTheKernelsCache` ("a file that is saved again has no zeros") in `internal/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
-`TestPagesEndShortOnlyWhereTheKernelWillKnow` in `internal/mount/length_test.go` has the rules for the cache. `TestCachedReadsOfShrinkingFiles` in `internal/e2e/mounts/known_test.go` is expected to fail now and then.
-With 24 readers by `sendfile` and a load of 120 on 32 cores, one of 24 runs of 3 s had zeros: 2,112 bytes, in three readings.
+**Test** `TestRacesWithTheKernelsCache` ("a file that is saved again has no zeros") in `internal/e2e/mounts/races_test.go`. It fails without direct reads. Its case "and beside writes" ends with a `sendfile`, which has
+3,996 zeros without the first rule. `internal/mount/length_test.go` has both rules. The reproducer says "right". `TestCachedReadsOfShrinkingFiles` in `internal/e2e/mounts/known_test.go` marks what is left.
 
 **Cost** In a trial of direct reads alone, a warm render task went from 760 to 920 ms, a cached 4 KiB read from 1.5 to 75 µs, and large reads from 4.6 to 1.9 GB/s.
-Each `mmap` of a live file, and so each start of a program, drops that file's pages. A page at the end of a file that has just shrunk can wait 250 ms.
+Each `mmap` of a live file, and so each start of a program, drops that file's pages. The last page of a file that has shrunk takes a few lookups more, and a write to the file, or word of its growing
+again, can then wait 250 ms. A mount that cannot reach its own directory, as after `umount -l`, goes by an estimate of the kernel's size, and gives a last page regardless, so zeros and ESTALE are likelier there.
+A mount that is killed during its own lookup needs its guard, as it does during a notification.
 Direct reads also bring [one new bug](bug-mount-asynchronous-read-ends-early.md) and [widen another](bug-mount-read-into-mapping-lost.md). Both are far rarer than this one, which was worse.
 
-**Known issue** If a file is shortened while many programs copy it with `sendfile` or `splice`, a copy can rarely get zeros up to the end of a page, or ESTALE. So can a `read` before Linux 6.6, or of a file that is mapped for writing on that machine. Publish by renaming.
+**Known issue** If a file changes its length while `sendfile` or `splice` copies it, and a thread is held up at just the wrong moment or the mount has been detached, the copy can get zeros up to the end of a page. So can a `read` before Linux 6.6, or of a file that is mapped for writing on that machine. Publish by renaming.
 
 **Attack** A second reader read the fix and reran the reproducer, which says "right". Crowds with `copy_file_range` had no zeros in three runs, once the mount answered it ("a copy goes past the kernel's pages" in `TestReadsOfChangingFiles` fails without that).
 Crowds with `sendfile` still got up to 3,104 zeros in the middle of a file, in 5 of 42 runs at a load near 170. Dating a short page by the attributes after its read, and voiding a `stat`
-that a truncation had overtaken, did not lower that, and were taken out again. The likely cause is the page that is given on suspicion after 250 ms. Not tried: refusing that page where procfs shows that the caller is in no page fault.
+that a truncation had overtaken, did not lower that, and were taken out again.
 A third reader ran the crowd with plain reads of a file that was mapped for writing, which are cached. Six runs at a load above 180 had no zeros, which is too few to rule them out.
-No fix can give `sendfile` both no zeros and no errors: the kernel reads its size after the page is filled and makes no request in between, no notification lowers that size, and nothing tells the mount whether an answer did.
+All that was before the two rules above, which have not been attacked yet.

@@ -6,16 +6,21 @@
 
 **Cause** The mount answered short while the kernel still had the old size, and the kernel takes no size from a read during a truncation.
 
-**Fix** Reads are direct, as for [the read of a file that is saved again](bug-check-read-beside-overwrite-gives-zeros.md). A read that must use the cache is not answered short until the truncating thread has
-made its next request, which shows that the kernel has the new size. It may make none, and FUSE gives no other sign, so after 250 ms it is taken to have woken.
-Without that wait, `sendfile` still got 1 MiB of zeros.
+**Fix** Reads are direct, as for [the read of a file that is saved again](bug-check-read-beside-overwrite-gives-zeros.md). A read that must use the cache is not answered short until the mount has
+measured that the kernel has the new size. Before, the truncating thread was taken to have woken after 250 ms.
 
-**Test** `TestRacesWithTheKernelsCache` ("nor has one that is truncated") in `internal/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
-The last two cases of `TestPagesEndShortOnlyWhereTheKernelWillKnow` cover the wait. `TestCachedReadsOfShrinkingFiles` in `internal/e2e/mounts/known_test.go` marks what is left, which has not shown since.
+**No fix is left for the rest.** `splice` puts references to pages into a pipe, and `fuse_do_setattr` calls `truncate_pagecache`, which clears the rest of the last page in place. So a pipe's bytes
+turn to zeros, as they do on a local disk. The mount cannot take that page away first. During the request the kernel holds back write-backs, so dropping a page that has stores would never end, and
+a clean page can be read again between the drop and the kernel's clearing. A file that is written again after the truncation also meets the race with a growing size that the other entry describes.
 
-**Cost** That of direct reads. A truncation can take 250 ms longer while somebody reads the file through the cache.
+**Test** `TestRacesWithTheKernelsCache` ("nor has one that is truncated") in `internal/e2e/mounts/races_test.go`. It fails without direct reads. The reproducer says "right".
+`TestPagesEndShortOnlyWhereTheKernelsSizeHasBeenMeasured` has a truncation whose caller sleeps for an hour. `TestSplicedBytesOutlastATruncation` in `internal/e2e/mounts/known_test.go` is expected to fail,
+and `TestCachedReadsOfShrinkingFiles` marks the race, which has not shown.
 
-**Known issue** If a program that truncates a file gets no processor for 250 ms just then, a `sendfile` or `splice` of that file on the same machine (or a read, before Linux 6.6 or if the file is mapped for writing there) can get zeros. Don't truncate files that are being copied.
+**Cost** That of direct reads, and of measuring the kernel's size once after a truncation, if the last page is read through the cache.
+
+**Known issue** A truncation turns bytes that `sendfile` or `splice` has already taken from the new last page into zeros, as on a local disk. So it can for a `read` before Linux 6.6, or if the file is mapped for writing there. Don't truncate files that are being copied.
 
 **Attack** A second reader read the fix and reran the reproducer, which says "right". `cp` no longer [uses the cache](bug-check-read-beside-overwrite-gives-zeros.md) as a rule. One more run of the marked test showed nothing.
 Nor did six runs with plain reads of a file that was mapped for writing, though those are cached.
+The measuring has not been attacked yet.

@@ -9,14 +9,22 @@
 
 **Fix** No request reaches the mount, so twice a second it asks for the sizes of open files, and pushes those that have grown (`internal/mount/growth.go`). For all open files of 4,000 nodes that would be
 hundreds of thousands of calls a second. So it does it for those that were opened by a process with a ring of `io_setup` or io_uring, which procfs shows.
+All other files that are open for reading take turns, four in each round. So none keeps an old end for good, and a mount with up to four keeps its promise.
+
+FUSE allows nothing but pushing. `fuse_direct_IO` returns 0 at or beyond the kernel's size before it makes any request, and the attributes' age plays no part. A size that is too great on purpose would give
+`sendfile` zeros. A cached handle does ask, but has [the zeros](bug-check-read-beside-overwrite-gives-zeros.md) that direct reads ended.
+
+**Left to try:** a shard could tell each mount which of its open files have grown, which would cost nothing while none does. That is a change of the protocol, and was not built.
 
 **Judgement:** direct reads stay. The old bug gave wrong bytes to ordinary reads. What is left of this one gives an old end, to few programs, and any `stat` of the file ends it.
 
-**Test** `TestAnAsynchronousReadSeesAFileGrow` in `internal/e2e/mounts/async_test.go`. It fails without the fix. io_uring was not run.
-`TestAnAsynchronousReadSeesAFileGrowInAContainer` in `internal/e2e/mounts/known_test.go` is expected to fail.
+**Test** `TestAnAsynchronousReadSeesAFileGrow` and `TestAnAsynchronousReadSeesAFileGrowInAContainer` in `internal/e2e/mounts/async_test.go`. Each fails without its part of the fix. io_uring was not run.
+`TestAnAsynchronousReadSeesManyFilesGrowInAContainer` in `internal/e2e/mounts/known_test.go` is expected to fail.
 
 **Cost** Each open for reading reads one file in procfs, and so does the mount twice a second for each process that holds such a file. A process with a ring costs two calls a second for each file, unless a read lease answers.
+The turns cost up to eight calls a second for a mount without read leases, which is 32,000 for 4,000 nodes.
 
-**Known issue** A program that follows a growing file by io_uring or `io_submit` may not see what another mount appends, if another process opened the file for it, or the mount is in a container. Call `fstat` before reading at the end.
+**Known issue** A program that follows a growing file by io_uring or `io_submit` sees another mount's appends late, by a second for every eight files that are open on its mount, if another process opened the file for it or the mount is in a container. Call `fstat` before reading at the end.
 
 **Attack** A second reader made this fix. A third read it, and found no wrong answer that it adds. The processes are looked at in turn, so one whose memory map stays locked delays the others' sizes. That was not run.
+The turns have not been attacked yet.

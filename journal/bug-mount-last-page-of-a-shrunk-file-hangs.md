@@ -1,18 +1,19 @@
 # A load from the last page of a file that another mount had shortened hung, beside fstat or write
 
-**State** Partly fixed.
+**State** Fixed.
 
 **Seen** For over a minute, while another thread called `fstat` or `pwrite` in a loop. It came with the fix of [the read of a file that is saved again](bug-check-read-beside-overwrite-gives-zeros.md).
 
 **Cause** The mount fills that page only if the kernel will take the new size. Each write made the kernel discard it, and so did each `stat` whose mtime was held back. The read failed after 5 s, and the fault began again.
 
-**Fix** An answer with a smaller size has the true mtime, so the kernel keeps it. And a caller that procfs shows in a page fault gets the page after 250 ms, since the zeros beyond the end are right for a mapping. The next open or lock drops that page.
+**Fix** The mount lowers the kernel's size by a lookup of its own, measures it, and then fills the page (`internal/mount/gauge.go`). Writes to the file wait meanwhile, so that they cannot void that answer.
+An answer with a smaller size has the true mtime, so the kernel keeps it.
 
-**Test** `TestRacesWithTheKernelsCache` ("a shrunk file's last page can be loaded beside stats", "and beside writes") in `internal/e2e/mounts/races_test.go`. Both hang without the fix.
-`TestAShrunkFilesLastPageBesideWritesInAContainer` in `internal/e2e/mounts/known_test.go` is expected to fail.
+An earlier fix gave the page after 250 ms to a caller that procfs showed in a page fault. That left the hang in containers and on users' mounts, and left zeros for `sendfile`.
 
-**Cost** A `sendfile` through a descriptor that was open already can find the zeros in such a page.
+**Test** `TestRacesWithTheKernelsCache` ("a shrunk file's last page can be loaded beside stats", "and beside writes") and `TestAShrunkFilesLastPageBesideWritesInAContainer`, in `internal/e2e/mounts/races_test.go`.
+The last hung in three of four runs with the earlier fix. `TestAFileThatHasShrunkCanBeMappedOnADetachedMount` covers a mount that cannot reach itself.
 
-**Known issue** If another mount shortens a mapped file while this machine writes to it without a pause, a load from its last page can hang or get SIGBUS, on a mount that is not root's or is in a container. Publish by renaming.
+**Cost** A write can wait 250 ms. After `umount -l` the mount cannot reach itself, and gives that page at once, so `sendfile` can find [its zeros](bug-check-read-beside-overwrite-gives-zeros.md) there.
 
-**Attack** A second reader found and fixed this. A third read it, reran its tests, and found nothing.
+**Attack** A second reader found this, and made the earlier fix. The present one has not been attacked yet.

@@ -13,6 +13,13 @@ goes, so the mount can neither prevent that loss nor see it. Cached handles woul
 **Direct reads have widened this**: it took an `O_RDWR` descriptor for the source, and now any will do. They widened it to the `mmap` of any reader too. That is undone for
 descriptors that are opened for reading once the mapping is in use: those are cached.
 
+**No fix is left that ends it.** `fuse_get_user_pages` takes references to the pages before the request is sent, and they are marked dirty after the answer. `invalidate_inode_pages2` does not wait for such references,
+so the bytes go into pages that the file no longer has. `fuse_file_mmap` calls it for every direct handle, with no request. `fuse_do_setattr` calls it at every change of size, for every kind of handle and whatever
+was negotiated. And the source may be a file with `O_DIRECT` on any other file system, so that the mount sees no read at all. It sees only a write-back, which is the same as that of an `msync`, so it cannot give an error either.
+
+Tried: cached handles for writers too, once the mapping is in use. The marked test then passed in its one run, and so did the tests of mappings. It was taken out again. The first writer's handle must be chosen before any `mmap`,
+so its next `mmap`, or a resize, still loses the bytes. And the kernel cuts a cached `write` at places that the mount must guess, so ordinary programs that share a mapped file would pay with a weaker promise of whole writes.
+
 **Test** `TestRacesWithTheKernelsCache` ("a read into a mapping stays beside a stat") in `internal/e2e/mounts/races_test.go`. It fails without the fix. The reproducer says "right".
 `TestAReadIntoAMappingStaysBesideAnotherMmap` in `internal/e2e/mounts/known_test.go` is expected to fail.
 

@@ -1,18 +1,25 @@
 # A file that was closed just before an unmount stays "still being written"
 
-**State** Open.
+**State** Partly fixed.
 
 **Seen** In 1 of 30 tries in which `umount(2)` followed `close` at once, on a busy machine. The file is whole, so the error goes the allowed way, but it lasts.
 
 **Cause** The kernel sends the release after `close` has returned, and an unmount discards it. The mount ends with the file open, so the file is [flagged](bug-tools-fenced-half-frame-counts-as-finished.md).
 
-**Fix** None. The mount could release what is left when its connection ends. But `umount -f` ends it in the same way under a writer, whose half of a frame would then count as finished.
-Waiting for the kernel to drop the file system would only make that rarer, so it was not built.
+**Fix** While a file is open for writing, the mount holds a reference to the file system that is no reference to a mount of it, from `fspick(2)` (`internal/mount/device/linger.go`).
+An unmount succeeds as before, but the connection lasts until the last such release has been dealt with. `umount -f` ends it at once, as before. The mount guesses at nothing.
 
-**Test** `TestAnUnmountRightAfterACloseLeavesTheFileFinished` in `internal/e2e/mounts/unmount_test.go` is expected to fail.
+That takes the right to mount, and the mount must still be at its directory when the file is opened. Releasing what is left when the connection ends is no cure for the rest. `fuse_umount_begin` and
+`fuse_conn_destroy` both call `fuse_abort_conn`, and the device gives ENODEV for both. Only `fuseblk` and virtiofs get a DESTROY. So a mount that wakes late cannot tell a clean unmount from a forced one under a writer,
+whose half of a frame would count as finished. An open descriptor of the top would work for anybody, but makes an unmount just after a close fail with EBUSY.
 
-**Cost** None.
+**Left to try:** for a user's mount, a process that keeps a copy of it in a user namespace, where those are allowed. It was not built. What remains is a false alarm, and loses nothing.
 
-**Known issue** A file that is closed in the instant before its mount is unmounted may count as still being written, and `--when-complete` waits for it. `truncate -s +0 FILE` clears that.
+**Test** `TestAnUnmountRightAfterACloseLeavesTheFileFinished` in `internal/e2e/mounts/unmount_test.go`. It fails without the fix. `TestAForcedUnmountUnderAWriterLeavesTheFileUnfinished` guards the other side.
+`TestAnUnmountRightAfterACloseOnAMountThatHasMoved` in `internal/e2e/mounts/known_test.go` is expected to fail.
 
-**Attack** It was found by attacking the fix named above.
+**Cost** An open for writing takes one more system call and its release another, unless another file is open for writing.
+
+**Known issue** On a mount that is not root's, or has left its first directory, a file that is closed in the instant before the unmount may count as still being written, and `--when-complete` waits for it. `truncate -s +0 FILE` clears that.
+
+**Attack** It was found by attacking the fix named above. This fix has not been attacked yet.

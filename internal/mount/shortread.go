@@ -23,13 +23,10 @@ func (r *request) readWithoutFalseZeros(file *client.File, buffer []byte, offset
 	if err != nil || safe {
 		return n, err
 	}
-	g, unreachable := r.newGauge(span{offset, offset + uint64(len(buffer))})
-	if unreachable != nil { // As after umount -l. Programs that still run there must be able to map a file that has shrunk.
-		if n, safe, err = r.tryPages(file, buffer, offset, &shortRead{byEstimate: true}); err == nil && !safe {
-			r.log.Warn("a file has shrunk, and the kernel cannot be told", "inode", r.node.id.Ino, "error", unreachable)
-			return 0, syscall.ESTALE
-		}
-		return n, err
+	g, err := r.newGauge(span{offset, offset + uint64(len(buffer))})
+	if err != nil {
+		r.log.Debug("the kernel's size cannot be measured", "inode", r.node.id.Ino, "error", err)
+		return r.readUnmeasured(file, buffer, offset)
 	}
 	defer g.close()
 	for began := time.Now(); time.Since(began) < shortReadLimit; {
@@ -42,6 +39,21 @@ func (r *request) readWithoutFalseZeros(file *client.File, buffer []byte, offset
 		}
 	}
 	return 0, syscall.ESTALE
+}
+
+// readUnmeasured is for a mount that cannot reach itself, as after umount -l. It goes by the estimate of
+// the kernel's size. Read-ahead can be refused, since the kernel then asks for each page as it needs it.
+// A mapping has a right to its last page, and the kernel takes the size from that unless something crosses it.
+func (r *request) readUnmeasured(file *client.File, buffer []byte, offset uint64) (int, error) {
+	read := &shortRead{waited: true, unmeasured: true}
+	n, safe, err := r.tryPages(file, buffer, offset, read)
+	if err == nil && !safe {
+		return 0, syscall.ESTALE
+	}
+	if r.node.length.mayExceed(read.end) {
+		r.node.pages.mirror.Outdate() // So that the next open or lock drops the page.
+	}
+	return n, err
 }
 
 // tryPages reads, and reports whether the result may be given to the kernel.
@@ -57,6 +69,7 @@ func (r *request) tryPages(file *client.File, buffer []byte, offset uint64, read
 	}
 	l := &r.node.length
 	read.thread, read.end = r.caller.Pid, offset+uint64(n)
+	read.lastPage = n > 0 && uint64(len(buffer)) <= pageSize
 	if n < len(buffer) && !l.mayEndAt(*read) {
 		return 0, false, nil
 	}
@@ -72,14 +85,15 @@ type shortRead struct {
 	end           uint64
 	before, after client.Attr
 	waited        bool
-	byEstimate    bool // The kernel's size cannot be measured.
+	unmeasured    bool
+	lastPage      bool // It is for that alone.
 }
 
 // mayEndAt reports whether a read may be answered short, and notes it if so.
 func (l *length) mayEndAt(read shortRead) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if read.end < l.limit && (!read.byEstimate || read.end < l.most) {
+	if read.end < l.limit && (!read.unmeasured || read.end < l.most && !read.lastPage) {
 		return false
 	}
 	if read.waited {

@@ -73,9 +73,13 @@ func TestAFileThatHasShrunkCanBeMappedOnADetachedMount(t *testing.T) {
 	if os.Geteuid() != 0 {
 		labtest.Skip(t, "only root can call umount(2)")
 	}
-	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
-	write(t, cluster.MountPath(0)+"/cache", strings.Repeat("x", 3*page))
-	file := open(t, cluster.MountPath(0)+"/cache", os.O_RDWR)
-	check(t, errors.Join(unix.Unmount(cluster.MountPath(0), unix.MNT_DETACH), file.Truncate(page+100)))
-	wantLoad(t, mapToRead(t, file, 2*page), page+99, 'x')
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	d := dirs{cluster.MountPath(0), cluster.MountPath(1)}
+	write(t, d.a+"/cache", strings.Repeat("x", 5*page))
+	file := open(t, d.a+"/cache", os.O_RDWR)
+	memory := mapToRead(t, file, 5*page)
+	check(t, errors.Join(unix.Unmount(d.a, unix.MNT_DETACH), file.Truncate(3*page+100)))
+	wantLoad(t, memory, 3*page+99, 'x')
+	check(t, errors.Join(os.Truncate(d.b+"/cache", page+100), unix.Flock(int(file.Fd()), unix.LOCK_EX)))
+	wantLoad(t, memory, page+99, 'x')
 }
