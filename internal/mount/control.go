@@ -30,15 +30,18 @@ func (r controlled) CreateSnapshot(name string, options client.SnapshotOptions) 
 	if _, err := r.dir(fuse.W_OK | fuse.X_OK); err != nil { // As for mkdir in its .snap.
 		return client.Snapshot{}, err
 	}
+	if err := r.awaitStores(); err != nil {
+		return client.Snapshot{}, err
+	}
 	options.UID = r.caller.Uid
 	return r.client.CreateSnapshot(r.ctx, r.node.id, name, options)
 }
 
-func (r controlled) Snapshots() ([]client.Snapshot, error) {
+func (r controlled) Snapshots(after uint64, limit int) ([]client.Snapshot, bool, error) {
 	if r.node.id.ReadOnly() {
-		return nil, syscall.EROFS
+		return nil, false, syscall.EROFS
 	}
-	return r.client.Snapshots(r.ctx, r.node.id)
+	return r.client.SnapshotsAfter(r.ctx, r.node.id, after, limit)
 }
 
 func (r controlled) Counters() client.Counters {
