@@ -202,6 +202,21 @@ func (c *Client) Stat(ctx context.Context, node Node, fresh Freshness) (attr Att
 	return attr, err
 }
 
+// StatDir is Stat for a live directory, and says where that is now. Only its times and link count
+// may be old. The root, and a directory that has been removed, have the zero Place.
+func (c *Client) StatDir(ctx context.Context, dir Node) (attr Attr, at Place, err error) {
+	fresh, err := c.confirmPlace(ctx, dir)
+	if err != nil {
+		return attr, at, err
+	}
+	err = c.inspect(ctx, dir, fresh, func(n *inode) {
+		if attr = c.attr(n); len(n.record.Parents) > 0 {
+			at = Place{Node{Ino: n.record.Parents[0]}, string(n.record.Name)}
+		}
+	})
+	return attr, at, err
+}
+
 // Readlink returns the target of a symbolic link.
 func (c *Client) Readlink(ctx context.Context, node Node) (string, error) {
 	var record *pb.Inode

@@ -1,7 +1,9 @@
 package mount
 
 import (
+	"errors"
 	"math"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -73,6 +75,8 @@ func (t *table) tellLocked(n *node, attr client.Attr, out *fuse.Attr) time.Durat
 	switch {
 	case n.id.Snapshot != 0:
 		return forever
+	case n.canMove():
+		return 0
 	case n.id.IsDir():
 		return max(tickSlack, time.Until(attr.Expires)) - tickSlack
 	}
@@ -125,7 +129,10 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		out.Attr = f.table.lastAttr(r.node)
 		return fuse.OK
 	}
-	attr, err := f.client.Stat(r.ctx, r.node.id, client.Recent)
+	attr, err := r.stat()
+	if errors.Is(err, errWalkAgain) {
+		return fuse.Status(syscall.ESTALE)
+	}
 	if isGone(err) {
 		// This may be fstat of a removed directory, which must succeed.
 		out.Attr = f.table.lastAttr(r.node)
@@ -145,6 +152,13 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		r.revealMtime(attr, out)
 	}
 	return fuse.OK
+}
+
+func (r *request) stat() (client.Attr, error) {
+	if r.node.canMove() {
+		return r.statInPlace()
+	}
+	return r.client.Stat(r.ctx, r.node.id, client.Recent)
 }
 
 // SetAttr must wait for no page of its node: during a truncation the kernel holds back the

@@ -19,6 +19,12 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	r := f.begin(interrupt, in)
 	defer r.end()
 	at := place{r.node, name}
+	if g := f.table.beginGuided(in.Pid); g != nil {
+		defer f.table.endGuided(g)
+		if r.lookupForGuide(g, at, out) {
+			return fuse.OK
+		}
+	}
 	claim, isClaim := control.ParseClaim(name)
 	if isClaim && r.node.id.SnapDir {
 		f.table.enterClaim(at, claim, in.Owner, out)

@@ -4,8 +4,8 @@
 // here survives a crash, and the kernel checks the permissions.
 //
 // The kernel keeps no name of the live tree, so every call by path sees the latest state
-// (lookup.go). It may keep a directory's attributes for under a second, counted from when the
-// shard gave them. pages.go says what it may hold of a file.
+// (lookup.go). Nor does it keep a live directory's attributes (moved.go), except those of the top and
+// of each .snap, for under a second. pages.go says what it may hold of a file.
 package mount
 
 import (
@@ -46,6 +46,7 @@ type fileSystem struct {
 	fuse.RawFileSystem
 
 	ctx    context.Context // Ends with the mount.
+	dir    string          // Where it is mounted.
 	client *client.Client
 	kernel *device.Device
 	log    *slog.Logger
@@ -75,6 +76,7 @@ func Run(ctx context.Context, config Config) error {
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		ctx:           serving,
+		dir:           dir,
 		log:           config.Log,
 		table:         newTable(),
 	}

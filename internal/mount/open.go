@@ -22,8 +22,8 @@ const lockedPatience = time.Second
 // walkPatience is how long a thread counts as sent back, if its second walk leads to no open.
 const walkPatience = 10 * time.Second
 
-// errWalkAgain makes the kernel start an open afresh. It does so only once.
-var errWalkAgain = errors.New("the open must start again")
+// errWalkAgain makes the kernel start a call by path afresh. It does so only once.
+var errWalkAgain = errors.New("the call must start again")
 
 // Open is where a writer waits for another client's lease, since the kernel holds no lock here.
 // An open for reading and writing may never write, so as a rule it waits for nobody.

@@ -41,6 +41,8 @@ type node struct {
 	pages      *pages             // Set for good when a file is first opened.
 	used       time.Time          // When it was last looked up, or picked (prune.go).
 	picked     bool
+	guide      *guide // Of a directory: whoever is moving its dentry (moved.go).
+	adrift     bool   // The kernel may or may not have moved it.
 
 	length length
 
@@ -82,6 +84,7 @@ type table struct {
 	open     map[client.Node][]*node // The nodes that have handles.
 	// sentBack has the threads whose open is starting again, and when it was refused (open.go).
 	sentBack map[uint32]time.Time
+	guides   map[uint32]*guide // By their processes.
 }
 
 func newTable() *table {
@@ -94,6 +97,7 @@ func newTable() *table {
 		files:    map[client.Node]*node{},
 		open:     map[client.Node][]*node{},
 		sentBack: map[uint32]time.Time{},
+		guides:   map[uint32]*guide{},
 	}
 }
 

@@ -1,0 +1,259 @@
+package mount
+
+import (
+	"fmt"
+	"maps"
+	"os/exec"
+	"path"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+// The kernel follows ".." by its own dentry, which stays behind when another client moves a
+// directory. But first it checks the directory's mode, and since it may keep no attributes of a
+// live directory, it asks. That request is answered only once the dentry is under the true parent.
+//
+// The kernel moves a directory's dentry when a lookup elsewhere gives its node. So a guide, which is
+// a short-lived shell, walks to the new place, and its lookup alone gets the old node. It must be
+// another process: a thread that waits for its own mount cannot be killed.
+//
+// The kernel only tries for the locks that the move takes, and the caller itself may hold them.
+// If the move keeps failing, the caller gets ESTALE, and the kernel starts a call by path once more.
+
+// guideScript waits until its process is known, and gets the name, the alias and the way to the parent.
+// A lookup that follows the move takes the alias away again.
+const guideScript = `read go; name=$1 alias=$2; shift 2
+for step; do cd -P "$step" || exit; done
+test -e "./$name/."; test -e "./$alias/."; test -e "./$alias"`
+
+const (
+	maxGuides  = 30 // For one request.
+	guidePause = 10 * time.Millisecond
+	// guidePatience is how long a guide may wait for something other than this mount's answers.
+	guidePatience = 2 * time.Second
+	// namesPerStep keeps a path below PATH_MAX.
+	namesPerStep = 15
+)
+
+// guide is one attempt to move a node's dentry. The table's lock guards what changes.
+type guide struct {
+	node *node
+	done chan struct{}
+
+	asked, answered int // Its requests.
+	// taken is a directory in which another node has the name. That may be somebody's working
+	// directory too, so this one goes there under its alias.
+	taken   *node
+	offered place // Where the kernel has been given the node.
+	arrived bool
+}
+
+func (g *guide) alias() string { return fmt.Sprint(".realmfs-moved-", g.node.number) }
+
+// canMove reports whether a node is a directory that a client can rename.
+func (n *node) canMove() bool { return n.id.IsDir() && !n.id.ReadOnly() && n.id != client.Root }
+
+// statInPlace returns the attributes of a directory that can move, once ".." leads to its parent.
+func (r *request) statInPlace() (client.Attr, error) {
+	if g := r.table.beginGuided(r.caller.Pid); g != nil {
+		defer r.table.endGuided(g)
+		r.table.noteArrival(g, r.node)
+		return r.client.Stat(r.ctx, r.node.id, client.Recent)
+	}
+	for tries := 0; ; tries++ {
+		attr, at, err := r.client.StatDir(r.ctx, r.node.id)
+		switch {
+		case isGone(err) && r.client.HasSubtrees() && r.table.hasName(r.node):
+			return attr, errWalkAgain // It may have been moved out of the subtrees.
+		case err != nil || at == (client.Place{}) || r.table.isIn(r.node, at.Dir):
+			return attr, err
+		case tries == maxGuides:
+			r.log.Warn("the kernel would not follow a directory that another client has moved", "inode", r.node.id.Ino)
+			return attr, errWalkAgain
+		}
+		if arrived, err := r.follow(at); arrived || err != nil {
+			return attr, err
+		}
+		if wire.Sleep(r.ctx, guidePause) != nil {
+			return attr, syscall.EINTR
+		}
+	}
+}
+
+// follow sends a guide, or waits for the one that is under way. That one may have
+// set out before this request began, so its arrival does not count.
+func (r *request) follow(to client.Place) (arrived bool, err error) {
+	way, err := r.wayTo(to.Dir)
+	if isGone(err) {
+		return false, nil // It has moved again.
+	} else if err != nil {
+		return false, err
+	}
+	g, isNew := r.table.guideFor(r.node)
+	if isNew {
+		go r.fileSystem.runGuide(g, slices.Concat([]string{to.Name, g.alias(), r.dir}, way)) // It ends with the mount.
+	}
+	for before := -1; ; {
+		answered, asking := r.table.progressOf(g)
+		if answered == before && !asking {
+			return false, errWalkAgain
+		}
+		select {
+		case <-g.done:
+			return isNew && g.arrived, nil
+		case <-r.ctx.Done():
+			return false, syscall.EINTR
+		case <-time.After(guidePatience):
+			before = answered
+		}
+	}
+}
+
+// wayTo returns relative paths that lead, one after another, from the top to a directory.
+func (r *request) wayTo(dir client.Node) (steps []string, _ error) {
+	var names []string
+	for dir != client.Root {
+		_, at, err := r.client.StatDir(r.ctx, dir)
+		if err != nil {
+			return nil, err
+		} else if at == (client.Place{}) || len(names) == realm.MaxDepth { // Moves can make it seem a loop.
+			return nil, syscall.ESTALE
+		}
+		names, dir = append(names, at.Name), at.Dir
+	}
+	slices.Reverse(names)
+	for some := range slices.Chunk(names, namesPerStep) {
+		steps = append(steps, "./"+path.Join(some...))
+	}
+	return steps, nil
+}
+
+func (f *fileSystem) runGuide(g *guide, arguments []string) {
+	defer f.table.dismiss(g)
+	command := exec.CommandContext(f.ctx, "/bin/sh", append([]string{"-c", guideScript, "guide"}, arguments...)...)
+	command.Dir, command.Env = "/", []string{}
+	start, err := command.StdinPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		f.log.Warn("cannot start a shell to follow a moved directory", "error", err)
+		return
+	}
+	f.table.mu.Lock()
+	f.table.guides[uint32(command.Process.Pid)] = g
+	f.table.mu.Unlock()
+	_ = start.Close()  // A shell that has gone needs no start.
+	_ = command.Wait() // Its requests have shown how far it got.
+}
+
+// lookupForGuide gives the guide's node where that belongs. Otherwise it leaves the answer to the caller.
+func (r *request) lookupForGuide(g *guide, at place, out *fuse.EntryOut) (answered bool) {
+	isAlias := at.name == g.alias()
+	var attr client.Attr
+	var err error
+	if isAlias {
+		attr, err = r.client.Stat(r.ctx, g.node.id, client.Recent)
+	} else {
+		attr, err = r.client.Lookup(r.ctx, at.byID())
+	}
+	if err != nil || attr.Node != g.node.id {
+		return false
+	}
+	t, n := r.table, g.node
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if g.arrived || n.lookups == 0 || isAlias && g.taken != at.dir {
+		return false
+	}
+	if other := t.knownLocked(at, attr); other != nil && other != n {
+		g.taken = at.dir
+		return false
+	}
+	// Until the guide has arrived, nobody knows where the dentry is, and no other lookup may move it.
+	for _, d := range n.names {
+		d.detach()
+	}
+	n.adrift, g.offered = true, at
+	n.lookups++
+	*out = fuse.EntryOut{NodeId: n.number}
+	t.tellLocked(n, attr, &out.Attr)
+	return true
+}
+
+// noteArrival follows a guide's request about a node, which it can reach only once the dentry has moved.
+func (t *table) noteArrival(g *guide, n *node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	at := g.offered
+	if n != g.node || at.dir == nil || g.arrived {
+		return
+	}
+	g.arrived, n.adrift, n.names = true, false, nil
+	if t.knownLocked(at, client.Attr{Node: n.id}) == nil && at.name != g.alias() {
+		n.name(at)
+	} else {
+		n.names = []*dentry{{place: at, child: n}}
+	}
+}
+
+// isIn reports whether the kernel has a directory's node under the given parent.
+func (t *table) isIn(n *node, parent client.Node) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return !n.adrift && len(n.names) == 1 && n.names[0].dir.id == parent
+}
+
+// hasName is false for a directory that this mount has removed.
+func (t *table) hasName(n *node) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(n.names) > 0
+}
+
+func (t *table) guideFor(n *node) (g *guide, isNew bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if isNew = n.guide == nil; isNew {
+		n.guide = &guide{node: n, done: make(chan struct{})}
+	}
+	return n.guide, isNew
+}
+
+func (t *table) dismiss(g *guide) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	maps.DeleteFunc(t.guides, func(_ uint32, other *guide) bool { return other == g })
+	g.node.guide = nil
+	close(g.done)
+}
+
+// beginGuided returns the guide that a request comes from, or nil. endGuided must follow the former.
+func (t *table) beginGuided(thread uint32) *guide {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	g := t.guides[thread]
+	if g != nil {
+		g.asked++
+	}
+	return g
+}
+
+func (t *table) endGuided(g *guide) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	g.answered++
+}
+
+func (t *table) progressOf(g *guide) (answered int, asking bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return g.answered, g.asked > g.answered
+}
