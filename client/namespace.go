@@ -223,7 +223,7 @@ func (c *Client) SetAttr(ctx context.Context, node Node, change AttrChange) (Att
 	if change != (AttrChange{Size: change.Size}) || change.Size == nil {
 		request := &pb.SetAttr{
 			Ino: node.Ino, Mode: own(change.Mode), Uid: own(change.UID), Gid: own(change.GID),
-			Atime: own(change.Atime), Mtime: own(change.Mtime), Drop: privilegesToDrop(ctx),
+			Atime: own(change.Atime), Mtime: own(change.Mtime), Drop: privilegesToDrop(ctx), Owner: requiredOwner(ctx),
 		}
 		step := &pb.Step{Op: &pb.Step_SetAttr{SetAttr: request}}
 		if err := c.submit(ctx, c.operation(step, func() { c.doubt(c.inode(node)) }, nil)); err != nil {

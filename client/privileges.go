@@ -40,3 +40,17 @@ func removerOf(ctx context.Context) *pb.Remover {
 	remover, _ := ctx.Value(removerKey{}).(*pb.Remover)
 	return remover
 }
+
+type ownerKey struct{}
+
+// AsOwner makes SetAttr refuse a mode, an owner, a group or a time with EPERM, unless the node
+// is this user's when the change is applied.
+func AsOwner(ctx context.Context, uid uint32) context.Context {
+	return context.WithValue(ctx, ownerKey{}, &uid)
+}
+
+// requiredOwner returns nil unless the context comes from AsOwner.
+func requiredOwner(ctx context.Context) *uint32 {
+	uid, _ := ctx.Value(ownerKey{}).(*uint32)
+	return uid
+}

@@ -109,7 +109,18 @@ func (c *Client) SpaceAt(ctx context.Context, node Node) (Space, error) {
 }
 
 // A write is checked against the room that the shard last told of, with a lease or an
-// outcome, less what this client has added since. Only a refusal costs a question.
+// outcome, less what this client has added since. Only a refusal costs a question,
+// and growth by more than maxUnasked.
+
+// maxUnasked bounds what is added to a quota on one report of its room, which others may have used
+// since. The backlog bounds data in the same way, but holes take no room there.
+const maxUnasked = 64 << 20
+
+// quotaRoom is in bytes.
+type quotaRoom struct {
+	left    int64
+	unasked int64 // What has been added since the shard told of it.
+}
 
 // learnRoom takes the quotas that count a file.
 func (c *Client) learnRoom(s *session, n *inode, quotas []*pb.Quota) {
@@ -118,7 +129,7 @@ func (c *Client) learnRoom(s *session, n *inode, quotas []*pb.Quota) {
 		if q.Bytes > 0 {
 			n.quotas = append(n.quotas, q.Dir)
 			// The usage may be as high as an int64 goes, and the room must not wrap round.
-			s.room[q.Dir] = max(int64(q.Bytes)-int64(q.UsedBytes), math.MinInt64/2) - s.growth(q.Dir)
+			s.room[q.Dir] = &quotaRoom{left: max(int64(q.Bytes)-int64(q.UsedBytes), math.MinInt64/2) - s.growth(q.Dir)}
 		}
 	}
 }
@@ -176,7 +187,7 @@ func (f *File) prepareToGrowLocked(ctx context.Context, splits bool, size func(n
 	c, n := f.client, f.inode
 	for asked := false; ; asked = true {
 		s, err := f.prepareLocked(ctx, splits)
-		if err != nil || len(n.quotas) == 0 || s.fits(n, size(n.size())) {
+		if err != nil || len(n.quotas) == 0 || s.fits(n, size(n.size()), asked) {
 			return s, err
 		} else if asked {
 			return nil, syscall.EDQUOT
@@ -192,18 +203,25 @@ func (f *File) prepareToGrowLocked(ctx context.Context, splits bool, size func(n
 	}
 }
 
-func (s *session) fits(n *inode, size uint64) bool {
+func (s *session) fits(n *inode, size uint64, justAsked bool) bool {
 	return size <= n.size() || size > realm.MaxFileSize || !slices.ContainsFunc(n.quotas, func(dir uint64) bool {
-		room, limited := s.room[dir]
-		return limited && int64(size-n.size()) > room
+		room, more := s.room[dir], int64(size-n.size())
+		return room != nil && (more > room.left || !justAsked && room.unasked+more > maxUnasked)
 	})
+}
+
+// tookMuchRoom reports whether other clients should see a file's growth before the call returns.
+func (s *session) tookMuchRoom(n *inode) bool {
+	return slices.ContainsFunc(n.quotas, func(dir uint64) bool { return s.room[dir] != nil && s.room[dir].unasked > maxUnasked })
 }
 
 // spend follows a change to a file that had the given size.
 func (s *session) spend(n *inode, was uint64) {
+	more := int64(n.size()) - int64(was)
 	for _, dir := range n.quotas {
-		if _, limited := s.room[dir]; limited {
-			s.room[dir] -= int64(n.size()) - int64(was)
+		if room := s.room[dir]; room != nil {
+			room.left -= more
+			room.unasked += more
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -54,6 +55,43 @@ func TestAQuotaRefusesAWriteBeforeAcceptingIt(t *testing.T) {
 		w.limit("show", 0, 0)
 		w.save(w.a, "show/g", noise(5, mib))
 		w.fails(w.b.SetQuota(w.ctx, w.ref("show"), 0, 0), syscall.ENODATA)
+	})
+}
+
+func TestHolesDoNotTakeRoomThatAnotherClientHasUsed(t *testing.T) {
+	const limit = 1024 * mib
+	run(t, func(w *world) {
+		w.mkdir(w.a, "show")
+		w.limit("show", limit, 0)
+		first, second := w.open(w.a, "show/first", create), w.open(w.b, "show/second", create)
+		w.write(first, 0, []byte("x"))
+		w.write(second, 0, []byte("x"))
+		time.Sleep(100 * time.Millisecond) // Both know of all the room.
+		w.ok(first.Truncate(w.ctx, limit-mib))
+		w.fails(second.Truncate(w.ctx, limit-mib), syscall.EDQUOT)
+		_, err := second.WriteAt(w.ctx, []byte("x"), limit-mib)
+		w.fails(err, syscall.EDQUOT)
+		w.ok(second.Truncate(w.ctx, mib))
+		w.ok(errors.Join(first.Close(w.ctx), second.Close(w.ctx)))
+		w.uses("show", limit, 2)
+	})
+}
+
+func TestSimultaneousHolesStayWithinAQuota(t *testing.T) {
+	const limit = 1024 * mib
+	known.Bug(t, "quota-overshot-through-holes", func(t *testing.T) {
+		run(t, func(w *world) {
+			w.mkdir(w.a, "show")
+			w.limit("show", limit, 0)
+			files, errs, hold := []*client.File{w.open(w.a, "show/a", create), w.open(w.b, "show/b", create)}, make(chan error), make(chan struct{})
+			intercept(w, wire.Commit, func(*pb.CommitRequest, simnet.Call) simnet.Fate { return simnet.Fate{HoldRequest: hold} })
+			for _, f := range files {
+				go func() { errs <- f.Truncate(w.ctx, limit) }()
+			}
+			time.Sleep(time.Second)
+			close(hold)
+			w.fails(errors.Join(<-errs, <-errs), syscall.EDQUOT)
+		})
 	})
 }
 

@@ -236,7 +236,7 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 		s.log.CutIfLong()
 	}
 	c.reviewLocked(f.inode)
-	if err == nil && f.synchronous {
+	if err == nil && (f.synchronous || s.tookMuchRoom(f.inode)) {
 		err = f.confirmLocked(ctx, false)
 	}
 	return f.reportLocked(err)

@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"math"
+	"slices"
 	"syscall"
 	"time"
 
@@ -72,6 +73,9 @@ const tickSlack = 25 * time.Millisecond
 func (t *table) tellLocked(n *node, attr client.Attr, out *fuse.Attr) time.Duration {
 	*out = kernelAttr(attr)
 	n.attr = *out
+	if !slices.Contains(n.owners, attr.UID) {
+		n.owners = append(n.owners, attr.UID)
+	}
 	switch {
 	case n.id.Snapshot != 0:
 		return forever
@@ -175,6 +179,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	if resizes {
 		r.refreshTwins(attr)
 	}
+	f.table.forgetOwners(r.node)
 	f.table.answer(r.node, attr, out)
 	r.node.length.impose(in.Pid, attr.Size)
 	return fuse.OK
@@ -197,7 +202,7 @@ func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
 	if change == (client.AttrChange{}) && !onlyDrop && !r.node.id.ReadOnly() {
 		return r.client.Stat(r.ctx, r.node.id, client.Recent)
 	}
-	return r.client.SetAttr(r.ctx, r.node.id, change)
+	return r.setAttrIfAllowed(in, change)
 }
 
 func attrChange(in *fuse.SetAttrIn) (change client.AttrChange) {

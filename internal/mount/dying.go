@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/realmfs/realmfs/client"
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 // A caller that has been killed cannot end until its request has an answer, and during an
@@ -18,14 +18,10 @@ import (
 // programs expect no EINTR from a file system. So a request that has waited for a while
 // looks in procfs whether its caller is dying. That ends a wait whose answer nobody will
 // see, and changes no answer to a living caller.
+// A caller that procfs does not show may be alive, so its request waits for the servers.
 
-const (
-	// killPoll is how often a request that waits looks whether its caller is dying.
-	killPoll = 500 * time.Millisecond
-	// blindGrace is how long an fsync or a lock goes on waiting after a signal, if the mount
-	// cannot see the caller. POSIX lets both give EINTR, and both can safely be repeated.
-	blindGrace = 2 * time.Second
-)
+// killPoll is how often a request that waits looks whether its caller is dying.
+const killPoll = 500 * time.Millisecond
 
 // procfsIsOurs reports whether procfs numbers processes as the kernel's requests do.
 var procfsIsOurs = sync.OnceValue(func() bool {
@@ -57,41 +53,8 @@ func isDying(thread uint32) bool {
 	return field(pending)&(1<<(syscall.SIGKILL-1)) != 0 || field(flags)&exiting != 0 && field(exitCode)&signalBits != 0
 }
 
-// awaitDeath returns once the caller is dying or the context has ended. If the request is
-// repeatable and its caller is hidden, any signal counts.
-func awaitDeath(ctx context.Context, thread uint32, interrupt <-chan struct{}, repeatable bool) {
-	if !repeatable || isVisible(thread) {
-		interrupt = nil
-	}
-	var graceOver <-chan time.Time
-	for !isDying(thread) {
-		select {
-		case <-ctx.Done():
-			return
-		case <-graceOver:
-			return
-		case <-interrupt:
-			interrupt, graceOver = nil, time.After(blindGrace)
-		case <-time.After(killPoll):
-		}
-	}
-}
-
-// noteInterrupt remembers whether a handle's latest fsync or lock gave up waiting.
-func (f *fileSystem) noteInterrupt(file *client.File, err error) error {
-	if client.Errno(err) == syscall.EINTR {
-		f.interrupted.Store(file, true)
-	} else {
-		f.interrupted.Delete(file)
-	}
-	return err
-}
-
-// limitIfInterrupted bounds the wait of a close that follows such a call from a hidden
-// caller. If that caller was killed, the close is part of its exit, and gets no signal.
-func (r *request) limitIfInterrupted(file *client.File) {
-	_, interrupted := r.interrupted.Load(file)
-	if interrupted && !isVisible(r.caller.Pid) {
-		r.life.endAfter(blindGrace)
+// awaitDeath returns once the caller is dying or the context has ended.
+func awaitDeath(ctx context.Context, thread uint32) {
+	for !isDying(thread) && wire.Sleep(ctx, killPoll) == nil {
 	}
 }

@@ -46,7 +46,6 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 		f.client.Returned(uint64(in.Pid))
 	}
 	r.node.length.arrive(in.Pid)
-	r.limitIfInterrupted(file)
 	err := file.Flush(r.ctx)
 	if unlockErr := r.unlockAll(file, in.LockOwner); err == nil {
 		err = unlockErr
@@ -64,7 +63,7 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 	defer r.end()
 	file := f.files.get(in.Fh)
 	r.finishCachedWrites()
-	return r.status(f.noteInterrupt(file, file.Sync(r.ctx)))
+	return r.status(file.Sync(r.ctx))
 }
 
 func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
@@ -72,7 +71,6 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	f.table.countOpens(n, -1)
 	n.pages.release(in.Fh)
 	file := f.files.take(in.Fh)
-	f.interrupted.Delete(file)
 	f.noteRelease(in.Fh, file)
 	if err := file.Release(f.ctx); err != nil && f.ctx.Err() == nil {
 		f.log.Warn("releasing a file", "inode", n.id.Ino, "error", err)

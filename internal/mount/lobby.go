@@ -32,13 +32,13 @@ func (l *lobby) isOpen() bool {
 }
 
 // after answers once there is a client. As in any outage, only death ends the wait.
-func (l *lobby) after(interrupt <-chan struct{}, in *fuse.InHeader, answer func() fuse.Status) fuse.Status {
+func (l *lobby) after(in *fuse.InHeader, answer func() fuse.Status) fuse.Status {
 	if !l.isOpen() {
 		l.kernel.Relieve()
 		waiting, cancel := context.WithCancel(l.ctx)
 		defer cancel()
 		go func() {
-			awaitDeath(waiting, in.Pid, interrupt, false)
+			awaitDeath(waiting, in.Pid)
 			cancel()
 		}()
 		select {
@@ -57,7 +57,7 @@ func (l *lobby) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out *fuse
 		out.Attr = kernelAttr(client.Attr{Node: client.Root, Mode: syscall.S_IFDIR | 0o700, Links: 1})
 		return fuse.OK
 	}
-	return l.after(interrupt, &in.InHeader, func() fuse.Status { return l.fileSystem.GetAttr(interrupt, in, out) })
+	return l.after(&in.InHeader, func() fuse.Status { return l.fileSystem.GetAttr(interrupt, in, out) })
 }
 
 // StatFs tells of no space, so that a df of all mounts does not hang.
@@ -69,35 +69,35 @@ func (l *lobby) StatFs(interrupt <-chan struct{}, in *fuse.InHeader, out *fuse.S
 }
 
 func (l *lobby) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	return l.after(interrupt, in, func() fuse.Status { return l.fileSystem.Lookup(interrupt, in, name, out) })
+	return l.after(in, func() fuse.Status { return l.fileSystem.Lookup(interrupt, in, name, out) })
 }
 
 func (l *lobby) OpenDir(interrupt <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	return l.after(interrupt, &in.InHeader, func() fuse.Status { return l.fileSystem.OpenDir(interrupt, in, out) })
+	return l.after(&in.InHeader, func() fuse.Status { return l.fileSystem.OpenDir(interrupt, in, out) })
 }
 
 func (l *lobby) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	return l.after(interrupt, &in.InHeader, func() fuse.Status { return l.fileSystem.SetAttr(interrupt, in, out) })
+	return l.after(&in.InHeader, func() fuse.Status { return l.fileSystem.SetAttr(interrupt, in, out) })
 }
 
 func (l *lobby) GetXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
-	if status := l.after(interrupt, in, func() fuse.Status { return fuse.OK }); !status.Ok() {
+	if status := l.after(in, func() fuse.Status { return fuse.OK }); !status.Ok() {
 		return 0, status
 	}
 	return l.fileSystem.GetXAttr(interrupt, in, name, dest)
 }
 
 func (l *lobby) ListXAttr(interrupt <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
-	if status := l.after(interrupt, in, func() fuse.Status { return fuse.OK }); !status.Ok() {
+	if status := l.after(in, func() fuse.Status { return fuse.OK }); !status.Ok() {
 		return 0, status
 	}
 	return l.fileSystem.ListXAttr(interrupt, in, dest)
 }
 
 func (l *lobby) SetXAttr(interrupt <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	return l.after(interrupt, &in.InHeader, func() fuse.Status { return l.fileSystem.SetXAttr(interrupt, in, name, value) })
+	return l.after(&in.InHeader, func() fuse.Status { return l.fileSystem.SetXAttr(interrupt, in, name, value) })
 }
 
 func (l *lobby) RemoveXAttr(interrupt <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return l.after(interrupt, in, func() fuse.Status { return l.fileSystem.RemoveXAttr(interrupt, in, name) })
+	return l.after(in, func() fuse.Status { return l.fileSystem.RemoveXAttr(interrupt, in, name) })
 }

@@ -82,7 +82,7 @@ func (r *request) lock(in *fuse.LkIn, signalled <-chan struct{}) error {
 	} else {
 		err = file.SetLock(r.ctx, lock)
 	}
-	if r.noteInterrupt(file, err) != nil || lock.Kind == client.Unlocked {
+	if err != nil || lock.Kind == client.Unlocked {
 		return err
 	}
 	// Whoever takes a lock must see what the last holder wrote.

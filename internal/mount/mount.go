@@ -57,8 +57,7 @@ type fileSystem struct {
 	dirs   handles[listing]
 	copies allowance // For originals.
 
-	audiences   sync.Map // Has an *audience for the number of each open file (reports.go).
-	interrupted sync.Map // Has a key for each *client.File whose latest fsync or lock gave up.
+	audiences sync.Map // Has an *audience for the number of each open file (reports.go).
 }
 
 // Run mounts the file system and serves it, until ctx ends or somebody unmounts

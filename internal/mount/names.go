@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -40,8 +41,26 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 	attr, err := f.client.Link(r.ctx, r.node.id, at.byID())
 	if err == nil {
 		f.table.enter(at, attr, linkState{}, out)
+	} else if isGone(err) {
+		return f.table.refuseLink(r.node, in.Pid)
 	}
 	return r.status(err)
+}
+
+// refuseLink answers a link whose file has no name left. Its name may lead to a replacement, so
+// the kernel must walk again. If that brings the same file, the caller has named it by a descriptor,
+// or it is the new name's directory that has gone.
+func (t *table) refuseLink(n *node, thread uint32) fuse.Status {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if i := slices.Index(n.linkers, thread); i >= 0 {
+		n.linkers = slices.Delete(n.linkers, i, i+1)
+		return fuse.ENOENT
+	}
+	if thread != 0 { // All callers in another pid namespace have this number.
+		n.linkers = append(n.linkers, thread)
+	}
+	return fuse.Status(syscall.ESTALE)
 }
 
 func (f *fileSystem) Unlink(interrupt <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {

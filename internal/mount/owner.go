@@ -1,7 +1,14 @@
 package mount
 
 import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
 )
@@ -36,4 +43,78 @@ func (t *table) isIdleWithOtherOwner(n *node, attr client.Attr) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return n.hasOtherOwner(attr) && n.opens == 0
+}
+
+// setAttrIfAllowed has the shard check the owner again, if the kernel may have let the caller
+// through as that. The kernel's owner can be old, and another mount can change it at any time.
+// A caller whom the kernel cannot have taken for the owner has passed by a capability.
+func (r *request) setAttrIfAllowed(in *fuse.SetAttrIn, change client.AttrChange) (client.Attr, error) {
+	if needed := capabilitiesFor(in); needed != 0 && r.caller.Uid != 0 && r.table.mayPassForOwner(r.node, r.caller.Uid) {
+		attr, err := r.client.SetAttr(client.AsOwner(r.ctx, r.caller.Uid), r.node.id, change)
+		if client.Errno(err) != syscall.EPERM {
+			return attr, err
+		}
+		if attr, err = r.client.Stat(r.ctx, r.node.id, client.Latest); err != nil {
+			return attr, err
+		} else if !isCapable(r.caller.Pid, needed, attr) {
+			return attr, syscall.EPERM
+		}
+	}
+	return r.client.SetAttr(r.ctx, r.node.id, change)
+}
+
+// capabilitiesFor returns the bits of those that it takes to make a change to another's file.
+func capabilitiesFor(in *fuse.SetAttrIn) (needed uint64) {
+	const times, now = fuse.FATTR_ATIME | fuse.FATTR_MTIME, fuse.FATTR_ATIME_NOW | fuse.FATTR_MTIME_NOW
+	// Whoever may write a file may truncate it, or set both times to the present.
+	choosesTimes := in.Valid&times != 0 && in.Valid&now != now && in.Valid&fuse.FATTR_SIZE == 0
+	if choosesTimes || in.Valid&fuse.FATTR_MODE != 0 {
+		needed |= 1 << unix.CAP_FOWNER
+	}
+	if in.Valid&(fuse.FATTR_UID|fuse.FATTR_GID) != 0 {
+		needed |= 1 << unix.CAP_CHOWN
+	}
+	return needed
+}
+
+func (t *table) mayPassForOwner(n *node, uid uint32) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Contains(n.owners, uid)
+}
+
+// forgetOwners precedes the answer to a SETATTR, which the kernel never discards.
+func (t *table) forgetOwners(n *node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n.owners = nil
+}
+
+// isCapable reports whether procfs shows that a thread has some capabilities over a file.
+func isCapable(thread uint32, needed uint64, file client.Attr) bool {
+	if !isVisible(thread) {
+		return false
+	}
+	dir := fmt.Sprintf("/proc/%d/task/%[1]d/", thread)
+	status, _ := os.ReadFile(dir + "status")
+	_, rest, _ := strings.Cut(string(status), "\nCapEff:")
+	var effective uint64
+	_, _ = fmt.Sscanf(rest, "%x", &effective) // It stays 0 for a thread that has gone.
+	return effective&needed == needed && isMapped(dir, "uid_map", file.UID) && isMapped(dir, "gid_map", file.GID)
+}
+
+// isMapped reports whether a thread's user namespace has a user or a group. Anybody can have
+// capabilities in a namespace of her own, and they count only for those.
+func isMapped(dir, mapName string, id uint32) bool {
+	theirs, err := os.ReadFile(dir + mapName)
+	if ours, _ := os.ReadFile("/proc/self/" + mapName); err == nil && len(ours) > 0 && string(ours) == string(theirs) {
+		return true
+	}
+	for line := range strings.Lines(string(theirs)) {
+		var inside, first, count uint32
+		if _, err := fmt.Sscan(line, &inside, &first, &count); err == nil && id >= first && id-first < count {
+			return true
+		}
+	}
+	return false
 }

@@ -11,14 +11,8 @@ import (
 	"github.com/realmfs/realmfs/client"
 )
 
-// The operations that begin tells apart, from linux/fuse.h.
-const (
-	opRmdir  = 11
-	opFsync  = 20
-	opGetLk  = 31
-	opSetLk  = 32
-	opSetLkw = 33
-)
+// opRmdir is from linux/fuse.h.
+const opRmdir = 11
 
 // request is one request of the kernel, while it is being answered.
 type request struct {
@@ -29,13 +23,9 @@ type request struct {
 	node   *node
 }
 
-func (f *fileSystem) begin(interrupt <-chan struct{}, header *fuse.InHeader) request {
-	op := header.Opcode
-	ctx := &requestContext{
-		fs: f, inner: f.ctx, thread: header.Pid, interrupt: interrupt,
-		repeatable: op == opFsync || op == opGetLk || op == opSetLk || op == opSetLkw,
-	}
-	if op == opRmdir { // It may delete a snapshot, which is recorded.
+func (f *fileSystem) begin(_ <-chan struct{}, header *fuse.InHeader) request {
+	ctx := &requestContext{fs: f, inner: f.ctx, thread: header.Pid}
+	if header.Opcode == opRmdir { // It may delete a snapshot, which is recorded.
 		ctx.inner = client.AsUser(f.ctx, header.Uid)
 	}
 	return request{fileSystem: f, ctx: ctx, life: ctx, caller: caller{Caller: header.Caller}, node: f.table.node(header.NodeId)}
@@ -49,10 +39,8 @@ func (r *request) end() { r.life.end() }
 // is about to wait asks its context for Done, so the first call of Done relieves the reader and
 // starts to watch the caller.
 type requestContext struct {
-	fs         *fileSystem
-	thread     uint32
-	interrupt  <-chan struct{}
-	repeatable bool
+	fs     *fileSystem
+	thread uint32
 
 	mu     sync.Mutex      // It guards the rest, since a request may start goroutines.
 	inner  context.Context // It can be cancelled by itself once watch is set.
@@ -69,7 +57,7 @@ func (c *requestContext) Done() <-chan struct{} {
 		ctx, cancel := context.WithCancel(c.inner)
 		c.inner, c.cancel = ctx, cancel
 		c.watch = time.AfterFunc(killPoll, func() {
-			awaitDeath(ctx, c.thread, c.interrupt, c.repeatable)
+			awaitDeath(ctx, c.thread)
 			cancel()
 		})
 	}
@@ -84,15 +72,6 @@ func (c *requestContext) current() context.Context {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.inner
-}
-
-// endAfter makes the context end after a while, whatever becomes of the caller.
-func (c *requestContext) endAfter(limit time.Duration) {
-	c.Done()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.watch.Stop()
-	c.watch = time.AfterFunc(limit, c.cancel)
 }
 
 // cancelled stands in for the context of a request that has ended without waiting.

@@ -31,7 +31,6 @@ func TestWhatEndsTheWaitOfARequest(t *testing.T) {
 	for name, end := range map[string]func(r request, unmount func()){
 		"its answer": func(r request, _ func()) { r.end() },
 		"an unmount": func(_ request, unmount func()) { unmount() },
-		"its limit":  func(r request, _ func()) { r.life.endAfter(time.Millisecond) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			mounted, unmount := context.WithCancel(t.Context())

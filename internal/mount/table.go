@@ -38,6 +38,8 @@ type node struct {
 	children   map[string]*dentry // Of a directory: the latest answer for each name in it.
 	spared     string             // Of a directory: the name for which spare expects a second try.
 	attr       fuse.Attr          // What the kernel was told last.
+	owners     []uint32           // Those of whom the kernel may take one for the owner (owner.go).
+	linkers    []uint32           // The threads whose link to it was sent back (names.go).
 	pages      *pages             // Set for good when a file is first opened.
 	used       time.Time          // When it was last looked up, or picked (prune.go).
 	picked     bool

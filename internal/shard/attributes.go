@@ -41,6 +41,11 @@ func (u *update) setAttr(op *pb.SetAttr, time int64) (*pb.Outcome, error) {
 	if op.GetUid() == realm.NoOwner || op.GetGid() == realm.NoOwner {
 		return nil, syscall.EINVAL
 	}
+	if op.Owner != nil {
+		if inode := u.Inode(realm.Ino(op.Ino), realm.Live); inode != nil && inode.Uid != *op.Owner {
+			return nil, syscall.EPERM
+		}
+	}
 	return u.amend(op.Ino, time, func(inode *pb.Inode) {
 		inode.Mode = wire.ModeAfter(op.Drop, inode.Mode, inode.Gid)
 		if op.Mode != nil {

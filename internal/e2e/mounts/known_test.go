@@ -73,6 +73,30 @@ func TestAShrunkFilesLastPageBesideWritesInAContainer(t *testing.T) {
 	})
 }
 
+func TestCallersCanBeKilledDuringAnOutageInAContainer(t *testing.T) {
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can make a pid namespace")
+	}
+	t.Parallel()
+	known.RacyBug(t, "mount-container-killed-caller-hangs", func(t *testing.T) {
+		cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 1, Stores: 3, Mounts: 1})
+		testKillingCallers(t, cluster, mountInPidNamespace(t, cluster))
+	})
+}
+
+// The kernel names no working directory to the mount, until a path leads through it.
+func TestGetcwdSeesAnotherMountsMove(t *testing.T) {
+	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) {
+		playAll(t, scenario{"getcwd", func(t *testing.T, d dirs) {
+			shot := holdShot(t, d)
+			check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
+			if got := pathOf(t, shot); got != d.b+"/sq2/shot" {
+				t.Fatalf("the directory is said to be %s", got)
+			}
+		}})
+	})
+}
+
 // startInContainers gives each mount a pid namespace, if root runs it.
 func startInContainers(t *testing.T) *local.Cluster {
 	return labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(node local.Node, cmd *exec.Cmd) {

@@ -42,6 +42,8 @@ func runWriter() {
 		switch orders.Text() {
 		case "sync":
 			err = file.Sync()
+		case "sync amid signals":
+			err = syncAmidSignals(file)
 		case "lock":
 			err = unix.Flock(int(file.Fd()), unix.LOCK_EX)
 		case "close":
@@ -351,4 +353,28 @@ func testWaitingWrite(t *testing.T, cluster *local.Cluster) {
 		check(t, cluster.Resume(meta))
 	}
 	check(t, <-written)
+}
+
+// The link waits behind a write, while its source is replaced but stays open.
+func TestALinkWhoseSourceIsReplacedFindsTheReplacement(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	a, b := cluster.MountPath(0), cluster.MountPath(1)
+	write(t, b+"/source", "old")
+	write(t, b+"/next", "new")
+	replaced := open(t, a+"/source", os.O_RDONLY)
+	ahead := startWriter(t, a+"/ahead")
+	ahead.do("sync", fine)
+	eachStore(t, cluster, cluster.Pause)
+	ahead.do("pixels", fine)
+	linked := make(chan error, 1)
+	go func() { linked <- os.Link(a+"/source", a+"/link") }()
+	time.Sleep(300 * time.Millisecond) // A link that starts later finds the replacement anyway.
+	err := os.Rename(b+"/next", b+"/source")
+	eachStore(t, cluster, cluster.Resume)
+	check(t, errors.Join(err, <-linked))
+	wantFile(t, b+"/link", "new")
+
+	err = unix.Linkat(unix.AT_FDCWD, from(replaced, ""), unix.AT_FDCWD, a+"/revived", unix.AT_SYMLINK_FOLLOW)
+	wantErrno(t, err, syscall.ENOENT)
 }

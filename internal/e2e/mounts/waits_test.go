@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -63,32 +65,74 @@ func TestAWriterThatWaitsForAPausedClientHoldsUpNobody(t *testing.T) {
 func TestCallersCanBeKilledDuringAnOutage(t *testing.T) {
 	t.Parallel()
 	cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 1, Stores: 3, Mounts: 1})
-	dirs := []string{cluster.MountPath(0)}
-	if os.Geteuid() == 0 {
-		dirs = append(dirs, mountInPidNamespace(t, cluster))
-	}
+	testKillingCallers(t, cluster, cluster.MountPath(0))
+}
+
+func testKillingCallers(t *testing.T, cluster *local.Cluster, dir string) {
 	var writers []writer
 	orders := []string{"sync", "lock"}
-	for i := range len(dirs) * len(orders) {
-		writers = append(writers, startWriter(t, fmt.Sprint(dirs[i/len(orders)], "/", i)))
+	for i, order := range orders {
+		writers = append(writers, startWriter(t, dir+"/"+order))
 		writers[i].do("unconfirmed", fine)
 	}
 	meta := cluster.Nodes(local.Meta)[0]
 	check(t, cluster.Pause(meta))
 	defer cluster.Resume(meta)
 	for i, w := range writers {
-		fmt.Fprintln(w.orders, orders[i%len(orders)])
+		fmt.Fprintln(w.orders, orders[i])
 	}
 	time.Sleep(300 * time.Millisecond)
 	for _, w := range writers {
 		check(t, w.process.Kill())
 	}
 	for i, w := range writers {
-		within(t, 15*time.Second, fmt.Sprintf("killing a caller of %s in %s", orders[i%len(orders)], dirs[i/len(orders)]), func() error {
+		within(t, 15*time.Second, "killing a caller of "+orders[i], func() error {
 			_, err := w.process.Wait()
 			return err
 		})
 	}
+}
+
+// Such a mount cannot tell this signal from a fatal one.
+func TestASignalEndsNoStalledSaveInAContainer(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can make a pid namespace")
+	}
+	cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 1, Stores: 3, Mounts: 1})
+	w := startWriter(t, mountInPidNamespace(t, cluster)+"/frame")
+	w.do("sync", fine)
+	eachStore(t, cluster, cluster.Pause)
+	resume := sync.OnceFunc(func() { eachStore(t, cluster, cluster.Resume) })
+	defer resume()
+	w.do("pixels", fine)
+	fmt.Fprintln(w.orders, "sync amid signals")
+	time.Sleep(4 * time.Second) // This is the stall.
+	resume()
+	if w.answers.Scan(); w.answers.Text() != fine {
+		t.Fatalf("fsync gave %q", w.answers.Text())
+	}
+	w.do("close", fine)
+	wantFile(t, cluster.MountPath(0)+"/frame", "pixels")
+}
+
+// syncAmidSignals does not repeat the call, as package os would.
+func syncAmidSignals(file *os.File) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	thread, done := syscall.Gettid(), make(chan struct{})
+	defer close(done)
+	go func() {
+		for {
+			select {
+			case <-done:
+				return
+			case <-time.After(100 * time.Millisecond):
+				_ = syscall.Tgkill(os.Getpid(), thread, syscall.SIGURG) // Go ignores it.
+			}
+		}
+	}()
+	return syscall.Fsync(int(file.Fd()))
 }
 
 // mountInPidNamespace makes a mount that cannot see its callers, as in a container.

@@ -23,7 +23,6 @@ func TestMain(m *testing.M) { labtest.Main(m) }
 // certain lists the bugs that show however busy the machine is. The other
 // scripts judge time, or depend on who wins a race.
 var certain = []string{
-	"mount-dotdot-acts-in-old-parent",
 	"security-up-trusts-a-directory-with-an-acl",
 }
 

@@ -2790,7 +2790,8 @@ type SetAttr struct {
 	Gid           *uint32                `protobuf:"varint,4,opt,name=gid,proto3,oneof" json:"gid,omitempty"`
 	Atime         *int64                 `protobuf:"varint,5,opt,name=atime,proto3,oneof" json:"atime,omitempty"`
 	Mtime         *int64                 `protobuf:"varint,6,opt,name=mtime,proto3,oneof" json:"mtime,omitempty"`
-	Drop          *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"` // It comes before the rest.
+	Drop          *DropPrivileges        `protobuf:"bytes,110,opt,name=drop,proto3" json:"drop,omitempty"`          // It comes before the rest.
+	Owner         *uint32                `protobuf:"varint,340,opt,name=owner,proto3,oneof" json:"owner,omitempty"` // The step gets EPERM if the inode is another user's.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2872,6 +2873,13 @@ func (x *SetAttr) GetDrop() *DropPrivileges {
 		return x.Drop
 	}
 	return nil
+}
+
+func (x *SetAttr) GetOwner() uint32 {
+	if x != nil && x.Owner != nil {
+		return *x.Owner
+	}
+	return 0
 }
 
 type SetXattr struct {
@@ -4533,7 +4541,7 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"no_replace\x18\x03 \x01(\bR\tnoReplace\x12\x1a\n" +
 	"\bexchange\x18\x04 \x01(\bR\bexchange\x12+\n" +
-	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\xf2\x01\n" +
+	"\aremover\x18\x8e\x02 \x01(\v2\x10.realmfs.RemoverR\aremover\"\x98\x02\n" +
 	"\aSetAttr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12\x17\n" +
 	"\x04mode\x18\x02 \x01(\rH\x00R\x04mode\x88\x01\x01\x12\x15\n" +
@@ -4541,12 +4549,14 @@ const file_shard_proto_rawDesc = "" +
 	"\x03gid\x18\x04 \x01(\rH\x02R\x03gid\x88\x01\x01\x12\x19\n" +
 	"\x05atime\x18\x05 \x01(\x03H\x03R\x05atime\x88\x01\x01\x12\x19\n" +
 	"\x05mtime\x18\x06 \x01(\x03H\x04R\x05mtime\x88\x01\x01\x12+\n" +
-	"\x04drop\x18n \x01(\v2\x17.realmfs.DropPrivilegesR\x04dropB\a\n" +
+	"\x04drop\x18n \x01(\v2\x17.realmfs.DropPrivilegesR\x04drop\x12\x1a\n" +
+	"\x05owner\x18\xd4\x02 \x01(\rH\x05R\x05owner\x88\x01\x01B\a\n" +
 	"\x05_modeB\x06\n" +
 	"\x04_uidB\x06\n" +
 	"\x04_gidB\b\n" +
 	"\x06_atimeB\b\n" +
-	"\x06_mtime\"\x99\x01\n" +
+	"\x06_mtimeB\b\n" +
+	"\x06_owner\"\x99\x01\n" +
 	"\bSetXattr\x12\x10\n" +
 	"\x03ino\x18\x01 \x01(\x04R\x03ino\x12$\n" +
 	"\x05xattr\x18\x02 \x01(\v2\x0e.realmfs.XattrR\x05xattr\x12\x16\n" +

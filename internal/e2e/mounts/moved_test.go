@@ -1,0 +1,121 @@
+package mounts
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+	"github.com/realmfs/realmfs/internal/local"
+)
+
+func TestDirectoriesThatAnotherMountHasMoved(t *testing.T) {
+	t.Parallel()
+	playAll(t,
+		scenario{"the parent is the new one at once", testParentAfterMoves},
+		scenario{"so is an ancestor's", testGrandparentAfterMove},
+		scenario{"whoever entered by the new name is not disturbed", testParentBesideANewcomer},
+		scenario{"the old parent can be moved inside", testOldParentMovesInside},
+		scenario{"the new path can be very long", testParentAtALongPath},
+	)
+}
+
+// holdShot returns sq1/shot on the second mount, like a working directory. Each sequence has its name in its notes.
+func holdShot(t *testing.T, d dirs) *os.File {
+	check(t, errors.Join(os.MkdirAll(d.a+"/sq1/shot/render", 0o755), os.Mkdir(d.a+"/sq2", 0o755)))
+	write(t, d.a+"/sq1/notes", "sq1")
+	write(t, d.a+"/sq2/notes", "sq2")
+	return open(t, d.b+"/sq1/shot", unix.O_PATH)
+}
+
+// from returns a path that starts at an open directory.
+func from(dir *os.File, path string) string { return fmt.Sprint("/proc/self/fd/", dir.Fd(), path) }
+
+// pathOf is what getcwd would say in a directory.
+func pathOf(t *testing.T, dir *os.File) string {
+	path, err := os.Readlink(from(dir, ""))
+	check(t, err)
+	return path
+}
+
+func testParentAfterMoves(t *testing.T, d dirs) {
+	shot := holdShot(t, d)
+	for _, move := range [][2]string{{"sq1", "sq2"}, {"sq2", "sq1"}, {"sq1", "sq2"}} {
+		check(t, os.Rename(d.a+"/"+move[0]+"/shot", d.a+"/"+move[1]+"/shot"))
+		wantFile(t, from(shot, "/../notes"), move[1])
+		if got, want := pathOf(t, shot), d.b+"/"+move[1]+"/shot"; got != want {
+			t.Fatalf("the directory is said to be %s, and is %s", got, want)
+		}
+	}
+	check(t, os.Remove(from(shot, "/../notes")))
+	wantMissing(t, d.a+"/sq2/notes")
+	wantFile(t, d.a+"/sq1/notes", "sq1")
+	check(t, os.Rename(d.b+"/sq2/shot", d.b+"/sq1/shot"))
+	wantFile(t, from(shot, "/../notes"), "sq1")
+}
+
+func testGrandparentAfterMove(t *testing.T, d dirs) {
+	render := open(t, from(holdShot(t, d), "/render"), unix.O_PATH)
+	check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/-a 'new' name"))
+	wantMissing(t, d.b+"/sq1/shot")
+	check(t, os.RemoveAll(d.a+"/sq1"))
+	wantFile(t, from(render, "/../../notes"), "sq2")
+}
+
+func testParentBesideANewcomer(t *testing.T, d dirs) {
+	shot := holdShot(t, d)
+	check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
+	newcomer := open(t, d.b+"/sq2/shot", unix.O_PATH)
+	wantFile(t, from(shot, "/../notes"), "sq2")
+	if got := pathOf(t, newcomer); got != d.b+"/sq2/shot" {
+		t.Fatalf("the newcomer is said to be in %s", got)
+	}
+	if got := pathOf(t, shot); !strings.HasSuffix(got, " (deleted)") {
+		t.Fatalf("the directory is said to be %s", got)
+	}
+	check(t, os.Rename(d.b+"/sq2/shot", d.b+"/sq1/shot")) // The kernel moves only the newcomer's.
+	wantFile(t, from(shot, "/../notes"), "sq1")
+	wantFile(t, from(newcomer, "/../notes"), "sq1")
+}
+
+func testOldParentMovesInside(t *testing.T, d dirs) {
+	shot := holdShot(t, d)
+	check(t, os.Rename(d.a+"/sq1/shot", d.a+"/shot"))
+	check(t, syscall.Rename(d.b+"/sq1", from(shot, "/sq1")))
+	wantFile(t, d.a+"/shot/sq1/notes", "sq1")
+}
+
+func testParentAtALongPath(t *testing.T, d dirs) {
+	shot, deep := holdShot(t, d), open(t, d.a, unix.O_PATH)
+	for range 20 {
+		step := from(deep, "/"+strings.Repeat("x", 255))
+		check(t, os.Mkdir(step, 0o755))
+		deep = open(t, step, unix.O_PATH)
+	}
+	write(t, from(deep, "/notes"), "deep")
+	check(t, os.Rename(d.a+"/sq1/shot", from(deep, "/shot")))
+	wantFile(t, from(shot, "/../notes"), "deep")
+}
+
+// The mount cannot reach the new place by a path once another file system covers it.
+func TestAParentThatCannotBeReachedGivesAnError(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can cover a mount")
+	}
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+	d := dirs{cluster.MountPath(0), cluster.MountPath(1)}
+	shot := holdShot(t, d)
+	check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
+	check(t, unix.Mount("cover", d.b, "tmpfs", 0, ""))
+	err := syscall.Unlink(from(shot, "/../notes"))
+	check(t, unix.Unmount(d.b, unix.MNT_DETACH))
+	wantErrno(t, err, syscall.ESTALE)
+	wantFile(t, d.a+"/sq1/notes", "sq1")
+	wantFile(t, from(shot, "/../notes"), "sq2")
+}

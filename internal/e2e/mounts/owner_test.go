@@ -1,0 +1,69 @@
+package mounts
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/realmfs/realmfs/internal/lab/labtest"
+)
+
+const formerOwner, newOwner = 1001, 1002
+
+func TestWhatAnotherMountHasGivenAway(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can act as several users")
+	}
+	playAll(t,
+		scenario{"its former owner cannot change", testFormerOwner},
+		scenario{"unless she has the capability", testCapableFormerOwner},
+	)
+}
+
+// giveAway returns a descriptor whose kernel still knows the former owner.
+func giveAway(t *testing.T, d dirs, name string) int {
+	check(t, os.Chown(d.a+name, formerOwner, formerOwner))
+	held := open(t, d.b+name, os.O_RDONLY)
+	check(t, os.Chown(d.a+name, newOwner, newOwner))
+	return int(held.Fd())
+}
+
+// asFormerOwner makes a call with only these of the capabilities over files.
+func asFormerOwner(capabilities uint32, call func() error) (err error) {
+	inBriefThread(func() {
+		header, sets := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+		err = errors.Join(unix.Setfsgid(formerOwner), unix.Setfsuid(formerOwner), unix.Capget(&header, &sets[0]))
+		sets[0].Effective |= capabilities
+		if err = errors.Join(err, unix.Capset(&header, &sets[0])); err == nil {
+			err = call()
+		}
+	})
+	return err
+}
+
+func testFormerOwner(t *testing.T, d dirs) {
+	write(t, d.a+"/file", "")
+	check(t, os.Mkdir(d.a+"/dir", 0o755))
+	for _, name := range []string{"/file", "/dir"} {
+		for call, change := range map[string]func(fd int) error{
+			"fchmod":  func(fd int) error { return unix.Fchmod(fd, 0o4777) },
+			"fchown":  func(fd int) error { return unix.Fchown(fd, formerOwner, formerOwner) },
+			"futimes": func(fd int) error { return unix.Futimes(fd, []unix.Timeval{{Sec: 1}, {Sec: 1}}) },
+		} {
+			fd := giveAway(t, d, name)
+			if err := asFormerOwner(0, func() error { return change(fd) }); !errors.Is(err, syscall.EPERM) {
+				t.Errorf("%s of %s gave %v", call, name, err)
+			}
+		}
+	}
+}
+
+func testCapableFormerOwner(t *testing.T, d dirs) {
+	write(t, d.a+"/file", "")
+	fd := giveAway(t, d, "/file")
+	check(t, asFormerOwner(1<<unix.CAP_FOWNER, func() error { return unix.Fchmod(fd, 0o600) }))
+}
