@@ -1,15 +1,19 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"os/exec"
 	"path"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -24,8 +28,10 @@ import (
 // a short-lived shell, walks to the new place, and its lookup alone gets the old node. It must be
 // another process: a thread that waits for its own mount cannot be killed.
 //
-// The kernel only tries for the locks that the move takes, and the caller itself may hold them.
-// If the move keeps failing, the caller gets ESTALE, and the kernel starts a call by path once more.
+// The kernel only tries for the locks that the move takes. Renames can keep them busy, and the
+// caller itself may hold them. If the move keeps failing, the caller gets ESTALE, and the kernel starts
+// a call by path once more. But the request does not say whether ".." is to follow, and other calls
+// must not fail. So a caller in whose paths procfs shows no ".." goes on after one try.
 
 // guideScript waits until its process is known, and gets the name, the alias and the way to the parent.
 // A lookup that follows the move takes the alias away again.
@@ -34,10 +40,11 @@ for step; do cd -P "$step" || exit; done
 test -e "./$name/."; test -e "./$alias/."; test -e "./$alias"`
 
 const (
-	maxGuides  = 30 // For one request.
+	maxGuides  = 100 // For one request.
 	guidePause = 10 * time.Millisecond
 	// guidePatience is how long a guide may wait for something other than this mount's answers.
 	guidePatience = 2 * time.Second
+	briefPatience = 100 * time.Millisecond // For a caller that can do without it.
 	// namesPerStep keeps a path below PATH_MAX.
 	namesPerStep = 15
 )
@@ -78,7 +85,11 @@ func (r *request) statInPlace() (client.Attr, error) {
 			r.log.Warn("the kernel would not follow a directory that another client has moved", "inode", r.node.id.Ino)
 			return attr, errWalkAgain
 		}
-		if arrived, err := r.follow(at); arrived || err != nil {
+		if !r.mayClimb() {
+			_, _ = r.follow(at, briefPatience) // The next request tries again.
+			return attr, nil
+		}
+		if arrived, err := r.follow(at, guidePatience); arrived || err != nil {
 			return attr, err
 		}
 		if wire.Sleep(r.ctx, guidePause) != nil {
@@ -87,9 +98,30 @@ func (r *request) statInPlace() (client.Attr, error) {
 	}
 }
 
+// mayClimb is false if the caller's system call is seen to have no ".." in a path. Only root
+// looks, as in append.go. Whatever could be the address of a path is taken for one.
+func (r *request) mayClimb() bool {
+	if os.Geteuid() != 0 {
+		return true
+	}
+	call := r.systemCall()
+	if call.number < 0 || call.number == unix.SYS_IO_URING_ENTER {
+		return true
+	}
+	text := make([]byte, unix.PathMax)
+	local := []unix.Iovec{{Base: &text[0]}}
+	local[0].SetLen(len(text))
+	return slices.ContainsFunc(call.paths[:], func(address uint64) bool {
+		clear(text)
+		_, err := unix.ProcessVMReadv(int(r.caller.Pid), local, []unix.RemoteIovec{{Base: uintptr(address), Len: len(text)}}, 0)
+		isUnknown := err != nil && !errors.Is(err, unix.EFAULT) // That is a number, and no address.
+		return isUnknown || slices.Contains(strings.Split(unix.ByteSliceToString(text), "/"), "..")
+	})
+}
+
 // follow sends a guide, or waits for the one that is under way. That one may have
 // set out before this request began, so its arrival does not count.
-func (r *request) follow(to client.Place) (arrived bool, err error) {
+func (r *request) follow(to client.Place, patience time.Duration) (arrived bool, err error) {
 	way, err := r.wayTo(to.Dir)
 	if isGone(err) {
 		return false, nil // It has moved again.
@@ -110,7 +142,7 @@ func (r *request) follow(to client.Place) (arrived bool, err error) {
 			return isNew && g.arrived, nil
 		case <-r.ctx.Done():
 			return false, syscall.EINTR
-		case <-time.After(guidePatience):
+		case <-time.After(patience):
 			before = answered
 		}
 	}
@@ -173,7 +205,10 @@ func (r *request) lookupForGuide(g *guide, at place, out *fuse.EntryOut) (answer
 	if g.arrived || n.lookups == 0 || isAlias && g.taken != at.dir {
 		return false
 	}
-	if other := t.knownLocked(at, attr); other != nil && other != n {
+	switch known := t.knownLocked(at, attr); {
+	case known == n && !n.adrift: // This mount's own rename has brought it here.
+		return false
+	case known != nil && known != n, at.dir.spared == at.name:
 		g.taken = at.dir
 		return false
 	}

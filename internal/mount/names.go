@@ -1,8 +1,9 @@
 package mount
 
 import (
-	"slices"
+	"maps"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -37,30 +38,38 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	at := place{r.node, name}
-	r.node = f.table.node(in.Oldnodeid) // ESTALE is about the file.
+	r.node = f.table.node(in.Oldnodeid)
 	attr, err := f.client.Link(r.ctx, r.node.id, at.byID())
-	if err == nil {
+	// A file that has lost its last name may have been replaced, so the kernel must walk again. It
+	// does that once, and a caller who has named the file by a descriptor then comes back with it.
+	switch walkAgain := f.table.endLink(linkCall{in.Pid, name}, isGone(err)); {
+	case walkAgain:
+		return fuse.Status(syscall.ESTALE)
+	case isGone(err):
+		return fuse.ENOENT
+	case err == nil:
 		f.table.enter(at, attr, linkState{}, out)
-	} else if isGone(err) {
-		return f.table.refuseLink(r.node, in.Pid)
 	}
 	return r.status(err)
 }
 
-// refuseLink answers a link whose file has no name left. Its name may lead to a replacement, so
-// the kernel must walk again. If that brings the same file, the caller has named it by a descriptor,
-// or it is the new name's directory that has gone.
-func (t *table) refuseLink(n *node, thread uint32) fuse.Status {
+// linkCall has the new name too, since all callers in another pid namespace are thread 0.
+type linkCall struct {
+	thread uint32
+	name   string
+}
+
+// endLink reports whether a link that has found something gone is still to have its second try.
+func (t *table) endLink(call linkCall, gone bool) (walkAgain bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if i := slices.Index(n.linkers, thread); i >= 0 {
-		n.linkers = slices.Delete(n.linkers, i, i+1)
-		return fuse.ENOENT
+	if _, second := t.linksSentBack[call]; second || !gone {
+		delete(t.linksSentBack, call)
+		return false
 	}
-	if thread != 0 { // All callers in another pid namespace have this number.
-		n.linkers = append(n.linkers, thread)
-	}
-	return fuse.Status(syscall.ESTALE)
+	maps.DeleteFunc(t.linksSentBack, func(_ linkCall, at time.Time) bool { return time.Since(at) > walkPatience })
+	t.linksSentBack[call] = time.Now()
+	return true
 }
 
 func (f *fileSystem) Unlink(interrupt <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {

@@ -179,6 +179,7 @@ type systemCall struct {
 	number int
 	count  uint64
 	flags  uint64
+	paths  [4]uint64 // The first four, among which are the addresses of any paths.
 }
 
 var (
@@ -226,10 +227,12 @@ func parseSystemCall(text string) systemCall {
 		return unknownCall
 	}
 	number, err := strconv.Atoi(fields[0])
-	count, countErr := strconv.ParseUint(fields[3], 0, 64)
-	flags, flagsErr := strconv.ParseUint(fields[6], 0, 64)
-	if err != nil || countErr != nil || flagsErr != nil {
+	var arguments [6]uint64
+	for i := 0; i < len(arguments) && err == nil; i++ {
+		arguments[i], err = strconv.ParseUint(fields[1+i], 0, 64)
+	}
+	if err != nil {
 		return unknownCall
 	}
-	return systemCall{number, count, flags}
+	return systemCall{number, arguments[2], arguments[5], [4]uint64(arguments[:])}
 }

@@ -39,7 +39,6 @@ type node struct {
 	spared     string             // Of a directory: the name for which spare expects a second try.
 	attr       fuse.Attr          // What the kernel was told last.
 	owners     []uint32           // Those of whom the kernel may take one for the owner (owner.go).
-	linkers    []uint32           // The threads whose link to it was sent back (names.go).
 	pages      *pages             // Set for good when a file is first opened.
 	used       time.Time          // When it was last looked up, or picked (prune.go).
 	picked     bool
@@ -85,8 +84,9 @@ type table struct {
 	files    map[client.Node]*node   // The node that a lookup of each file gives.
 	open     map[client.Node][]*node // The nodes that have handles.
 	// sentBack has the threads whose open is starting again, and when it was refused (open.go).
-	sentBack map[uint32]time.Time
-	guides   map[uint32]*guide // By their processes.
+	sentBack      map[uint32]time.Time
+	linksSentBack map[linkCall]time.Time // The same for links (names.go).
+	guides        map[uint32]*guide      // By their processes.
 }
 
 func newTable() *table {
@@ -94,12 +94,13 @@ func newTable() *table {
 	return &table{
 		// Before Linux 6.9 we cannot refuse name_to_handle_at, whose handles hold these
 		// numbers. A random start keeps an earlier mount's handles from matching.
-		first:    1<<62 + rand.Uint64N(1<<62),
-		byNumber: map[uint64]*node{root.number: root},
-		files:    map[client.Node]*node{},
-		open:     map[client.Node][]*node{},
-		sentBack: map[uint32]time.Time{},
-		guides:   map[uint32]*guide{},
+		first:         1<<62 + rand.Uint64N(1<<62),
+		byNumber:      map[uint64]*node{root.number: root},
+		files:         map[client.Node]*node{},
+		open:          map[client.Node][]*node{},
+		sentBack:      map[uint32]time.Time{},
+		linksSentBack: map[linkCall]time.Time{},
+		guides:        map[uint32]*guide{},
 	}
 }
 

@@ -4,9 +4,11 @@ package mounts
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -94,6 +96,75 @@ func TestGetcwdSeesAnotherMountsMove(t *testing.T) {
 				t.Fatalf("the directory is said to be %s", got)
 			}
 		}})
+	})
+}
+
+func TestANewOwnerCanChmodThroughAnOldDescriptor(t *testing.T) {
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can act as several users")
+	}
+	known.Bug(t, "former-owner-can-chmod", func(t *testing.T) {
+		playAll(t, scenario{"fchmod", func(t *testing.T, d dirs) {
+			write(t, d.a+"/file", "")
+			fd := giveAway(t, d, "/file")
+			time.Sleep(2 * time.Second) // This is longer than an open descriptor may lag.
+			var err error
+			inBriefThread(func() { err = errors.Join(syscall.Setfsuid(newOwner), syscall.Fchmod(fd, 0o600)) })
+			check(t, err)
+		}})
+	})
+}
+
+func TestALinkFindsASourceThatIsReplacedAllTheTime(t *testing.T) {
+	known.RacyBug(t, "mount-link-misses-a-replaced-source", func(t *testing.T) {
+		playAll(t, scenario{"link", func(t *testing.T, d dirs) {
+			write(t, d.a+"/source", "")
+			together(t, repeat(3*time.Second, func(int) error {
+				return errors.Join(os.WriteFile(d.a+"/next", nil, 0o644), os.Rename(d.a+"/next", d.a+"/source"))
+			}), repeat(3*time.Second, func(step int) error {
+				return os.Link(d.a+"/source", fmt.Sprint(d.a, "/", step))
+			}))
+		}})
+	})
+}
+
+func TestACallThatFailsAsItsMountDiesHasNoEffect(t *testing.T) {
+	known.RacyBug(t, "mount-death-leaves-a-call-in-doubt", func(t *testing.T) {
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+		a, b := cluster.MountPath(0), cluster.MountPath(1)
+		write(t, a+"/source", "")
+		// The change waits at the shard, for the read lease of a mount that is paused.
+		time.Sleep(2 * time.Second)
+		wantFile(t, b+"/source", "")
+		reader := local.Node{Kind: local.Mount, Index: 1}
+		check(t, cluster.Pause(reader))
+		made := make(chan error)
+		go func() { made <- os.Mkdir(a+"/made", 0o755) }()
+		time.Sleep(10 * time.Millisecond)
+		pid, _ := cluster.Process(local.Node{Kind: local.Mount})
+		check(t, errors.Join(syscall.Kill(pid, syscall.SIGKILL), cluster.Resume(reader)))
+		err := <-made
+		time.Sleep(time.Second)
+		if _, statErr := os.Stat(b + "/made"); err != nil && statErr == nil {
+			t.Fatalf("the directory was made, and yet: %v", err)
+		}
+	})
+}
+
+// Only older kernels show it. See scripts/old-kernel.
+func TestAMountThatDiesWithItsGuardFreesItsCallers(t *testing.T) {
+	known.RacyBug(t, "mount-callers-hang-without-the-guard", func(t *testing.T) {
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+		pid, _ := cluster.Process(local.Node{Kind: local.Mount, Index: 1})
+		lists, err := filepath.Glob(fmt.Sprint("/proc/", pid, "/task/*/children"))
+		check(t, err)
+		for _, list := range lists {
+			var guard int
+			if _, err := fmt.Sscan(read(t, list), &guard); err == nil {
+				check(t, syscall.Kill(guard, syscall.SIGKILL))
+			}
+		}
+		testKillDuringNotify(t, cluster)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -21,6 +22,7 @@ func TestDirectoriesThatAnotherMountHasMoved(t *testing.T) {
 		scenario{"so is an ancestor's", testGrandparentAfterMove},
 		scenario{"whoever entered by the new name is not disturbed", testParentBesideANewcomer},
 		scenario{"the old parent can be moved inside", testOldParentMovesInside},
+		scenario{"a busy mount gives the new parent or an error", testParentOnABusyMount},
 		scenario{"the new path can be very long", testParentAtALongPath},
 	)
 }
@@ -86,8 +88,32 @@ func testParentBesideANewcomer(t *testing.T, d dirs) {
 func testOldParentMovesInside(t *testing.T, d dirs) {
 	shot := holdShot(t, d)
 	check(t, os.Rename(d.a+"/sq1/shot", d.a+"/shot"))
-	check(t, syscall.Rename(d.b+"/sq1", from(shot, "/sq1")))
+	check(t, syscall.Rename(d.b+"/sq1", from(shot, "/../shot/sq1")))
 	wantFile(t, d.a+"/shot/sq1/notes", "sq1")
+}
+
+// Renames between directories hold the lock that the kernel tries for.
+func testParentOnABusyMount(t *testing.T, d dirs) {
+	shot := holdShot(t, d)
+	tasks := []func() error{repeat(time.Second, func(step int) error {
+		was, now := fmt.Sprint("sq", 2-step%2), fmt.Sprint("sq", 1+step%2)
+		if err := os.Rename(d.a+"/"+was+"/shot", d.a+"/"+now+"/shot"); err != nil {
+			return err
+		}
+		got, err := os.ReadFile(from(shot, "/../notes"))
+		if string(got) != now && !errors.Is(err, syscall.ESTALE) {
+			return errors.Join(fmt.Errorf("read %q in %s", got, now), err)
+		}
+		return nil
+	})}
+	for i := range 2 {
+		here, there := fmt.Sprint(d.b, "/sq1/", i), fmt.Sprint(d.b, "/sq2/", i)
+		write(t, here, "")
+		tasks = append(tasks, repeat(time.Second, func(int) error {
+			return errors.Join(syscall.Rename(here, there), syscall.Rename(there, here))
+		}))
+	}
+	together(t, tasks...)
 }
 
 func testParentAtALongPath(t *testing.T, d dirs) {
@@ -114,7 +140,8 @@ func TestAParentThatCannotBeReachedGivesAnError(t *testing.T) {
 	check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
 	check(t, unix.Mount("cover", d.b, "tmpfs", 0, ""))
 	err := syscall.Unlink(from(shot, "/../notes"))
-	check(t, unix.Unmount(d.b, unix.MNT_DETACH))
+	below := syscall.Rmdir(from(shot, "/render"))
+	check(t, errors.Join(unix.Unmount(d.b, unix.MNT_DETACH), below))
 	wantErrno(t, err, syscall.ESTALE)
 	wantFile(t, d.a+"/sq1/notes", "sq1")
 	wantFile(t, from(shot, "/../notes"), "sq2")

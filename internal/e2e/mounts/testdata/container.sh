@@ -21,6 +21,11 @@ for round in {1..10}; do
   rm -r "$A/shot"
 done
 
+# It follows a working directory that another mount has moved.
+mkdir -p "$A/sq1/shot" "$A/sq2"
+echo two >"$A/sq2/notes"
+is two sh -c 'cd "$1/sq1/shot" && mv "$0/sq1/shot" "$0/sq2" && cat ../notes' "$A" "$C"
+
 # The caller's other groups count too.
 install -d -m 2770 -g 500 "$A/team"
 is "Created $C/team/.snap/s" as 1002:500 sh -c 'realmfs snapshot create "$0" s 2>&1' "$C/team"
