@@ -7,13 +7,16 @@
 **Cause** A lookup that finds new attributes invalidates the kernel's first, and the kernel then discards the lookup's answer. It asks again before most checks, but `chmod` and `chown` use the owner that it has.
 
 **Fix** A file that is not open gets a new node when its owner has changed. A directory or an open file gets the answer without the invalidation (`internal/mount/owner.go`).
-The kernel still discards that answer if another one crosses it, and this one call is then judged by the old owner. Not tried: the mount could check the owner itself, but FUSE does not tell it whether a caller has `CAP_FOWNER`.
+The kernel still discards that answer if another one crosses it, and asks nothing at all before `fchmod`. So if the kernel may have taken the caller for the owner, the step now names her, and the shard refuses it unless she is the owner
+when it is applied. That covers modes, owners, groups and chosen times. Anybody else whom the kernel lets through has a capability. So may a former owner, and the mount looks for hers in procfs before it refuses.
 
-**Test** The last case of `internal/e2e/mounts/testdata/users.sh`, in `TestMounts`, failed without the fix. `TestReproducers` runs `internal/e2e/reproducers/testdata/former-owner-can-chmod/run`, which
-showed the remaining race in two runs of two. It is expected to fail.
+The other half is left: the kernel refuses the new owner by itself, and sends no request that the mount could answer otherwise.
 
-**Cost** The kernel's cached pages of a closed file go when its owner changes.
+**Test** The last case of `internal/e2e/mounts/testdata/users.sh`, in `TestMounts`, and `TestWhatAnotherMountHasGivenAway`. Both failed without their fixes. The reproducer of the race said "right", and has given way to the latter, which needs no race.
+`TestANewOwnerCanChmodThroughAnOldDescriptor` is expected to fail.
 
-**Known issue** Just after a `chown` on one mount, the former owner of a directory or an open file can still change its mode on another, if other programs there are looking at it. Check the mode after giving such a thing away.
+**Cost** Protocol (wire 5). The kernel's cached pages of a closed file go when its owner changes. A former owner who is not root but has the capability gets EPERM, if she is outside the mount's pid namespace.
 
-**Attack** A second reader only read the change and its test, and found no further bug.
+**Known issue** After a `chown` on one mount, the new owner can get EPERM from `chmod` on another: through a descriptor that was already open, or rarely by path. Call `stat` on it, and try again.
+
+**Attack** A second reader only read the first change and its test, and found no further bug.

@@ -1,6 +1,6 @@
 # In a container, a harmless signal makes a stalled fsync and the following close fail
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Wrong answer.
 
@@ -12,9 +12,11 @@
 
 **Cause** The mount cannot tell a fatal signal from others there, and gives up after `blindGrace` (internal/mount/dying.go:71, :95). (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Don't give up for a caller that may be alive: a fault may cost time, but not a right answer. With that the reproducer passed.
-The price is that killed callers then wait for the servers in `fsync` too (mount-container-killed-caller-hangs). EINTR from `close` is worse than it looks: see mount-close-says-eintr-for-lost-data.
+**Fix** The giving up is deleted, for `fsync`, for locks and for the `close` after them. A caller that the mount cannot see may be alive, so it waits for the servers. A signal still ends a wait for another's lock.
+Two promises conflict here, and the card's wins: a fault may cost time, but never a right answer (B12).
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/mount-container-fsync-eintr/run`. It is expected to fail.
+**Test** `TestASignalEndsNoStalledSaveInAContainer` in `internal/e2e/mounts/waits_test.go`, which fails without the fix. The original reproducer passes unchanged.
 
-**Known issue** On a mount in its own pid namespace, a harmless signal can make a stalled `fsync` give EINTR. Give the mount the host's pid namespace.
+**Cost** On such a mount, a caller that is killed in `fsync` or in a lock request [now waits for the servers too](bug-mount-container-killed-caller-hangs.md).
+
+**Attack**

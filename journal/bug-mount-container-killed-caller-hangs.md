@@ -12,10 +12,14 @@
 
 **Cause** The kernel names such callers 0 and reports every signal alike, so `isDying` cannot work (internal/mount/dying.go:37, :64). (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. The sound cure is to give the mount the host's pid namespace, and to warn at its start if it lacks that.
-Without it, a request by path that has changed nothing yet can be answered with ESTALE after an interrupt. The kernel repeats the call once for a living caller, and a dying one leaves the repeat while that is still queued.
-That works only once for each call, and not for a change that is in the log. The trap is EINTR for everybody, which makes living programs fail. Not tried.
+**Fix** None is possible without wrong answers, as far as we can see. This is reasoned from the kernel's code, and nothing was built.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/mount-container-killed-caller-hangs/run`. It is expected to fail.
+Once the mount has read a request, only an answer frees its caller. A killed caller and one with a harmless signal show the mount just the same: a request from thread 0, and one INTERRUPT. The kernel sends nothing more when a fatal
+signal follows. So whatever frees the first is also given to the second, for whom any error is [a wrong answer](bug-mount-container-fsync-eintr.md), and success is a lie. There are two ways round, and neither works:
+
+- ESTALE makes the kernel repeat a call by path, but only once, and no call on a descriptor. The mount cannot tell the repeat from another's first try, since all are thread 0, so living callers would get ESTALE.
+- The kernel frees a killed caller whose request has not been read yet. But requests are read in order, so leaving one unread stops all the others, also those that need no absent server.
+
+**Test** `TestCallersCanBeKilledDuringAnOutageInAContainer`, and `TestReproducers`, which runs `internal/e2e/reproducers/testdata/mount-container-killed-caller-hangs/run`. Both are expected to fail.
 
 **Known issue** On a mount in its own pid namespace, a killed program stays until the servers are back. Give the mount the host's pid namespace.

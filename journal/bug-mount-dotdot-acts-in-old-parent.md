@@ -1,6 +1,6 @@
 # After another mount has moved the working directory, ../ reads, writes and deletes in the old parent
 
-**State** Open.
+**State** Partly fixed.
 
 **Kind** Wrong answer. The wrong file can be deleted.
 
@@ -12,10 +12,26 @@
 
 **Cause** The kernel follows `..` by its own dentry. The mount gives a directory a new node for each name (internal/mount/table.go:137), so not even a lookup of the new name moves that dentry. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. The kernel does ask something first: with `default_permissions` it checks the directory's mode before `..`, and sends GETATTR if the attributes have expired. Give live directories a timeout of 0, or expire them when the place lease is recalled.
-If GETATTR finds another parent than the node's dentry has, have a helper process look the new path up, and answer that lookup with the old node. The kernel then moves the dentry (`d_splice_alias`). Answer the GETATTR afterwards.
-The move only tries for its locks, and can fail. The mount should then retry, and in the end answer ESTALE, which is at least not wrong. Not tried.
+**Fix** The kernel checks a directory's mode before it follows `..`, and now has to ask each time, since live directories' attributes get a timeout of 0. If the directory has another parent than the kernel knows, the answer waits
+while a short-lived shell walks to the new place. That lookup alone gets the old node, so the kernel moves its dentry (`internal/mount/moved.go`). If another node has the name by then, the old one goes beside it under a name that is
+removed at once. `..` is right for both, and `getcwd` in the old one gives ENOENT. Where the move cannot be made, the call gets ESTALE. So does a directory that has left a mount's subtrees.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/mount-dotdot-acts-in-old-parent/run`. It is expected to fail.
+The first version failed every call for which the move could not be made. The kernel only tries for the mount's lock on renames, so `TestMounts/random_calls` got ESTALE for paths without any `..`. It also asks while the caller itself
+holds that lock, and the request is the same. A shell that calls `rename` would wait its turn, but then for the very caller that waits for it. So root's mount reads the caller's arguments, and lets a call without `..` go on after one try.
 
-**Known issue** After another mount has moved your working directory, `../` reads, writes and deletes in the old parent. Use absolute paths, or `cd` again.
+What is left:
+
+- `getcwd` sends no request, so it gives the old path until a path has led through the moved directory, and the old name after a rename within one parent. No answer can mend that.
+- If that one try fails, a `..` that is not among the call's arguments, as in a symbolic link, still leads to the old parent.
+- A directory that was moved and then removed, with no call in it between, keeps its old parent. The shard has forgotten the new one, and `fstat` must succeed there.
+- The kernel's check for loops can still refuse a legal rename, if the moved directory is above the one where the path starts.
+
+**Test** `TestDirectoriesThatAnotherMountHasMoved` and `TestAParentThatCannotBeReachedGivesAnError` in `internal/e2e/mounts/moved_test.go`, which fail without the fix, and `TestMounts/container`. The original reproducer passes unchanged.
+`TestGetcwdSeesAnotherMountsMove` is expected to fail. The other three leftovers have no test.
+
+**Cost** Each directory on a path takes a second request of the kernel. Without a read lease that is one more call to a shard, and `fstat` of a directory waits in an outage. The first call in a moved directory starts `/bin/sh`.
+A mount that is not root's, or cannot see its callers, may give ESTALE for any relative path in a moved directory: while renames keep it busy, or if its shell cannot reach the new place.
+
+**Known issue** After another mount has moved your working directory, `getcwd` may give the old path, and `../` may give ESTALE. `..` can still be the old parent if the directory has also been removed, or inside a symbolic link on a mount that is busy renaming. `cd` again.
+
+**Attack**

@@ -1,0 +1,22 @@
+# `link` said that its source was missing, when that had only been replaced
+
+**State** Partly fixed.
+
+**Kind** Wrong answers.
+
+**Seen** Every time, if the link waited behind a write while another mount replaced a source that was still open somewhere.
+
+**Cause** The kernel looks the source up, and then asks for a link to that inode. The shard refuses one that has no name left.
+
+**Fix** The mount answers ESTALE, so the kernel walks again and links the replacement. It does that only once, so a second refusal is ENOENT, which is also right for a removed file that was named by its descriptor.
+
+The rest cannot be mended in a mount. If the kernel already knows that the inode has no name, as after this mount's own rename, it gives ENOENT without asking, as it does on a local disk. And linking whatever has the name now would
+skip the kernel's check of `fs.protected_hardlinks`, and take the wrong file for a caller who gave a descriptor, since the request does not say which she did.
+
+**Test** `TestALinkWhoseSourceIsReplacedFindsTheReplacement`, which fails without the fix. `TestALinkFindsASourceThatIsReplacedAllTheTime` is expected to fail.
+
+**Cost** A second try for a link whose source has really gone.
+
+**Known issue** `link` can give ENOENT if its source is replaced during the call by the same mount, or twice by others. Try again.
+
+**Attack**
