@@ -130,7 +130,7 @@ func (r *request) follow(to client.Place, patience time.Duration) (arrived bool,
 	}
 	g, isNew := r.table.guideFor(r.node)
 	if isNew {
-		go r.fileSystem.runGuide(g, slices.Concat([]string{to.Name, g.alias(), r.dir}, way)) // It ends with the mount.
+		go r.runGuide(g, slices.Concat([]string{to.Name, g.alias(), r.dir}, way)) // It ends with the mount.
 	}
 	for before := -1; ; {
 		answered, asking := r.table.progressOf(g)
