@@ -202,12 +202,13 @@ func (c *Client) Stat(ctx context.Context, node Node, fresh Freshness) (attr Att
 	return attr, err
 }
 
-// StatDir is Stat for a live directory, and says where that is now. Only its times and link count
-// may be old. The root, and a directory that has been removed, have the zero Place.
-func (c *Client) StatDir(ctx context.Context, dir Node) (attr Attr, at Place, err error) {
-	fresh, err := c.confirmPlace(ctx, dir)
-	if err != nil {
-		return attr, at, err
+// StatDir is Stat for a live directory, and says where that is. Its times and link count may
+// always be old. The root, and a directory that has been removed, have the zero Place.
+func (c *Client) StatDir(ctx context.Context, dir Node, fresh Freshness) (attr Attr, at Place, err error) {
+	if fresh == Latest {
+		if fresh, err = c.confirmPlace(ctx, dir); err != nil {
+			return attr, at, err
+		}
 	}
 	err = c.inspect(ctx, dir, fresh, func(n *inode) {
 		if attr = c.attr(n); len(n.record.Parents) > 0 {
@@ -215,6 +216,13 @@ func (c *Client) StatDir(ctx context.Context, dir Node) (attr Attr, at Place, er
 		}
 	})
 	return attr, at, err
+}
+
+// HasPlaceLease reports whether the latest StatDir of a directory is likely to need no shard.
+func (c *Client) HasPlaceLease(dir Node) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.meta.Placed(dir.cacheID()) != nil
 }
 
 // Readlink returns the target of a symbolic link.

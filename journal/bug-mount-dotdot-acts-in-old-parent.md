@@ -18,20 +18,22 @@ removed at once. `..` is right for both, and `getcwd` in the old one gives ENOEN
 
 The first version failed every call for which the move could not be made. The kernel only tries for the mount's lock on renames, so `TestMounts/random_calls` got ESTALE for paths without any `..`. It also asks while the caller itself
 holds that lock, and the request is the same. A shell that calls `rename` would wait its turn, but then for the very caller that waits for it. So root's mount reads the caller's arguments, and lets a call without `..` go on after one try.
+A thread that has just looked up a symbolic link counts as having one. Without a read lease, only calls with `..` ask a shard where the directory is. When all did, a path took 1.5 times as long, and a fault test's final reading nearly its two minutes.
 
 What is left:
 
 - `getcwd` sends no request, so it gives the old path until a path has led through the moved directory, and the old name after a rename within one parent. No answer can mend that.
-- If that one try fails, a `..` that is not among the call's arguments, as in a symbolic link, still leads to the old parent.
+- A `..` that is neither among the call's arguments nor in a live symbolic link, as in a socket's address, can lead to the old parent: for a second without a read lease, and for as long as that one try fails.
 - A directory that was moved and then removed, with no call in it between, keeps its old parent. The shard has forgotten the new one, and `fstat` must succeed there.
 - The kernel's check for loops can still refuse a legal rename, if the moved directory is above the one where the path starts.
 
 **Test** `TestDirectoriesThatAnotherMountHasMoved` and `TestAParentThatCannotBeReachedGivesAnError` in `internal/e2e/mounts/moved_test.go`, which fail without the fix, and `TestMounts/container`. The original reproducer passes unchanged.
 `TestGetcwdSeesAnotherMountsMove` is expected to fail. The other three leftovers have no test.
 
-**Cost** Each directory on a path takes a second request of the kernel. Without a read lease that is one more call to a shard, and `fstat` of a directory waits in an outage. The first call in a moved directory starts `/bin/sh`.
+**Cost** Each directory on a path takes a second request of the kernel. Without a read lease, root's mount also looks in procfs, and any other asks a shard.
+`stat` of a path through three directories took 114 µs in place of 75 with leases, and 5.2 ms in place of 4.2 without (6.7 ms by asking the shard), on a busy machine. The first call in a moved directory starts `/bin/sh`.
 A mount that is not root's, or cannot see its callers, may give ESTALE for any relative path in a moved directory: while renames keep it busy, or if its shell cannot reach the new place.
 
-**Known issue** After another mount has moved your working directory, `getcwd` may give the old path, and `../` may give ESTALE. `..` can still be the old parent if the directory has also been removed, or inside a symbolic link on a mount that is busy renaming. `cd` again.
+**Known issue** After another mount has moved your working directory, `getcwd` may give the old path, and `../` may give ESTALE. `..` can still be the old parent if the directory has also been removed. `cd` again.
 
 **Attack**

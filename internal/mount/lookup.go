@@ -37,6 +37,9 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	if err == nil {
 		err = r.found(at, attr, out)
 		r.noteTold(at, attr)
+		if attr.Mode&syscall.S_IFMT == syscall.S_IFLNK {
+			f.symlinks.meet(in.Pid)
+		}
 	}
 	if !isGone(err) {
 		return r.status(err)

@@ -57,6 +57,8 @@ type fileSystem struct {
 	dirs   handles[listing]
 	copies allowance // For originals.
 
+	symlinks symlinks
+
 	audiences sync.Map // Has an *audience for the number of each open file (reports.go).
 }
 

@@ -9,6 +9,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -74,8 +76,15 @@ func (r *request) statInPlace() (client.Attr, error) {
 		r.table.noteArrival(g, r.node)
 		return r.client.Stat(r.ctx, r.node.id, client.Recent)
 	}
+	mayClimb := sync.OnceValue(r.mayClimb)
+	// Only a call that climbs needs the latest parent, and procfs costs less than a shard's answer.
+	if !r.client.HasPlaceLease(r.node.id) && !mayClimb() {
+		if attr, at, err := r.client.StatDir(r.ctx, r.node.id, client.Recent); err == nil && r.table.isIn(r.node, at.Dir) {
+			return attr, nil
+		}
+	}
 	for tries := 0; ; tries++ {
-		attr, at, err := r.client.StatDir(r.ctx, r.node.id)
+		attr, at, err := r.client.StatDir(r.ctx, r.node.id, client.Latest)
 		switch {
 		case isGone(err) && r.client.HasSubtrees() && r.table.hasName(r.node):
 			return attr, errWalkAgain // It may have been moved out of the subtrees.
@@ -85,7 +94,7 @@ func (r *request) statInPlace() (client.Attr, error) {
 			r.log.Warn("the kernel would not follow a directory that another client has moved", "inode", r.node.id.Ino)
 			return attr, errWalkAgain
 		}
-		if !r.mayClimb() {
+		if !mayClimb() {
 			_, _ = r.follow(at, briefPatience) // The next request tries again.
 			return attr, nil
 		}
@@ -101,7 +110,7 @@ func (r *request) statInPlace() (client.Attr, error) {
 // mayClimb is false if the caller's system call is seen to have no ".." in a path. Only root
 // looks, as in append.go. Whatever could be the address of a path is taken for one.
 func (r *request) mayClimb() bool {
-	if os.Geteuid() != 0 {
+	if os.Geteuid() != 0 || r.symlinks.metLately(r.caller.Pid) {
 		return true
 	}
 	call := r.systemCall()
@@ -117,6 +126,18 @@ func (r *request) mayClimb() bool {
 		isUnknown := err != nil && !errors.Is(err, unix.EFAULT) // That is a number, and no address.
 		return isUnknown || slices.Contains(strings.Split(unix.ByteSliceToString(text), "/"), "..")
 	})
+}
+
+// symlinks knows when threads last looked up a symbolic link, whose target may have a ".." that
+// their arguments lack. A thread that shares a slot with such a one is taken to climb too.
+type symlinks [256]atomic.Pointer[time.Time]
+
+func (s *symlinks) meet(thread uint32) { s[thread%uint32(len(s))].Store(new(time.Now())) }
+
+// metLately need look no further back: a recent answer is then newer than the start of that call.
+func (s *symlinks) metLately(thread uint32) bool {
+	met := s[thread%uint32(len(s))].Load()
+	return met != nil && time.Since(*met) <= client.MaxAge
 }
 
 // follow sends a guide, or waits for the one that is under way. That one may have
@@ -152,7 +173,7 @@ func (r *request) follow(to client.Place, patience time.Duration) (arrived bool,
 func (r *request) wayTo(dir client.Node) (steps []string, _ error) {
 	var names []string
 	for dir != client.Root {
-		_, at, err := r.client.StatDir(r.ctx, dir)
+		_, at, err := r.client.StatDir(r.ctx, dir, client.Latest)
 		if err != nil {
 			return nil, err
 		} else if at == (client.Place{}) || len(names) == realm.MaxDepth { // Moves can make it seem a loop.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,20 +12,35 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 )
 
 func TestDirectoriesThatAnotherMountHasMoved(t *testing.T) {
 	t.Parallel()
-	playAll(t,
-		scenario{"the parent is the new one at once", testParentAfterMoves},
-		scenario{"so is an ancestor's", testGrandparentAfterMove},
-		scenario{"whoever entered by the new name is not disturbed", testParentBesideANewcomer},
-		scenario{"the old parent can be moved inside", testOldParentMovesInside},
-		scenario{"a busy mount gives the new parent or an error", testParentOnABusyMount},
-		scenario{"the new path can be very long", testParentAtALongPath},
-	)
+	for _, noLeases := range []bool{false, true} {
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(_ local.Node, cmd *exec.Cmd) {
+			cmd.Env = append(cmd.Environ(), fmt.Sprint(client.ReadLeasesVariable, "=", !noLeases))
+		}})
+		for _, s := range movedScenarios {
+			t.Run(fmt.Sprint(s.name, ", no leases ", noLeases), func(t *testing.T) {
+				d := dirs{cluster.MountPath(0) + "/" + s.name, cluster.MountPath(1) + "/" + s.name}
+				check(t, os.Mkdir(d.a, 0o755))
+				s.run(t, d)
+			})
+		}
+	}
+}
+
+var movedScenarios = []scenario{
+	{"the parent is the new one at once", testParentAfterMoves},
+	{"also in a symbolic link", testParentInASymlink},
+	{"so is an ancestor's", testGrandparentAfterMove},
+	{"whoever entered by the new name is not disturbed", testParentBesideANewcomer},
+	{"the old parent can be moved inside", testOldParentMovesInside},
+	{"a busy mount gives the new parent or an error", testParentOnABusyMount},
+	{"the new path can be very long", testParentAtALongPath},
 }
 
 // holdShot returns sq1/shot on the second mount, like a working directory. Each sequence has its name in its notes.
@@ -59,6 +75,14 @@ func testParentAfterMoves(t *testing.T, d dirs) {
 	wantFile(t, d.a+"/sq1/notes", "sq1")
 	check(t, os.Rename(d.b+"/sq2/shot", d.b+"/sq1/shot"))
 	wantFile(t, from(shot, "/../notes"), "sq1")
+}
+
+func testParentInASymlink(t *testing.T, d dirs) {
+	shot := holdShot(t, d)
+	check(t, os.Symlink("../notes", d.a+"/sq1/shot/notes"))
+	wantFile(t, from(shot, "/notes"), "sq1")
+	check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
+	wantFile(t, from(shot, "/notes"), "sq2")
 }
 
 func testGrandparentAfterMove(t *testing.T, d dirs) {
