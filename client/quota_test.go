@@ -87,8 +87,8 @@ func TestSimultaneousHolesStayWithinAQuota(t *testing.T) {
 			intercept(w, wire.Commit, func(*pb.CommitRequest, simnet.Call) simnet.Fate { return simnet.Fate{HoldRequest: hold} })
 			for _, f := range files {
 				go func() { errs <- f.Truncate(w.ctx, limit) }()
+				time.Sleep(time.Second) // The first is accepted by then, and its commit is held.
 			}
-			time.Sleep(time.Second)
 			close(hold)
 			w.fails(errors.Join(<-errs, <-errs), syscall.EDQUOT)
 		})
