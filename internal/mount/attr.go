@@ -1,7 +1,10 @@
 package mount
 
 import (
+	"errors"
 	"math"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -70,9 +73,14 @@ const tickSlack = 25 * time.Millisecond
 func (t *table) tellLocked(n *node, attr client.Attr, out *fuse.Attr) time.Duration {
 	*out = kernelAttr(attr)
 	n.attr = *out
+	if !slices.Contains(n.owners, attr.UID) {
+		n.owners = append(n.owners, attr.UID)
+	}
 	switch {
 	case n.id.Snapshot != 0:
 		return forever
+	case n.canMove():
+		return 0
 	case n.id.IsDir():
 		return max(tickSlack, time.Until(attr.Expires)) - tickSlack
 	}
@@ -125,7 +133,10 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		out.Attr = f.table.lastAttr(r.node)
 		return fuse.OK
 	}
-	attr, err := f.client.Stat(r.ctx, r.node.id, client.Recent)
+	attr, err := r.stat()
+	if errors.Is(err, errWalkAgain) {
+		return fuse.Status(syscall.ESTALE)
+	}
 	if isGone(err) {
 		// This may be fstat of a removed directory, which must succeed.
 		out.Attr = f.table.lastAttr(r.node)
@@ -147,6 +158,13 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 	return fuse.OK
 }
 
+func (r *request) stat() (client.Attr, error) {
+	if r.node.canMove() {
+		return r.statInPlace()
+	}
+	return r.client.Stat(r.ctx, r.node.id, client.Recent)
+}
+
 // SetAttr must wait for no page of its node: during a truncation the kernel holds back the
 // write-backs that would free it.
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -166,6 +184,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	if resizes {
 		r.refreshTwins(attr)
 	}
+	f.table.forgetOwners(r.node)
 	f.table.answer(r.node, attr, out)
 	r.node.length.impose(in.Pid, attr.Size)
 	return fuse.OK
@@ -188,7 +207,7 @@ func (r *request) setAttr(in *fuse.SetAttrIn) (attr client.Attr, err error) {
 	if change == (client.AttrChange{}) && !onlyDrop && !r.node.id.ReadOnly() {
 		return r.client.Stat(r.ctx, r.node.id, client.Recent)
 	}
-	return r.client.SetAttr(r.ctx, r.node.id, change)
+	return r.setAttrIfAllowed(in, change)
 }
 
 func attrChange(in *fuse.SetAttrIn) (change client.AttrChange) {
