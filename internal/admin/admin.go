@@ -23,7 +23,7 @@ const (
 )
 
 func connect(ctx context.Context, network wire.Network, metas []string) (*wire.Router, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*askLimit)
+	ctx, cancel := wire.WithSilenceLimit(ctx, 2*askLimit)
 	defer cancel()
 	return wire.Discover(ctx, wire.NewNode(network), metas)
 }
@@ -38,7 +38,7 @@ func ask[Q, R any](ctx context.Context, router *wire.Router, method wire.Method[
 
 // call asks one node, once.
 func call[Q, R any](ctx context.Context, node *wire.Node, address string, method wire.Method[Q, R], request *Q, limit time.Duration) (*R, error) {
-	attempt, cancel := context.WithTimeout(ctx, limit)
+	attempt, cancel := wire.WithSilenceLimit(ctx, limit)
 	defer cancel()
 	reply, err := method.Call(attempt, node, address, request)
 	if err != nil && attempt.Err() != nil && ctx.Err() == nil {

@@ -30,8 +30,6 @@ const (
 	// pause of the asking store itself uses up only one step.
 	silenceStep  = 30 * time.Millisecond
 	silenceSteps = 3
-	// forwardLimit is how long a store goes on asking for a write that never comes.
-	forwardLimit = 30 * time.Second
 )
 
 // askForwarder gets the bytes of a write that came without them, in a buffer from the pool.
@@ -53,7 +51,7 @@ func (s *store) askForwarder(ctx context.Context, request *pb.WriteRequest) ([]b
 	if err := wire.Charge(ctx, wire.Cost{Memory: size, Bulk: size}); err != nil {
 		return nil, err
 	}
-	for deadline := time.Now().Add(forwardLimit); ; {
+	for deadline := time.Now().Add(wire.ForwardLimit); ; {
 		data, err := s.pollForwarder(ctx, current.Store(request.Forwarder).GetAddress(), ask)
 		if err == nil && len(data) == size {
 			return data, nil

@@ -122,32 +122,44 @@ func newFetched(id engine.ID, about *pb.ReadReply, data []byte, sums []uint32) *
 // download asks one peer after another for a whole version, and does not wait long for
 // a silent one. If it fails, it also returns the peers which said that they have no sound copy.
 func (s *store) download(ctx context.Context, id engine.ID, peers []*pb.Store, slow int) (_ *fetched, lacking []*pb.Store, _ error) {
+	transfer, err := s.downloads.Begin(ctx, realm.ObjectSize)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer transfer.End()
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(transfer.Follow(ctx))
 	defer cancel()
 	type answer struct {
 		peer  *pb.Store
+		line  *wire.Line
 		reply *pb.ReadReply
 		data  []byte
 		err   error
 	}
 	answers, failure := make(chan answer, len(peers)), errSourceless
-	for waiting := 0; waiting > 0 || len(peers) > 0; {
-		var hedge <-chan time.Time
-		if len(peers) > 0 {
-			a := answer{peer: peers[0]}
+	var latest *wire.Line
+	for waiting, wait := 0, time.Duration(0); waiting > 0 || len(peers) > 0; {
+		if len(peers) > 0 && wait == 0 {
+			call, line := wire.WithLine(ctx)
+			a := answer{peer: peers[0], line: line}
 			calls.Go(func() {
-				a.reply, a.data, a.err = s.readPeer(ctx, id, engine.Range{Length: realm.ObjectSize}, a.peer, slow)
+				a.reply, a.data, a.err = s.readPeer(call, id, engine.Range{Length: realm.ObjectSize}, a.peer, slow)
 				answers <- a
 			})
-			peers, waiting, hedge = peers[1:], waiting+1, time.After(hedgeAfter)
+			peers, waiting, wait, latest = peers[1:], waiting+1, hedgeAfter, line
+		}
+		var hedge <-chan time.Time
+		if len(peers) > 0 {
+			hedge = time.After(wait)
 		}
 		select {
 		case a := <-answers:
-			waiting--
+			waiting, wait = waiting-1, 0
 			switch {
 			case a.err == nil:
+				transfer.Succeeded(a.line)
 				return newFetched(id, a.reply, a.data, a.reply.Checksums), nil, nil
 			case wire.Is(a.err, pb.Failure_LACKS):
 				lacking = append(lacking, a.peer)
@@ -155,6 +167,7 @@ func (s *store) download(ctx context.Context, id engine.ID, peers []*pb.Store, s
 				failure = graver(failure, a.err)
 			}
 		case <-hedge:
+			wait = transfer.HedgeIn(latest, hedgeAfter)
 		}
 	}
 	return nil, lacking, failure
@@ -168,16 +181,18 @@ func (s *store) readPeer(ctx context.Context, id engine.ID, r engine.Range, peer
 	}
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
-	ctx, cancel := context.WithTimeout(ctx, limit)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	call, stop := wire.WithSilenceLimit(ctx, limit)
+	defer stop()
 	var alive atomic.Bool
 	watcher.Go(func() {
 		defer cancel()
 		s.pingUntilSilent(ctx, peer.Address, &alive)
 	})
-	reply, data, err := wire.Read.CallBulk(ctx, s.node, peer.Address, &pb.ReadRequest{Version: versionOf(id), Offset: r.Offset, Length: r.Length}, nil)
+	reply, data, err := wire.Read.CallBulk(call, s.node, peer.Address, &pb.ReadRequest{Version: versionOf(id), Offset: r.Offset, Length: r.Length}, nil)
 	switch {
-	case err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) && alive.Load():
+	case err != nil && errors.Is(context.Cause(call), context.DeadlineExceeded) && alive.Load():
 		return nil, nil, errSlow
 	case err != nil:
 		return nil, nil, err
@@ -187,10 +202,10 @@ func (s *store) readPeer(ctx context.Context, id engine.ID, r engine.Range, peer
 	return reply, data, nil
 }
 
-// pingUntilSilent returns when a store has not answered for fetchLimit, or the context ends.
+// pingUntilSilent returns when a store has been silent for fetchLimit, or the context ends.
 func (s *store) pingUntilSilent(ctx context.Context, address string, answered *atomic.Bool) {
 	for heard := time.Now(); wire.Sleep(ctx, pingEvery) == nil && time.Since(heard) < fetchLimit; {
-		call, cancel := context.WithDeadline(ctx, heard.Add(fetchLimit))
+		call, cancel := wire.WithSilenceLimit(ctx, fetchLimit-time.Since(heard))
 		if _, err := wire.Ping.Call(call, s.node, address, &pb.Empty{}); err == nil {
 			heard = time.Now()
 			answered.Store(true)

@@ -105,12 +105,13 @@ type store struct {
 	keeping  atomic.Bool // It deletes nothing: see era.go.
 	restores uint64      // What restoresFile holds. Only the loop that joins and reports uses it.
 
-	reads   slots
-	fetches slots
-	kin     kin
-	transit transit
-	heat    heat
-	proxy   *proxy
+	reads     slots
+	fetches   slots
+	downloads wire.Flow
+	kin       kin
+	transit   transit
+	heat      heat
+	proxy     *proxy
 
 	watchdog watchdog
 

@@ -37,6 +37,8 @@ const (
 	FenceAfter = 30 * time.Second
 	// LongPoll is the longest that a server holds a call while it waits for news.
 	LongPoll = 2 * time.Second
+	// ForwardLimit is how long a store goes on asking a forwarder for a write that has not come.
+	ForwardLimit = 30 * time.Second
 )
 
 // What some calls cost a client's budget, beyond what their size suggests.

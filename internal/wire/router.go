@@ -163,7 +163,7 @@ func (m Method[Q, R]) AskAfresh(ctx context.Context, r *Router, group realm.Shar
 	defer cancel()
 	for backoff, tries := (Backoff{}), 0; ; tries++ {
 		a := r.begin(ctx, group, m.Patient)
-		reply, err := m.Call(a.ctx, r.through(a.route.via), a.route.address, build())
+		reply, err := m.Call(a.call, r.through(a.route.via), a.route.address, build())
 		final := err == nil || !Passing(err)
 		if r.end(a, final); final {
 			r.noteCrowd(reply)

@@ -19,7 +19,7 @@ const (
 	// one for which only patient calls wait.
 	suspectAfter = 2 * watchEvery
 	doubtAfter   = HeartbeatEvery + suspectAfter
-	// attemptLimit ends a call whose request or reply was lost.
+	// attemptLimit ends a call whose request or reply was lost. Time in line does not count.
 	attemptLimit = 2*LongPoll + time.Second
 )
 
@@ -28,6 +28,8 @@ type attempt struct {
 	number  uint64
 	ctx     context.Context
 	cancel  context.CancelFunc
+	call    context.Context // For the call itself, whose probes must not count as its progress.
+	line    *Line
 	route   *route
 	began   time.Time
 	patient bool
@@ -44,6 +46,7 @@ type contact struct {
 func (r *Router) begin(ctx context.Context, group realm.Shard, patient bool) *attempt {
 	a := &attempt{began: time.Now(), patient: patient}
 	a.ctx, a.cancel = context.WithCancel(ctx)
+	a.call, a.line = WithLine(a.ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.begun++
@@ -74,6 +77,12 @@ func (r *Router) confirm(route *route) {
 	r.troubles[route.group] = trouble{next: r.troubles[route.group].next}
 }
 
+// isLost looks at the line from half the limit on, since a call that the server has just reached no longer shows that it has moved.
+func (a *attempt) isLost(now time.Time) bool {
+	waited := now.Sub(a.began)
+	return waited >= attemptLimit/2 && a.line.Grace(attemptLimit) == 0 && waited >= attemptLimit
+}
+
 func (a *attempt) suspects(now time.Time, node contact, rush time.Duration) bool {
 	waited, silent := now.Sub(a.began), now.Sub(node.heard)
 	if a.patient {
@@ -89,7 +98,7 @@ func (r *Router) watch() {
 	now, allowed, probed := time.Now(), map[*route]bool{}, map[string]bool{}
 	for _, a := range r.attempts {
 		route, node := a.route, r.contacts[a.route.hop()]
-		if now.Sub(a.began) >= attemptLimit {
+		if a.isLost(now) {
 			a.cancel()
 			continue
 		}

@@ -51,7 +51,8 @@ type Handler func(context.Context, Request) Reply
 
 // Network carries calls. It may lose, delay, repeat or reorder them.
 type Network interface {
-	// Call returns an error only if no reply came.
+	// Call returns an error only if no reply came. A Network on which calls can
+	// queue joins the context's Line.
 	Call(ctx context.Context, address string, request Request) (Reply, error)
 	// Send is for a request without bulk that needs no reply. It never waits.
 	Send(address string, request Request)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -152,7 +153,7 @@ func (p *Pool) chooseForwarder(ctx context.Context, v *view, group *pb.Group) *p
 }
 
 func (p *Pool) ping(ctx context.Context, store *pb.Store, limit time.Duration) (answered bool) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+	ctx, cancel := wire.WithSilenceLimit(ctx, limit)
 	defer cancel()
 	_, err := wire.Ping.Call(ctx, p.node, store.Address, &pb.Empty{})
 	return err == nil
@@ -167,24 +168,58 @@ type forwarding struct {
 	// open ends, by settle, once the write has a quorum or has failed.
 	open   context.Context
 	settle context.CancelFunc
+	// doubted says that it was given up although the bytes were moving.
+	doubted atomic.Bool
 }
 
 // startForwarding watches the way from this client to the forwarder. The other members
 // watch the way from there to themselves.
-func (p *Pool) startForwarding(ctx context.Context, forwarder *pb.Store, request *pb.WriteRequest) *forwarding {
-	f := &forwarding{request: proto.CloneOf(request)}
+func (s *sending) startForwarding(ctx context.Context, forwarder *pb.Store) *forwarding {
+	p, f := s.pool, &forwarding{request: proto.CloneOf(s.request)}
 	f.request.Forwarder = forwarder.Id
 	f.trusted, f.giveUp = context.WithCancel(ctx)
 	f.open, f.settle = context.WithCancel(ctx)
 	p.calls.Go(func() {
-		// The ping follows the bytes. If it is answered, they have arrived, and the write
-		// is waiting for disks. More copies from this client would not help then.
-		if wire.Sleep(f.open, p.grace()) == nil && !p.ping(f.open, forwarder, p.grace()) && f.open.Err() == nil {
-			p.bar(forwarder.Id)
-			f.giveUp()
+		if wire.Sleep(f.open, p.grace()) == nil {
+			s.watchForwarder(f, forwarder)
 		}
 	})
 	return f
+}
+
+// watchForwarder sends a ping after the bytes. If it is answered, they have arrived, and the
+// write is waiting for disks. More copies from this client would not help then.
+func (s *sending) watchForwarder(f *forwarding, forwarder *pb.Store) {
+	p, grace := s.pool, s.pool.grace()
+	ctx, cancel := context.WithCancel(f.open)
+	defer cancel()
+	ctx, line := wire.WithLine(ctx)
+	answered := make(chan bool, 1)
+	p.calls.Go(func() { answered <- p.ping(ctx, forwarder, grace) })
+	for wait := grace; ; {
+		select {
+		case ok := <-answered:
+			if !ok && f.open.Err() == nil {
+				p.bar(forwarder.Id)
+				f.giveUp()
+			}
+			return
+		case <-time.After(wait):
+		}
+		if line.Grace(grace) == 0 {
+			wait = grace // The ping is about to fail.
+		} else if wait = s.transfer.HedgeIn(line, grace); wait == 0 {
+			f.doubted.Store(true)
+			f.giveUp()
+			return
+		}
+	}
+}
+
+// outranForwarder reports whether the copies that followed a doubt have come first. The slow link was the forwarder's then.
+func (s *sending) outranForwarder() bool {
+	f := s.forwarding
+	return f != nil && f.doubted.Load() && slices.Contains(s.silent, f.request.Forwarder)
 }
 
 // deliver gets the write to one member, through the forwarder if that works.
@@ -208,7 +243,13 @@ func (s *sending) deliver(ctx context.Context, store uint32, address string) (*p
 		}
 		return reply, err
 	}
+	began := time.Now()
 	reply, err := write(f.trusted, f.request, nil)
+	// On a slow link, the bytes may still be on their way to the forwarder when a member stops asking for them.
+	for wire.Is(err, pb.Failure_LACKS) && time.Since(began) >= wire.ForwardLimit && s.transfer.Grace(minPatience) > 0 {
+		began = time.Now()
+		reply, err = write(f.trusted, f.request, nil)
+	}
 	if err == nil || ctx.Err() != nil {
 		return reply, err
 	}

@@ -50,8 +50,9 @@ type Pool struct {
 	calls     sync.WaitGroup
 	seed      uint64
 	// forwardAbove is the size of the largest write that goes to every member of its group.
-	forwardAbove int
-	current      atomic.Pointer[view]
+	forwardAbove  int
+	current       atomic.Pointer[view]
+	reads, writes wire.Flow
 
 	mu        sync.Mutex
 	suspects  map[uint32]time.Time // Until when.

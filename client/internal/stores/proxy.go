@@ -30,26 +30,33 @@ func (p *Pool) Read(ctx context.Context, version *pb.Version, offset, length, le
 	request := func(route pb.ReadRequest_Route) *pb.ReadRequest {
 		return &pb.ReadRequest{Version: version, Offset: uint32(offset), Length: uint32(length), Route: route}
 	}
+	transfer, err := p.reads.Begin(ctx, least)
+	if err != nil {
+		return nil, err
+	}
+	defer transfer.End()
+	ctx = transfer.Follow(ctx)
 	v := p.current.Load()
 	// Among few stores, any three are much of the cluster already.
 	if !v.manyStores() || p.proxyFailedLately() {
-		return p.readFromGroup(ctx, request(pb.ReadRequest_DIRECT), least)
+		return p.readFromGroup(ctx, transfer, request(pb.ReadRequest_DIRECT), least)
 	}
 	if !p.expectsHot() {
 		route := pb.ReadRequest_DIRECT
 		if least >= minRedirect {
 			route = pb.ReadRequest_DIRECT_UNLESS_HOT
 		}
-		data, err := p.readFromGroup(ctx, request(route), least)
+		data, err := p.readFromGroup(ctx, transfer, request(route), least)
 		if !errors.Is(err, errRedirected) {
 			return data, err
 		}
 	}
 	data, ok := p.readFromProxy(ctx, v, request(pb.ReadRequest_PROXY), least)
 	if ok {
+		transfer.Succeeded(transfer.Line)
 		return data, nil
 	}
-	return p.readFromGroup(ctx, request(pb.ReadRequest_DIRECT), least)
+	return p.readFromGroup(ctx, transfer, request(pb.ReadRequest_DIRECT), least)
 }
 
 // expectsHot also goes by the shards, which see a launch before a client's first read.

@@ -15,7 +15,7 @@ import (
 const (
 	// The next replica is asked after minHedge, plus a multiple of the usual time.
 	minHedge = 20 * time.Millisecond
-	// readLimit ends a round in which requests or replies were lost.
+	// readLimit ends a round in which requests or replies were lost. Time in line does not count.
 	readLimit = 10 * time.Second
 	// lastHope is how long silent stores get once a quorum lacks the version. It
 	// has most likely been replaced, and the caller should look at the map again.
@@ -49,15 +49,16 @@ func (a *Absence) Lasts(err error) bool {
 }
 
 // readFromGroup asks each possible holder once, moving on when one fails or is slow.
-func (p *Pool) readFromGroup(ctx context.Context, request *pb.ReadRequest, least int) ([]byte, error) {
+func (p *Pool) readFromGroup(ctx context.Context, transfer *wire.Transfer, request *pb.ReadRequest, least int) ([]byte, error) {
 	v, version := p.current.Load(), request.Version
 	sources := p.sources(v, version)
 	if len(sources) == 0 {
 		p.refresh()
 		return nil, fmt.Errorf("group %d is not in the map yet", version.GetGroup())
 	}
-	ctx, cancel := context.WithTimeout(ctx, readLimit)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer transfer.AfterSilence(readLimit, cancel)()
 	answers := make(chan answer, len(sources))
 	// In a launch all three are busy, and asking them all would triple their work.
 	delay := max(minHedge+4*p.typical(&p.readTime), p.launching())
@@ -68,30 +69,43 @@ func (p *Pool) readFromGroup(ctx context.Context, request *pb.ReadRequest, least
 	defer hedge.Stop()
 
 	failure, hope := ErrGone, time.Duration(0)
-	for asked, answered, lacking := 0, 0, 0; answered < len(sources); {
-		if asked < len(sources) {
-			store := sources[asked]
-			p.calls.Go(func() { answers <- p.readFrom(ctx, v, store, request, least) })
-			asked++
+	var lines []*wire.Line // Of the sources that have been asked.
+	askNext := func() {
+		if len(lines) < len(sources) {
+			store := sources[len(lines)]
+			call, line := wire.WithLine(ctx)
+			lines = append(lines, line)
+			p.calls.Go(func() { answers <- p.readFrom(call, v, store, request, least) })
 			hedge.Reset(delay)
 		}
+	}
+	askNext()
+	for answered, lacking := 0, 0; answered < len(sources); {
 		select {
 		case a := <-answers:
 			answered++
-			if a.err == nil || errors.Is(a.err, errRedirected) {
-				return a.data, a.err
+			if a.err == nil {
+				transfer.Succeeded(lines[slices.Index(sources, a.store)])
+				return a.data, nil
+			} else if errors.Is(a.err, errRedirected) {
+				return nil, a.err
 			} else if !wire.Is(a.err, pb.Failure_LACKS) {
 				if failure = a.err; hope > 0 && ctx.Err() != nil && !v.Store(a.store).GetDown() {
 					p.hopeLonger(version, 2*hope)
 				}
 			} else if lacking++; lacking == placement.Quorum {
 				hope = p.hopeFor(version)
-				defer time.AfterFunc(hope, cancel).Stop()
+				defer transfer.AfterSilence(hope, cancel)()
 			}
+			askNext()
 		case <-hedge.C:
-			if asked < len(sources) {
+			latest := len(lines) - 1
+			if wait := transfer.HedgeIn(lines[latest], delay); wait > 0 {
+				hedge.Reset(wait)
+			} else if len(lines) < len(sources) {
 				p.Hedged.Add(1)
-				p.judge(sources[asked-1], false)
+				p.judge(sources[latest], false)
+				askNext()
 			}
 		}
 	}

@@ -21,7 +21,7 @@ import (
 
 const (
 	// A write without a quorum moves after minPatience, plus a multiple of the
-	// usual time. Each move doubles that, so overload cannot keep it moving.
+	// usual time. Each move doubles that, so overload cannot keep it moving. Time in line does not count.
 	minPatience = 400 * time.Millisecond
 	maxPatience = 30 * time.Second
 	// Patience beyond probeLimit is only for stores that answer a small call within
@@ -185,6 +185,11 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience
 		plan = *w
 		plan.Base, plan.Earlier = nil, nil
 	}
+	transfer, err := p.writes.Begin(ctx, plan.Extents.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	defer transfer.End()
 	request, bulk := plan.encode()
 	request.MapPosition = uint64(v.Position)
 	request.Version = &pb.Version{
@@ -196,7 +201,7 @@ func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience
 		Object: &pb.Object{Index: w.Index, Version: request.Version, Length: request.Length, Sequence: request.Context.GetSequence()},
 		ended:  make(map[uint32]chan struct{}, placement.Replicas),
 	}
-	out := &sending{pool: p, staged: staged, earlier: plan.Earlier, request: request, bulk: bulk, bytes: plan.Extents.Bytes()}
+	out := &sending{pool: p, transfer: transfer, staged: staged, earlier: plan.Earlier, request: request, bulk: bulk, bytes: plan.Extents.Bytes()}
 	return out, out.run(ctx, v, group, patience)
 }
 
@@ -235,7 +240,7 @@ func (p *Pool) flatten(ctx context.Context, v *view, w *Write, patience time.Dur
 	if err := p.probe(ctx, v, p.sources(v, w.Base), 1, patience); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, max(patience, probeLimit))
+	ctx, cancel := wire.WithSilenceLimit(ctx, max(patience, probeLimit))
 	defer cancel()
 	base, err := p.Read(ctx, w.Base, 0, w.Keep, w.Keep)
 	if err != nil && ctx.Err() != nil {
@@ -270,12 +275,13 @@ func (w *Write) encode() (*pb.WriteRequest, [][]byte) {
 
 // sending is one version on its way to the members of a group.
 type sending struct {
-	pool    *Pool
-	staged  *Staged
-	earlier *Staged
-	request *pb.WriteRequest
-	bulk    [][]byte
-	bytes   int
+	pool     *Pool
+	transfer *wire.Transfer
+	staged   *Staged
+	earlier  *Staged
+	request  *pb.WriteRequest
+	bulk     [][]byte
+	bytes    int
 
 	forwarding *forwarding // Nil if every member gets the bytes from this client.
 
@@ -295,11 +301,11 @@ type answer struct {
 
 func (s *sending) run(ctx context.Context, v *view, group *pb.Group, patience time.Duration) error {
 	p := s.pool
-	calls, cancel := context.WithCancel(p.ctx)
+	calls, cancel := context.WithCancel(s.transfer.Follow(p.ctx)) // The third may outlive the write.
 	if s.bytes > p.forwardAbove && len(s.request.Extents) == 1 && s.earlier == nil {
 		defer p.countLarge(s.bytes)()
 		if forwarder := p.chooseForwarder(ctx, v, group); forwarder != nil {
-			s.forwarding = p.startForwarding(calls, forwarder, s.request)
+			s.forwarding = s.startForwarding(calls, forwarder)
 			defer s.forwarding.settle()
 		}
 	}
@@ -315,6 +321,11 @@ func (s *sending) run(ctx context.Context, v *view, group *pb.Group, patience ti
 	err := s.quorum(ctx, patience)
 	if s.forwarding != nil {
 		p.noteDelay(s.forwarding.request.Forwarder, time.Since(s.started))
+	}
+	if err == nil && s.outranForwarder() {
+		p.bar(s.forwarding.request.Forwarder)
+	} else if err == nil {
+		s.transfer.Succeeded(s.transfer.Line)
 	}
 	if s.lingers = errors.Is(err, errStuck) && s.bytes <= maxRaceBytes; s.lingers {
 		return err
@@ -387,6 +398,10 @@ func (s *sending) quorum(ctx context.Context, patience time.Duration) error {
 				failure = a.err
 			}
 		case <-timer.C:
+			if grace := s.transfer.Grace(patience); grace > 0 {
+				timer.Reset(grace)
+				continue
+			}
 			s.pool.noteStuck(s.request.Version.Group)
 			if more := s.pool.morePatience(time.Since(s.started)); more > 0 {
 				timer.Reset(more)

@@ -157,20 +157,25 @@ func newConn(established net.Conn) *conn {
 	return c
 }
 
-// send writes a frame from the caller's own memory and on its own goroutine,
-// which saves a copy and a wake-up. It returns false if it sent nothing.
-//
-// If the context ends half-way, the connection still needs the rest, and the
-// caller wants its memory back. Only then is the rest copied.
-func (c *conn) send(ctx context.Context, h header, message []byte, bulk ...[]byte) bool {
+// takeTurn waits behind the other senders, in order. Unless the context ends first, send must follow.
+func (c *conn) takeTurn(ctx context.Context) bool {
 	if ctx.Err() != nil {
 		return false
 	}
 	select {
 	case c.turn <- struct{}{}:
+		return true
 	case <-ctx.Done():
 		return false
 	}
+}
+
+// send writes a frame from the caller's own memory and on its own goroutine,
+// which saves a copy and a wake-up. It ends the turn.
+//
+// If the context ends half-way, the connection still needs the rest, and the
+// caller wants its memory back. Only then is the rest copied.
+func (c *conn) send(ctx context.Context, h header, message []byte, bulk ...[]byte) {
 	h.message, h.bulk = len(message), total(bulk)
 	var ready []byte
 	var pieces net.Buffers
@@ -185,7 +190,7 @@ func (c *conn) send(ctx context.Context, h header, message []byte, bulk ...[]byt
 	}
 	if len(ready) == 0 && len(pieces) == 0 {
 		c.endTurn(nil)
-		return true
+		return
 	}
 
 	interrupted := make(chan struct{})
@@ -203,7 +208,6 @@ func (c *conn) send(ctx context.Context, h header, message []byte, bulk ...[]byt
 	} else {
 		c.endTurn(err)
 	}
-	return true
 }
 
 // seal makes a frame ready for the socket.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,8 +16,9 @@ import (
 )
 
 const (
-	// frameLimit is how long a request may take to arrive once it has begun to.
+	// frameLimit is how long each framePiece bytes of a request may take to arrive, once it has begun to.
 	frameLimit = 30 * time.Second
+	framePiece = 256 << 10
 	// spareWorkers keep their grown stacks from call to call.
 	spareWorkers = 32
 )
@@ -77,7 +79,7 @@ type caller struct {
 	account *account
 
 	mu    sync.Mutex
-	calls map[uint64]context.CancelFunc
+	calls map[uint64]context.CancelFunc // Of those that are running.
 }
 
 func (s *server) serve(socket net.Conn) {
@@ -106,7 +108,7 @@ func (s *server) serve(socket net.Conn) {
 		}
 	}
 	if errors.Is(err, errProtocol) {
-		c.reply(h, wire.Failed(wire.Malformed("%v", err)))
+		c.reply(ctx, h, wire.Failed(wire.Malformed("%v", err)))
 		linger(socket)
 	}
 }
@@ -133,7 +135,7 @@ func (s *server) receive(c *caller, h header) error {
 		return err
 	}
 	if h.kind == kindCancel && h.message+h.bulk == 0 {
-		c.finish(h.call)
+		c.cancel(h.call)
 		return nil
 	}
 	memo := h.kind == kindMemo && h.bulk == 0
@@ -148,7 +150,7 @@ func (s *server) receive(c *caller, h header) error {
 	case bill == nil:
 		_, err := c.reader.Discard(h.message + h.bulk)
 		if !memo {
-			c.reply(h, wire.Failed(errOverloaded))
+			c.reply(c.ctx, h, wire.Failed(errOverloaded))
 		}
 		return err
 	case memo:
@@ -179,16 +181,15 @@ func (s *server) receiveCall(c *caller, h header, bill *bill) error {
 		bill.release()
 		return err
 	}
-	ctx, cancel := context.WithCancel(c.ctx)
-	c.mu.Lock()
-	c.calls[h.call] = cancel
-	c.mu.Unlock()
+	ctx, err := c.begin(h.call)
+	if err != nil {
+		bill.release()
+		return err
+	}
 	s.start(func() {
 		reply := s.handler(ctx, request)
 		sent := bill.chargeReply(reply) // A caller that has given up pays too.
-		if ctx.Err() == nil {
-			c.reply(h, sent)
-		}
+		c.reply(ctx, h, sent)
 		c.finish(h.call)
 		wire.ReturnBuffer(bulk)
 		if reply.Pooled {
@@ -201,24 +202,51 @@ func (s *server) receiveCall(c *caller, h header, bill *bill) error {
 
 // readPromptly keeps callers that stall in mid-frame from using up the budget.
 func (c *caller) readPromptly(message, bulk []byte) error {
-	if c.reader.Buffered() < len(message)+len(bulk) {
-		_ = c.socket.SetReadDeadline(time.Now().Add(frameLimit)) // Fails only on a closed socket.
-		defer func() { _ = c.socket.SetReadDeadline(time.Time{}) }()
+	if c.reader.Buffered() >= len(message)+len(bulk) {
+		return c.read(message, bulk)
 	}
-	return c.read(message, bulk)
+	defer func() { _ = c.socket.SetReadDeadline(time.Time{}) }()
+	for _, buffer := range [][]byte{message, bulk} {
+		for piece := range slices.Chunk(buffer, framePiece) {
+			_ = c.socket.SetReadDeadline(time.Now().Add(frameLimit)) // Fails only on a closed socket.
+			if err := c.read(piece); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// begin returns the context of a call, which keeps its number to itself until finish.
+func (c *caller) begin(call uint64) (context.Context, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.calls[call] != nil {
+		return nil, fmt.Errorf("%w: a call with the number %d is still running", errProtocol, call)
+	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	c.calls[call] = cancel
+	return ctx, nil
+}
+
+func (c *caller) cancel(call uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cancel := c.calls[call]; cancel != nil {
+		cancel()
+	}
 }
 
 func (c *caller) finish(call uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if cancel := c.calls[call]; cancel != nil {
-		cancel()
-		delete(c.calls, call)
-	}
+	c.calls[call]()
+	delete(c.calls, call)
 }
 
-// reply needs no context: a socket that takes nothing is closed after deadAfter.
-func (c *caller) reply(request header, reply wire.Reply) {
+// reply sends nothing if the context ends before its turn, since it would only delay those that somebody
+// waits for. Once begun it needs no context: a socket that takes nothing is closed after deadAfter.
+func (c *caller) reply(ctx context.Context, request header, reply wire.Reply) {
 	if err := checkSizes(len(reply.Message), len(reply.Bulk)); err != nil {
 		reply = wire.Failed(wire.Malformed("%v", err))
 	}
@@ -226,7 +254,9 @@ func (c *caller) reply(request header, reply wire.Reply) {
 	if reply.Failed {
 		h.kind = kindFailure
 	}
-	c.send(context.Background(), h, reply.Message, reply.Bulk)
+	if c.takeTurn(ctx) {
+		c.send(context.Background(), h, reply.Message, reply.Bulk)
+	}
 }
 
 // start runs a job at once, on a new worker or on the spare one that worked last,

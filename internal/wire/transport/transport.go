@@ -5,7 +5,7 @@
 // the first call that needs it and closed when idle. A call to a peer that
 // refuses connections fails at once, and is never queued or repeated here:
 // callers know better where else to turn. A call to a paused peer waits until
-// its context ends.
+// its context ends. Callers can tell that from a wait in line: see place.go.
 //
 // A network with a credential speaks only TLS 1.3, only to holders of credentials
 // from the same authority, and calls only servers. One without speaks only to its
@@ -61,8 +61,11 @@ type Network struct {
 	// Served counts the calls and memos that have reached a listener's handler.
 	Served wire.Tally
 
-	mu    sync.Mutex
-	links map[peer]*link
+	lookupHost func(ctx context.Context, host string) ([]string, error)
+
+	mu      sync.Mutex
+	links   map[peer]*link
+	lookups map[string]*lookup // By host.
 }
 
 var _ interface {
@@ -84,20 +87,24 @@ type link struct {
 	conn    *conn
 	ctx     context.Context // Ends, with the cause, when the link does.
 	end     context.CancelCauseFunc
+	// firstLookup is set if the dial has had to wait for the first look-up of its host.
+	firstLookup atomic.Pointer[lookup]
+	sent        uint64 // How many requests have had their turn. The turn guards it.
 
-	mu      sync.Mutex
-	last    uint64 // The number of the newest call.
-	waiting map[uint64]chan wire.Reply
-	cancels []uint64      // Of calls that were sent, so the socket's buffer bounds them.
-	memos   net.Buffers   // What the socket has not taken yet. Sealed once dialled.
-	backlog int           // The bytes of those, and of the ones being written.
-	ring    chan struct{} // Tells of cancels or memos.
+	mu       sync.Mutex
+	last     uint64 // The number of the newest call.
+	waiting  map[uint64]*pending
+	arrivals arrivals
+	cancels  []uint64      // Of calls that were sent, so the socket's buffer bounds them.
+	memos    net.Buffers   // What the socket has not taken yet. Sealed once dialled.
+	backlog  int           // The bytes of those, and of the ones being written.
+	ring     chan struct{} // Tells of cancels or memos.
 }
 
 // New returns a network without TLS.
 func New() *Network {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Network{ctx: ctx, cancel: cancel, links: map[peer]*link{}}
+	return &Network{ctx: ctx, cancel: cancel, lookupHost: net.DefaultResolver.LookupHost, links: map[peer]*link{}, lookups: map[string]*lookup{}}
 }
 
 // Open returns a network that uses the credential in a file, or without a path, no TLS.
@@ -157,29 +164,36 @@ func (n *Network) Call(ctx context.Context, address string, request wire.Request
 		}
 		return s.handler(wire.WithCaller(ctx, n.holder()), request), nil
 	}
-	answer := make(chan wire.Reply, 1)
+	p := &pending{began: time.Now(), answer: make(chan wire.Reply, 1)}
 	heartbeats := request.Method == wire.Heartbeat.ID && callsPool(n.holder()) == clientCalls
-	l, call := n.begin(peer{address: address, lane: request.Lane, heartbeats: heartbeats}, answer)
+	l, call := n.begin(peer{address: address, lane: request.Lane, heartbeats: heartbeats}, p)
 	if l == nil {
 		return wire.Reply{}, errClosed
 	}
-	sent := false
+	line := wire.LineOf(ctx)
+	line.Join(p)
+	defer line.Leave(p)
 	select {
 	case <-l.dialled:
-		h := header{kind: kindRequest, lane: request.Lane, method: request.Method, call: call, cluster: request.Cluster}
-		sent = l.conn.send(ctx, h, request.Message, request.Bulk...)
+		if l.conn.takeTurn(ctx) {
+			l.sent++
+			p.order.Store(l.sent)
+			h := header{kind: kindRequest, lane: request.Lane, method: request.Method, call: call, cluster: request.Cluster}
+			l.conn.send(ctx, h, request.Message, request.Bulk...)
+			p.written.Store(true)
+		}
 	case <-l.ctx.Done():
 	case <-ctx.Done():
 	}
 	select {
-	case reply := <-answer:
+	case reply := <-p.answer:
 		return reply, nil
 	case <-ctx.Done():
-		l.abandon(call, sent)
+		l.abandon(call, p.written.Load())
 		return wire.Reply{}, ctx.Err()
 	case <-l.ctx.Done():
-		if len(answer) > 0 {
-			return <-answer, nil
+		if len(p.answer) > 0 {
+			return <-p.answer, nil
 		}
 		return n.explain(address, context.Cause(l.ctx))
 	}
@@ -240,14 +254,14 @@ func (n *Network) explain(address string, err error) (wire.Reply, error) {
 }
 
 // begin numbers a call on the link to a peer. It returns nil after Close.
-func (n *Network) begin(to peer, answer chan wire.Reply) (l *link, call uint64) {
+func (n *Network) begin(to peer, p *pending) (l *link, call uint64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.ctx.Err() != nil {
 		return nil, 0
 	}
 	if l = n.links[to]; l == nil || l.ctx.Err() != nil {
-		l = &link{dialled: make(chan struct{}), waiting: map[uint64]chan wire.Reply{}, ring: make(chan struct{}, 1)}
+		l = &link{dialled: make(chan struct{}), waiting: map[uint64]*pending{}, ring: make(chan struct{}, 1)}
 		l.ctx, l.end = context.WithCancelCause(n.ctx)
 		n.links[to] = l
 		n.running.Go(func() { n.run(to, l) })
@@ -255,8 +269,8 @@ func (n *Network) begin(to peer, answer chan wire.Reply) (l *link, call uint64) 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.last++
-	if answer != nil {
-		l.waiting[l.last] = answer
+	if p != nil {
+		p.link, l.waiting[l.last] = l, p
 	}
 	return l, l.last
 }
@@ -297,8 +311,7 @@ func (n *Network) run(to peer, l *link) {
 
 // dial gives a link its connection.
 func (n *Network) dial(address string, l *link) error {
-	dialer := net.Dialer{Timeout: dialLimit, KeepAliveConfig: keepAlive, Control: tuneSocket}
-	socket, err := dialer.DialContext(l.ctx, "tcp", address)
+	socket, err := n.connect(l, address)
 	if err != nil {
 		return err
 	}
@@ -349,16 +362,36 @@ func (l *link) receive() error {
 		} else if h.bulk > 0 {
 			reply.Bulk = make([]byte, h.bulk)
 		}
+		if l.conn.reader.Buffered() < h.message+h.bulk {
+			l.noteReceiving(h.call)
+		}
 		if err := l.conn.read(reply.Message, reply.Bulk); err != nil {
 			return err
 		}
-		l.mu.Lock()
-		answer := l.waiting[h.call]
-		delete(l.waiting, h.call)
-		l.mu.Unlock()
-		if answer != nil {
-			answer <- reply // It has room for one.
-		}
+		l.deliver(h.call, reply)
+	}
+}
+
+func (l *link) noteReceiving(call uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.arrivals.receiving, l.arrivals.asked = true, time.Time{}
+	if p := l.waiting[call]; p != nil {
+		l.arrivals.asked = p.began
+	}
+}
+
+func (l *link) deliver(call uint64, reply wire.Reply) {
+	l.mu.Lock()
+	p := l.waiting[call]
+	delete(l.waiting, call)
+	l.arrivals.receiving, l.arrivals.answeredAt = false, time.Now()
+	if p != nil {
+		l.arrivals.answered = max(l.arrivals.answered, p.order.Load())
+	}
+	l.mu.Unlock()
+	if p != nil {
+		p.answer <- reply
 	}
 }
 
@@ -386,7 +419,9 @@ func (l *link) sendCancels() {
 	l.cancels = nil
 	l.mu.Unlock()
 	for _, call := range calls {
-		l.conn.send(l.ctx, header{kind: kindCancel, call: call}, nil)
+		if l.conn.takeTurn(l.ctx) {
+			l.conn.send(l.ctx, header{kind: kindCancel, call: call}, nil)
+		}
 	}
 }
 

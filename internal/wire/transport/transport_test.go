@@ -355,7 +355,7 @@ func FuzzConnection(f *testing.F) {
 		if s.budget.used != [pools]int{} {
 			t.Error("the budget leaked")
 		}
-		l := &link{conn: newConn(socket()), waiting: map[uint64]chan wire.Reply{1: make(chan wire.Reply, 1)}}
+		l := &link{conn: newConn(socket()), waiting: map[uint64]*pending{1: {answer: make(chan wire.Reply, 1)}}}
 		if l.receive() == nil {
 			t.Error("the caller's end saw no end")
 		}

@@ -1,0 +1,162 @@
+package wire
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A flow keeps as many bytes in flight as its link has lately carried in flightTime, within these bounds.
+	flightTime = 2 * time.Second
+	minFlight  = 2 << 20
+	maxFlight  = 256 << 20
+	// A transfer of up to smallTransfer bytes neither waits for room, nor says much about the link.
+	smallTransfer = 256 << 10
+	// A peer that is sending or receiving is slow once it has taken slowFactor times as long as the quicker ones do.
+	slowFactor = 4
+	minLook    = 5 * time.Millisecond
+)
+
+// Flow is the file data that a node moves in one direction. It fits the bytes in flight to
+// the link, and keeps hedging from multiplying them. The zero value is ready.
+type Flow struct {
+	mu       sync.Mutex
+	flying   int           // The bytes of the transfers that have room.
+	withheld int           // How far the bound on those is below maxFlight.
+	waiting  []*Transfer   // For room, in order.
+	carried  int           // The bytes of all that have succeeded.
+	quick    time.Duration // How long the quicker of the latest transfers were in line.
+	doubter  *Transfer     // The only one that may hedge against a peer that is not silent.
+}
+
+// Transfer is one piece of data on its way, in however many calls.
+type Transfer struct {
+	*Line // Of all those calls.
+
+	flow  *Flow
+	bytes int
+	room  chan struct{} // Closed once it has room.
+	stop  func()
+
+	// Flow.mu guards the rest.
+	flying  bool
+	ended   bool
+	carried int // The flow's, when it got room.
+}
+
+// Begin waits for room. The transfer's calls must use a context from Follow, and End must come after them.
+func (f *Flow) Begin(ctx context.Context, bytes int) (*Transfer, error) {
+	t := &Transfer{Line: &Line{outer: LineOf(ctx), began: time.Now()}, flow: f, bytes: bytes, stop: func() {}}
+	if bytes <= smallTransfer {
+		return t, nil
+	}
+	if err := t.await(ctx); err != nil {
+		return nil, err
+	}
+	t.began = time.Now()
+	// One that waits for silent peers does not load the link, and must not hold up the others.
+	t.stop = t.AfterSilence(flightTime, t.land)
+	return t, nil
+}
+
+// forRoom is the Place of a transfer that waits for room. Those before it move, or lose theirs.
+type forRoom struct{ *Transfer }
+
+func (forRoom) Moved() time.Time { return time.Now() }
+
+func (t *Transfer) await(ctx context.Context) error {
+	f := t.flow
+	t.room = make(chan struct{})
+	f.mu.Lock()
+	f.waiting = append(f.waiting, t)
+	f.admit()
+	f.mu.Unlock()
+	LineOf(ctx).Join(forRoom{t})
+	defer LineOf(ctx).Leave(forRoom{t})
+	select {
+	case <-t.room:
+		return nil
+	case <-ctx.Done():
+		t.land()
+		return ctx.Err()
+	}
+}
+
+// admit needs mu held.
+func (f *Flow) admit() {
+	for len(f.waiting) > 0 && f.flying < maxFlight-f.withheld {
+		t := f.waiting[0]
+		f.waiting = f.waiting[1:]
+		f.flying += t.bytes
+		t.flying, t.carried = true, f.carried
+		close(t.room)
+	}
+}
+
+// land gives up the transfer's room, or its claim to some.
+func (t *Transfer) land() {
+	f := t.flow
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if t.flying {
+		t.flying, f.flying = false, f.flying-t.bytes
+	} else {
+		f.waiting = slices.DeleteFunc(f.waiting, func(other *Transfer) bool { return other == t })
+	}
+	f.admit()
+}
+
+// Succeeded learns about the link from the call that has carried the data.
+func (t *Transfer) Succeeded(by *Line) {
+	if t.bytes <= smallTransfer {
+		return
+	}
+	var inLine time.Duration
+	if moved := by.look(); !moved.IsZero() {
+		inLine = moved.Sub(by.began)
+	}
+	f := t.flow
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.carried += t.bytes
+	// One quick transfer shows that this node's own link is not the slow one.
+	f.quick = min(inLine, (f.quick+inLine)/2)
+	bound := maxFlight - f.withheld + t.bytes
+	if inLine > flightTime {
+		bound = int(float64(f.carried-t.carried) * flightTime.Seconds() / time.Since(t.began).Seconds())
+	}
+	f.withheld = maxFlight - min(max(bound, minFlight), maxFlight)
+}
+
+// End makes room for the next transfer.
+func (t *Transfer) End() {
+	t.stop()
+	t.land()
+	t.flow.mu.Lock()
+	defer t.flow.mu.Unlock()
+	if t.ended = true; t.flow.doubter == t {
+		t.flow.doubter = nil
+	}
+}
+
+// HedgeIn is for a call that has had no answer within a delay. It returns 0 if the transfer
+// should now try another peer as well, or else how long to wait before asking again.
+//
+// If the call moves, either its peer's link is slow or this node's own. In the first case a hedge
+// ends the transfer at once, and in the second it only adds to the load. So one transfer at a time may find out.
+func (t *Transfer) HedgeIn(call *Line, delay time.Duration) time.Duration {
+	grace, waited := call.Grace(delay), time.Since(call.began)
+	if grace == 0 {
+		return 0
+	}
+	f := t.flow
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !t.ended && waited >= slowFactor*f.quick && (f.doubter == nil || f.doubter == t) {
+		f.doubter = t
+		return 0
+	}
+	return min(grace, max(waited/8, minLook))
+}
