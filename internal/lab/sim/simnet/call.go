@@ -79,9 +79,9 @@ func (node *Node) Call(ctx context.Context, address string, request wire.Request
 	call, fate, duplicate := node.begin(address, request)
 	done, gone := make(chan outcome, 1), make(chan struct{})
 	defer close(gone)
-	n.spawn(func() { done <- node.exchange(call, fate, gone) })
+	n.spawn(func() { done <- node.exchange(ctx, call, fate, gone) })
 	if duplicate {
-		n.spawn(func() { node.exchange(call, fate, gone) })
+		n.spawn(func() { node.exchange(ctx, call, fate, gone) })
 	}
 	select {
 	case o := <-done:
@@ -103,9 +103,9 @@ func (node *Node) Send(address string, request wire.Request) {
 	}
 	call, fate, duplicate := node.begin(address, request)
 	fate.DropReply = true
-	node.net.spawn(func() { node.exchange(call, fate, nil) })
+	node.net.spawn(func() { node.exchange(node.alive, call, fate, nil) })
 	if duplicate {
-		node.net.spawn(func() { node.exchange(call, fate, nil) })
+		node.net.spawn(func() { node.exchange(node.alive, call, fate, nil) })
 	}
 }
 
@@ -146,8 +146,11 @@ func (node *Node) awaitSilence(ctx context.Context) error {
 
 // exchange carries a request there and the reply back. Gone is closed once the
 // caller has stopped waiting.
-func (node *Node) exchange(call Call, fate Fate, gone <-chan struct{}) outcome {
+func (node *Node) exchange(caller context.Context, call Call, fate Fate, gone <-chan struct{}) outcome {
 	n := node.net
+	if !n.squeeze(caller, call, call.From, call.To, call.Request.Bulk...) {
+		return outcome{err: errSilence}
+	}
 	if fate.DropRequest || !n.leave(node) || !n.pass(fate.HoldRequest) || !n.travel(call.From, call.To) {
 		return outcome{err: errSilence}
 	}
@@ -170,7 +173,7 @@ func (node *Node) exchange(call Call, fate Fate, gone <-chan struct{}) outcome {
 	if err == nil && !n.leave(server) {
 		err = n.absence(server)
 	}
-	if fate.DropReply || !n.pass(fate.HoldReply) || !n.travel(call.To, call.From) {
+	if fate.DropReply || !n.squeeze(caller, call, call.To, call.From, reply.Bulk) || !n.pass(fate.HoldReply) || !n.travel(call.To, call.From) {
 		return outcome{err: errSilence}
 	}
 	return outcome{reply, err}

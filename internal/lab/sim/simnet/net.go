@@ -1,6 +1,6 @@
 // Package simnet is a wire.Network in memory, for tests in a testing/synctest
 // bubble. It loses, delays, repeats and reorders messages as a seed dictates,
-// and lets a test cut links, pause and kill nodes, and catch single calls.
+// and lets a test cut or throttle links, pause and kill nodes, and catch single calls.
 //
 // Bytes are copied at each end, as a socket would copy them. Create the Net
 // inside the bubble, and Close it before the bubble ends.
@@ -45,6 +45,7 @@ type Net struct {
 	listeners  map[string]*listener // By address. Stopped ones stay, to name their node.
 	cut        map[link]bool
 	holders    map[string]credential.Holder
+	throttles  map[string]*throttle
 }
 
 type link struct{ from, to string }
@@ -57,6 +58,7 @@ func New(seed uint64) *Net {
 		listeners: map[string]*listener{},
 		cut:       map[link]bool{},
 		holders:   map[string]credential.Holder{},
+		throttles: map[string]*throttle{},
 	}
 	n.open, n.close = context.WithCancel(context.Background())
 	return n
