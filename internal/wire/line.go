@@ -15,9 +15,10 @@ import (
 const (
 	// lookEvery is how often a call that is late is looked at.
 	lookEvery = 100 * time.Millisecond
-	// minStall is the least silence that counts against a call that has moved. TCP needs
-	// over 200 ms to repeat a packet that a full link has dropped.
+	// A call that has moved may stall for a quarter of its time in line, within these bounds, whatever its
+	// limit. TCP needs over 200 ms to repeat a packet that a full link has dropped, and twice that the next time.
 	minStall = 400 * time.Millisecond
+	maxStall = 4 * time.Second
 )
 
 // Line knows when the calls that are made with one context have last moved. It is safe for concurrent use.
@@ -92,7 +93,8 @@ func (l *Line) Grace(limit time.Duration) time.Duration {
 	if moved.IsZero() {
 		return 0
 	}
-	return min(max(max(limit, minStall)-time.Since(moved), 0), lookEvery)
+	stall := min(max(moved.Sub(l.began)/4, minStall), maxStall)
+	return min(max(max(limit, stall)-time.Since(moved), 0), lookEvery)
 }
 
 // AfterSilence is time.AfterFunc, but puts f off until no call has moved within the limit.

@@ -10,7 +10,7 @@ import (
 )
 
 // packetBytes is how much one connection sends before the next has its share of a slow link.
-const packetBytes = 16 << 10
+const packetBytes = 4 << 10
 
 // Throttle puts a node behind a link that carries so many bytes of file data a second, in each
 // direction. As over sockets, the frames between two nodes wait for each other, one that has begun

@@ -1,0 +1,61 @@
+package wire
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// movingUntil is a call that is in line until a time.
+type movingUntil time.Time
+
+func (m movingUntil) Moved() time.Time {
+	if time.Now().Before(time.Time(m)) {
+		return time.Now()
+	}
+	return time.Time(m)
+}
+
+func TestASilenceLimitCountsFromTheLastMove(t *testing.T) {
+	for _, inLine := range []time.Duration{0, time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			const limit = 5 * time.Second
+			began := time.Now()
+			ctx, cancel := WithSilenceLimit(t.Context(), limit)
+			defer cancel()
+			if _, inner := WithLine(ctx); inLine > 0 {
+				inner.Join(movingUntil(began.Add(inLine)))
+			}
+			if <-ctx.Done(); time.Since(began) != inLine+limit || context.Cause(ctx) != context.DeadlineExceeded {
+				t.Errorf("after %v in line, it ended at %v with %v", inLine, time.Since(began), context.Cause(ctx))
+			}
+		})
+	}
+}
+
+func TestASlowFlowAdmitsFewTransfersAndSilentOnesMakeRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var f Flow
+		begin := func() *Transfer {
+			transfer, err := f.Begin(t.Context(), minFlight/2)
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(transfer.End)
+			return transfer
+		}
+		slow := begin()
+		slow.Join(movingUntil(time.Now().Add(time.Minute)))
+		time.Sleep(time.Minute)
+		slow.Succeeded(slow.Line)
+		slow.End()
+
+		began := time.Now()
+		for _, want := range []time.Duration{0, 0, flightTime} {
+			if begin(); time.Since(began) != want {
+				t.Errorf("a transfer began after %v, want %v", time.Since(began), want)
+			}
+		}
+	})
+}

@@ -1,0 +1,161 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+// follow makes a call in the background, and returns its place.
+func follow(t *testing.T, n *Network, address string, request wire.Request) *pending {
+	link := func() (l *link) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return n.links[peer{address: address}]
+	}
+	began := time.Now()
+	go n.Call(t.Context(), address, request)
+	var newest *pending
+	eventually(t, "the call has had its turn", func() bool {
+		if l := link(); l != nil {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			newest = l.waiting[l.last]
+		}
+		return newest != nil && !newest.began.Before(began) && newest.order.Load() > 0
+	})
+	return newest
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("never true: %s", what)
+		}
+	}
+}
+
+// The kernel's clock is coarse, so a move must be well after a time to count as later.
+func movedSince(p *pending, since time.Time) bool {
+	return p.Moved().After(since.Add(50 * time.Millisecond))
+}
+
+func TestACallMovesWhileTheReplyBeforeItTricklesIn(t *testing.T) {
+	n := New()
+	defer n.Close()
+	address, accepted := impostor(t, greeting+string(header{kind: kindReply, call: 99, bulk: wire.MaxBulk}.encode(nil)))
+	p := follow(t, n, address, wire.Request{})
+	socket, since := <-accepted, time.Now()
+	eventually(t, "the call has moved", func() bool {
+		socket.Write([]byte{0})
+		return movedSince(p, since)
+	})
+}
+
+func TestACallMovesWhileItsRequestTricklesOut(t *testing.T) {
+	n := New()
+	defer n.Close()
+	address, accepted := impostor(t, greeting)
+	p := follow(t, n, address, wire.Request{Message: make([]byte, wire.MaxMessage), Bulk: [][]byte{make([]byte, wire.MaxBulk)}})
+	socket, since := <-accepted, time.Now()
+	eventually(t, "the call has moved", func() bool {
+		io.CopyN(io.Discard, socket, 16<<10)
+		return movedSince(p, since)
+	})
+}
+
+func TestACallMovesWithEarlierAnswersButNotWithLaterOnes(t *testing.T) {
+	const hangs, waits, ping = 1, 2, 3
+	address, release := freeAddress(t), make(chan struct{})
+	n, _ := listen(t, address, func(ctx context.Context, request wire.Request) wire.Reply {
+		switch request.Method {
+		case hangs:
+			<-ctx.Done()
+		case waits:
+			<-release
+		}
+		return wire.Reply{}
+	})
+	follow(t, n, address, wire.Request{Method: waits})
+	p := follow(t, n, address, wire.Request{Method: hangs})
+	time.Sleep(100 * time.Millisecond)
+	released := time.Now()
+	close(release)
+	eventually(t, "the call has moved up", func() bool { return p.Moved().After(released) })
+	eventually(t, "the call is silent among pings", func() bool {
+		_, err := n.Call(t.Context(), address, wire.Request{Method: ping})
+		return err == nil && p.Moved().IsZero()
+	})
+}
+
+// piped serves one connection that has no buffers.
+func piped(t *testing.T, handler wire.Handler) (s *server, ours net.Conn) {
+	ours, theirs := net.Pipe()
+	ctx, stop := context.WithCancel(t.Context())
+	s = &server{ctx: ctx, handler: handler}
+	t.Cleanup(func() { stop(); s.dismiss(); s.running.Wait() })
+	s.running.Go(func() { s.serve(theirs) })
+	readGreeting(ours, 0)
+	ours.Write([]byte(greeting))
+	return s, ours
+}
+
+func TestAQueuedReplyThatNobodyWaitsForIsDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, socket := piped(t, echo)
+		for _, h := range []header{{call: 1}, {call: 2}, {call: 3}, {kind: kindCancel, call: 2}} {
+			socket.Write(h.encode(nil))
+			synctest.Wait()
+		}
+		reader := bufio.NewReader(socket)
+		for _, want := range []uint64{1, 3} {
+			if h, err := readHeader(reader); err != nil || h.call != want {
+				t.Fatalf("got the reply to call %d, %v; want that to %d", h.call, err, want)
+			}
+		}
+	})
+}
+
+func TestARequestMayTakeLongIfItKeepsComing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, socket := piped(t, echo)
+		socket.Write(header{call: 1, bulk: 4 * framePiece}.encode(nil))
+		for range 4 {
+			time.Sleep(frameLimit / 2)
+			socket.Write(make([]byte, framePiece))
+		}
+		if h, err := readHeader(bufio.NewReader(socket)); err != nil || h.kind != kindReply {
+			t.Fatalf("got %+v, %v", h, err)
+		}
+	})
+}
+
+// A call that has been cancelled keeps its number too, or its end would cancel the next.
+func TestACallerThatRepeatsTheNumberOfARunningCallIsHungUpOn(t *testing.T) {
+	for _, between := range [][]byte{nil, header{kind: kindCancel, call: 1}.encode(nil)} {
+		synctest.Test(t, func(t *testing.T) {
+			s, socket := piped(t, func(context.Context, wire.Request) wire.Reply {
+				time.Sleep(time.Minute)
+				return wire.Reply{}
+			})
+			socket.Write(header{call: 1}.encode(append(header{call: 1}.encode(nil), between...)))
+			socket.SetReadDeadline(time.Now().Add(time.Hour))
+			if _, err := io.Copy(io.Discard, socket); errors.Is(err, os.ErrDeadlineExceeded) {
+				t.Error("the connection is still open")
+			}
+			time.Sleep(2 * time.Minute)
+			if held := s.budget.inUse(serverCalls); held != 0 {
+				t.Errorf("its calls still hold %d bytes", held)
+			}
+		})
+	}
+}
