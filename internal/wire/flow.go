@@ -28,7 +28,8 @@ type Flow struct {
 	waiting  []*Transfer   // For room, in order.
 	carried  int           // The bytes of all that have succeeded.
 	quick    time.Duration // How long the quicker of the latest transfers were in line.
-	doubter  *Transfer     // The only one that may hedge against a peer that is not silent.
+	doubts   int           // How many transfers hedge against peers that are not silent,
+	wins     int           // and how many such hedges in a row have won.
 }
 
 // Transfer is one piece of data on its way, in however many calls.
@@ -43,7 +44,8 @@ type Transfer struct {
 	// Flow.mu guards the rest.
 	flying  bool
 	ended   bool
-	carried int // The flow's, when it got room.
+	carried int       // The flow's, when it got room.
+	doubted time.Time // When it joined the flow's doubts, if it is still among them.
 }
 
 // Begin waits for room. The transfer's calls must use a context from Follow, and End must come after them.
@@ -110,9 +112,6 @@ func (t *Transfer) land() {
 
 // Succeeded learns about the link from the call that has carried the data.
 func (t *Transfer) Succeeded(by *Line) {
-	if t.bytes <= smallTransfer {
-		return
-	}
 	var inLine time.Duration
 	if moved := by.look(); !moved.IsZero() {
 		inLine = moved.Sub(by.began)
@@ -120,6 +119,9 @@ func (t *Transfer) Succeeded(by *Line) {
 	f := t.flow
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if t.settleDoubt(!by.began.Before(t.doubted)); t.bytes <= smallTransfer {
+		return
+	}
 	f.carried += t.bytes
 	// One quick transfer shows that this node's own link is not the slow one.
 	f.quick = min(inLine, (f.quick+inLine)/2)
@@ -130,22 +132,41 @@ func (t *Transfer) Succeeded(by *Line) {
 	f.withheld = maxFlight - min(max(bound, minFlight), maxFlight)
 }
 
+// HedgeWon takes the place of Succeeded if a hedge has carried the data, and had no line of its own.
+func (t *Transfer) HedgeWon() {
+	t.flow.mu.Lock()
+	defer t.flow.mu.Unlock()
+	t.settleDoubt(true)
+}
+
+// settleDoubt needs Flow.mu held.
+func (t *Transfer) settleDoubt(won bool) {
+	if t.doubted.IsZero() {
+		return
+	}
+	f := t.flow
+	t.doubted, f.doubts, f.wins = time.Time{}, f.doubts-1, f.wins+1
+	if !won {
+		f.wins = 0
+	}
+}
+
 // End makes room for the next transfer.
 func (t *Transfer) End() {
 	t.stop()
 	t.land()
 	t.flow.mu.Lock()
 	defer t.flow.mu.Unlock()
-	if t.ended = true; t.flow.doubter == t {
-		t.flow.doubter = nil
-	}
+	t.ended = true
+	t.settleDoubt(false)
 }
 
 // HedgeIn is for a call that has had no answer within a delay. It returns 0 if the transfer
 // should now try another peer as well, or else how long to wait before asking again.
 //
 // If the call moves, either its peer's link is slow or this node's own. In the first case a hedge
-// ends the transfer at once, and in the second it only adds to the load. So one transfer at a time may find out.
+// ends the transfer at once, and in the second it only adds to the load. So one transfer
+// at a time may find out, and one more for each hedge that has won since one has lost.
 func (t *Transfer) HedgeIn(call *Line, delay time.Duration) time.Duration {
 	grace, waited := call.Grace(delay), time.Since(call.began)
 	if grace == 0 {
@@ -154,9 +175,13 @@ func (t *Transfer) HedgeIn(call *Line, delay time.Duration) time.Duration {
 	f := t.flow
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !t.ended && waited >= slowFactor*f.quick && (f.doubter == nil || f.doubter == t) {
-		f.doubter = t
-		return 0
+	if !t.ended && waited >= slowFactor*f.quick {
+		if t.doubted.IsZero() && f.doubts <= f.wins {
+			t.doubted, f.doubts = time.Now(), f.doubts+1
+		}
+		if !t.doubted.IsZero() {
+			return 0
+		}
 	}
 	return min(grace, max(waited/8, minLook))
 }

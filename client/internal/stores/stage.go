@@ -324,6 +324,7 @@ func (s *sending) run(ctx context.Context, v *view, group *pb.Group, patience ti
 	}
 	if err == nil && s.outranForwarder() {
 		p.bar(s.forwarding.request.Forwarder)
+		s.transfer.HedgeWon()
 	} else if err == nil {
 		s.transfer.Succeeded(s.transfer.Line)
 	}
