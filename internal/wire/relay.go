@@ -79,12 +79,13 @@ func (r *Router) through(via string) *Node {
 	return node
 }
 
-// needsDetour reports whether a route has been silent for too long.
+// needsDetour reports whether a route has been silent for too long. A leader that answers
+// for other groups is only slow, and a detour would cost this caller its place in line.
 func (r *Router) needsDetour(from *route) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	since := r.troubles[from.group].since
-	return !since.IsZero() && time.Since(since) >= relayAfter
+	return !since.IsZero() && time.Since(since) >= relayAfter && time.Since(r.contacts[from.address].heard) >= relayAfter
 }
 
 // tryDirect ends a detour that is no longer needed. It needs mu held.

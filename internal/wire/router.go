@@ -284,7 +284,7 @@ func (r *Router) gossip(ctx context.Context, about realm.Shard) {
 // probing bounds a probe. A slow network must not hide the leader for good, so
 // some wait longer.
 func probing(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, probeLimit<<max(0, rand.IntN(8)-5))
+	return WithSilenceLimit(ctx, probeLimit<<max(0, rand.IntN(8)-5))
 }
 
 // askLeads returns nil if the node leads the group.

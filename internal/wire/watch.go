@@ -11,6 +11,7 @@ import (
 // a long poll. So while calls wait, the router looks at them now and then, probes
 // the nodes that have been silent, and asks around if a probe goes unanswered. It
 // waits for none of that, or the paused node would hold up its own replacement.
+// A call that moves up in line raises no suspicion: probes would join the same line.
 
 const (
 	watchEvery = 100 * time.Millisecond
@@ -77,14 +78,17 @@ func (r *Router) confirm(route *route) {
 	r.troubles[route.group] = trouble{next: r.troubles[route.group].next}
 }
 
-// isLost looks at the line from half the limit on, since a call that the server has just reached no longer shows that it has moved.
-func (a *attempt) isLost(now time.Time) bool {
+// waited returns for how long the call has not moved.
+func (a *attempt) waited(now time.Time) time.Duration {
 	waited := now.Sub(a.began)
-	return waited >= attemptLimit/2 && a.line.Grace(attemptLimit) == 0 && waited >= attemptLimit
+	if waited < suspectAfter {
+		return waited
+	}
+	return min(waited, now.Sub(a.line.look()))
 }
 
-func (a *attempt) suspects(now time.Time, node contact, rush time.Duration) bool {
-	waited, silent := now.Sub(a.began), now.Sub(node.heard)
+func (a *attempt) suspects(now time.Time, waited time.Duration, node contact, rush time.Duration) bool {
+	silent := now.Sub(node.heard)
 	if a.patient {
 		return min(waited, silent) >= doubtAfter+rush
 	}
@@ -97,12 +101,12 @@ func (r *Router) watch() {
 	defer r.mu.Unlock()
 	now, allowed, probed := time.Now(), map[*route]bool{}, map[string]bool{}
 	for _, a := range r.attempts {
-		route, node := a.route, r.contacts[a.route.hop()]
-		if a.isLost(now) {
+		route, node, waited := a.route, r.contacts[a.route.hop()], a.waited(now)
+		if waited >= attemptLimit {
 			a.cancel()
 			continue
 		}
-		probe := !probed[route.hop()] && a.suspects(now, node, r.rush())
+		probe := !probed[route.hop()] && a.suspects(now, waited, node, r.rush())
 		if !node.probed && !probe || !allowed[route] && !r.mayProbe(route.group) {
 			continue
 		}
