@@ -144,9 +144,9 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [With one meta gone, a mere restart of another stops the cluster until an operator forces it](bug-raft-one-dead-one-restarted-waits.md) | Open |
 | [One unreadable block makes a meta panic after every start, and it never refills itself](bug-leads-bad-sector-crash-loops-a-meta.md) | Open |
 | [If a spare dies as `shards add` makes a crew of it, `shards add` and `metas remove` never end](bug-leads-dead-spare-blocks-shards-add.md) | Open |
-| [A read over a slow link stops making progress, while the link runs at full speed](bug-store-read-collapses-on-a-slow-link.md) | Open |
-| [Repair over a slow link goes on sending at full speed, and keeps nothing](bug-store-repair-collapses-on-a-full-link.md) | Open |
-| [If the first of two name servers is silent, no new connection can be made to any server](bug-leads-dead-nameserver-blocks-every-dial.md) | Open |
+| [A read over a slow link stops making progress, while the link runs at full speed](bug-store-read-collapses-on-a-slow-link.md) | Fixed |
+| [Repair over a slow link goes on sending at full speed, and keeps nothing](bug-store-repair-collapses-on-a-full-link.md) | Fixed |
+| [If the first of two name servers is silent, no new connection can be made to any server](bug-leads-dead-nameserver-blocks-every-dial.md) | Fixed |
 | [Adding stores that nobody can call moves data onto them, and makes old files unreadable](bug-store-unreachable-stores-are-given-the-data.md) | Open |
 | [An old disk and its replacement restart each other for ever, while status says Healthy](bug-store-two-stores-with-one-id.md) | Open |
 | [A store that has repaired a missing segment exits soon afterwards, if clients are writing](bug-store-crash-after-a-missing-segment.md) | Fixed |
@@ -168,7 +168,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A snapshot waited for a whole cp, if its target was renamed meanwhile](bug-mount-long-copy-holds-up-snapshots.md) | Fixed |
 | [A file with links below very many directories holds up its shard at each change](bug-one-search-is-never-split.md) | Open |
 | [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md) | Fixed |
-| [Mounts that share an address and use up its budget wait minutes for a `stat`](bug-paced-calls-starve.md) | Open |
+| [Mounts that share an address and use up its budget wait minutes for a `stat`](bug-paced-calls-starve.md) | Fixed |
 | [A drain never ended if its spare had once been given a dead meta's seat, and lost it](bug-raft-former-heir-never-copies-again.md) | Fixed |
 | [Two dead metas of a crew of five were never replaced, though two spares had their seats](bug-raft-two-heirs-wait-for-each-other.md) | Fixed |
 | [A rollback of one name could freeze a whole tree above it, and void its writers' leases](bug-rollback-of-a-name-freezes-a-tree.md) | Fixed |
@@ -186,7 +186,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A read-only client fills a shard leader's memory with pins](bug-security-pins-fill-a-leader.md) | Open |
 | [Replies that a client does not read stay in a server's memory, outside its budget](bug-security-unread-replies-escape-the-budget.md) | Open |
 | [A call that goes by way of another meta node is not charged for its memory](bug-security-relay-escapes-the-budget.md) | Open |
-| [A read-only client that repeats call numbers takes a server's memory outside every budget](bug-leads-repeated-call-numbers-leak.md) | Open |
+| [A read-only client that repeats call numbers takes a server's memory outside every budget](bug-leads-repeated-call-numbers-leak.md) | Fixed |
 | [A read-only client of one subtree shuts every mount out of any directory, the top one included](bug-security-reader-locks-everybody-out.md) | Open |
 | [One machine with twenty addresses gets the machines that share its credential fenced](bug-security-one-machine-fences-its-credential.md) | Open |
 | [A read-only client kept a whole shard from ever freeing removed files](bug-security-reader-stops-all-reaping.md) | Fixed |

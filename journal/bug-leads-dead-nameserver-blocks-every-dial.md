@@ -1,6 +1,6 @@
 # If the first of two name servers is silent, no new connection can be made to any server
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Hang.
 
@@ -13,9 +13,12 @@ Connections that are open go on working. By the code, a server that restarts mea
 
 **Cause** `dialLimit` is 2 s and covers the look-up too (internal/wire/transport/transport.go:36, :292). The resolver waits 5 s for the first name server before it asks the second, and each new attempt begins with the first again. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Look names up apart from the dial, with a long limit and a context that no call can cancel. Keep the last answer, and use it while a look-up is slow or fails.
-The trap: raising `dialLimit` made the reproducer pass, but it slows the notice of dead machines, and `status` gives up after 2 s anyway.
+**Fix** Names are looked up apart from the dial (`internal/wire/transport/names.go`), once at a time for each host, for up to a minute, and no call can cancel that. The last answer serves if a look-up fails, or takes over 100 ms.
+A wait for a host's first look-up counts as time in line, so `realmfs status` and the other commands outlast it too. `dialLimit` is unchanged. In the original reproducer both `status` and a new mount now work.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/leads-dead-nameserver-blocks-every-dial/run`. It is expected to fail.
+**Test** `TestASlowLookupCountsAgainstNeitherTheDialNorTheCall` and `TestTheLastAnswerServesWhileLookupsFailOrHang` in `internal/wire/transport/names_test.go`.
 
-**Known issue** No new connection can be made while the first name server is silent. Put the servers in `/etc/hosts`.
+**Cost** While look-ups are slow, a host that has moved is dialled at its old address until one ends. A name that has been deleted keeps its last address until the process ends.
+With every name server silent, a command waits for the resolver to give up before it says so.
+
+**Attack**

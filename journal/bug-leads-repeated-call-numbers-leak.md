@@ -1,6 +1,6 @@
 # A read-only client that repeats call numbers takes a server's memory outside every budget
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Security (denial of service).
 
@@ -12,9 +12,11 @@
 
 **Cause** `receiveCall` (internal/wire/transport/server.go:184) overwrites the cancel function of a running call that has the same number. That call's context then stays a child of the connection's until the connection ends. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Hang up on a caller that uses the number of a running call, and let each call cancel its own context when it ends. With the second the reproducer passed.
-The trap: `finish` goes by number, so today the end of one call can cancel another.
+**Fix** A server hangs up on a caller that uses the number of a running call. A call keeps its number until its handler has ended, even once it is cancelled, so the end of one call cannot cancel another.
+In the original reproducer the heap no longer grows.
 
-**Test** `TestRepeatedCallNumbersLeaveNothingBehind` in `internal/lab/hostile/attacks/call_numbers_test.go`. It is expected to fail.
+**Test** `TestACallerThatRepeatsTheNumberOfARunningCallIsHungUpOn` in `internal/wire/transport/place_test.go`.
 
-**Known issue** A hostile reader can fill a server's memory by repeating call numbers. Revoke its credential.
+**Cost** None: no node of ours repeats a number on a connection.
+
+**Attack**

@@ -1,6 +1,6 @@
 # Mounts that share an address and use up its budget wait minutes for a `stat`
 
-**State** Open.
+**State** Fixed.
 
 **Seen** With TLS, 30 busy mounts on one address, and short faults of metas and stores, 9,139 calls took 20 to 124 s. Nearly all read one small tree.
 A mount with an address of its own waited 1.8 s at most. No call failed, and no answer was wrong. It is run 15 in [reliability.md](../docs/reliability.md#results). The same run of 34e1abb had 8,138 such calls, of up to 111 s.
@@ -9,13 +9,14 @@ A mount with an address of its own waited 1.8 s at most. No call failed, and no 
 (`attemptLimit`), and sends it again. The cancellation joins the same queue, behind the request. So once the queue is worth more than 5 s, the server runs and charges for each
 request after its caller has given it up, and the repeats keep the queue long. The test shows that. That it also caused those waits is inferred from who waited: the run kept no metrics.
 
-**Fix** None yet, and none was tried. A longer limit would only move the edge. A router could keep waiting while the connection delivers other replies, or limit its calls under way to each server.
+**Fix** A call moves while the server answers calls that were sent before it on its connection, and the router's limit counts only the time since it last moved ([architecture.md](../docs/architecture.md#slow-links)).
+That alone passed the test, but did not help 30 real mounts on one address. Counting the frames at the metas showed a second cause. Probes timed out in the same queue, and with their cancellations took up to 70% of the frames.
+Routers then took the leader for unreachable, and went through another meta, which cancelled all their queued calls. Now a call that moves raises no suspicion, a probe waits in line too, and a leader that answers for any group gets no detour.
+In one run of 35 s before that and one after, cancellations fell from thousands in 5 s to almost none, detours ended, and calls of over 20 s fell from 1,375 to 4. The machine was busy with other work, and more so in the second run,
+in which one write took 5.2 s with no fault. That write was not traced.
 
-**Test** `TestAPacedClientsCallsAreAnsweredInTurn` in `internal/wire/transport/pacing_test.go`. It is expected to fail, and did in three runs of three: of 2,500 callers, about 2,450
-had no answer in 20 s, while the server ran 5,800 calls. With 1,000 callers it passes. A single burst of 6,000 calls gets through.
+**Test** `TestAPacedClientsCallsAreAnsweredInTurn` in `internal/wire/transport/pacing_test.go` (build tag `heavy`), and `TestARouterNeitherRepeatsNorProbesForACallThatIsInLine` in `internal/wire/flow_test.go`.
 
-**Cost** None known.
-
-**Known issue** With TLS, if the mounts at one address keep over 5 s of their budget waiting at a meta, nearly all their calls there stall until the load eases. Give each busy mount an address of its own.
+**Cost** The budget is no larger. Mounts that ask for more than it allows still wait their turn, once for each step of a path, and that came to 10 to 20 s in the run above.
 
 **Attack**

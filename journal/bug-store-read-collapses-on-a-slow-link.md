@@ -1,6 +1,6 @@
 # A read over a slow link stops making progress, while the link runs at full speed
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Hang, with no fault.
 
@@ -15,9 +15,17 @@ At 100 Mbit/s, 24 readers got 91 of 384 MiB in 230 s, out of 2,756 MiB sent. 12 
 **Cause** client/internal/stores/read.go:56 ends each round after a fixed 10 s, and by then has asked all three stores. The read is repeated at once, with its eight objects ahead.
 The stores still send the replies that nobody waits for (internal/wire/transport/server.go:229), so the new ones queue behind them, and are late in their turn. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Time out only a connection on which nothing arrives, do not hedge while bytes are arriving, bound a client's bytes in flight, and drop queued replies whose call was cancelled.
-A limit of 120 s made the reproducer pass, but only moves the cliff. store-repair-collapses-on-a-full-link is the same fault between stores.
+**Fix** Time in line no longer counts against a call ([architecture.md](../docs/architecture.md#slow-links)). The transport tells a `wire.Line` when a call has last moved, and the limits of reads,
+writes, pings and reads of a write's base count only silence. A `wire.Flow` bounds the bytes in flight by what the link has carried in 2 s, and rations hedges against stores that are not silent.
+A server drops a queued reply whose call is cancelled, and gives a request 30 s for each 256 KiB, where it gave the whole as much. A member goes on asking a forwarder for bytes that are still on their way there.
+Never hedging while bytes arrive was rejected: one store on a slow link would then delay every third read.
+The original reproducer now reads its 48 MiB within 50 s, for 57 MiB sent. 24 readers at 100 Mbit/s take under 40 s, and 421 MiB for 384. A write of 48 MiB at 10 Mbit/s takes 49 s, and 58 MiB.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/store-read-collapses-on-a-slow-link/run`. It is expected to fail.
+**Test** `TestReadsGoAtTheSpeedOfASlowLink` and `TestWritesGoAtTheSpeedOfASlowLink` in `client/slow_link_test.go`, on a simulated link. `TestOneStoreOnASlowLinkDelaysNeitherWritesNorReads` guards what must not change.
+`internal/wire/transport/place_test.go` has the same signals on real sockets, and the dropped reply.
 
-**Known issue** Large reads stop making progress on a link of about 10 Mbit/s, or with many readers at 100. Use a faster link, or fewer readers.
+**Cost** No format changes. A flow starts without a bound, so its first few objects may still travel three times. A write whose quorum needs a store on a slow link waits for that store, where it moved after 400 ms.
+A peer that falls silent in mid-transfer keeps a write or a ping for 400 ms at least, and up to 4 s after a long time in line. Each late call costs a `getsockopt` every 100 ms. A hostile caller can hold one request's memory for longer, within its budget.
+A proxy's 5 s for a fetch, a member's 90 ms for a forwarder and the 5 s for a third copy stay fixed, since each falls back on a way that waits. Copies of a meta's disk keep their own limits, and were not tried on a slow link.
+
+**Attack**

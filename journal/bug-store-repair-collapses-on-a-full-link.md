@@ -1,6 +1,6 @@
 # Repair over a slow link goes on sending at full speed, and keeps nothing
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Hang (repair never ends); broken promise.
 
@@ -14,9 +14,11 @@ With one disk behind the same link it takes 35 s. 36 disks behind 1 Gbit/s also 
 **Cause** Each fetch has a fixed 3 s (internal/store/repair.go:30 and 106), and asks a second peer after 100 ms. Each store runs 16 of them, however slow they are.
 A reply that is queued is sent even if its caller has given up (internal/wire/transport/server.go:229). Once the queue is 3 s long, every reply comes too late, and the retries keep it that long. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Give up on a fetch only when its peer sends nothing, halve the number of workers after a timeout, hedge by the usual time, and drop queued replies whose call was cancelled.
-A limit of 120 s made the reproducer pass, but only moves the cliff, and lets a silent peer hold a worker for that long.
+**Fix** As for [reads](bug-store-read-collapses-on-a-slow-link.md): a fetch and its pings count only silence, a store's downloads share one `wire.Flow`, and cancelled replies are dropped.
+A peer that answers pings while its disk hangs is silent for the fetch, so it gets what it got before. The original reproducer now has three copies after 23 s, for 228 MiB sent.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/store-repair-collapses-on-a-full-link/run`. It is expected to fail.
+**Test** `TestRepairGoesAtTheSpeedOfASlowLink` in `internal/store/slow_link_test.go`.
 
-**Known issue** Repair never ends with under about 20 Mbit/s for each disk that is refilled. Bring such disks back one at a time.
+**Cost** On a slow link, the fetch of a write's base waits for room behind those of repair.
+
+**Attack**

@@ -430,3 +430,13 @@ A second reader found it as strict.
 
 That reader also saw that `TestAKilledReaderCostsAMappingNothing` holds a changed file open while its meta is paused for two seconds. A program that another test starts then must wait, which could
 spoil the timing of `TestPausedWriters`, and may have made [the late pipe](bug-script-fails-on-a-late-pipe.md). As they proposed, it now runs alone, and is otherwise unchanged.
+
+## Slow links
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| `simnet` gains `Throttle`. | Tests need a slow link in simulated time. | It does nothing, and draws no random number, unless a test calls it. No old test does. |
+| The scripts for reads and repair on a slow link and for a silent name server, and `TestRepeatedCallNumbersLeaveNothingBehind`, give way to tests beside the code. | Their bugs are fixed. | The new tests allow 2 and 1.5 times the link's time, where the scripts allowed over 5. They use a simulated link and a stand-in for the resolver, so no test runs `tc` or a real resolver now. The test of call numbers demands the hang-up, and does not weigh the heap. |
+| `TestAPacedClientsCallsAreAnsweredInTurn` loses its mark, and `FuzzConnection` builds its waiting call with the new type. | | Neither demands anything else. |
+
+No second reader has seen these yet.

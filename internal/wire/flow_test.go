@@ -2,9 +2,13 @@ package wire
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire/pb"
 )
 
 // movingUntil is a call that is in line until a time.
@@ -56,6 +60,32 @@ func TestASlowFlowAdmitsFewTransfersAndSilentOnesMakeRoom(t *testing.T) {
 			if begin(); time.Since(began) != want {
 				t.Errorf("a transfer began after %v, want %v", time.Since(began), want)
 			}
+		}
+	})
+}
+
+// queued is a network on which every call waits in line for a minute.
+type queued struct {
+	Network
+	calls atomic.Int32
+}
+
+func (q *queued) Call(ctx context.Context, _ string, _ Request) (Reply, error) {
+	q.calls.Add(1)
+	place := movingUntil(time.Now().Add(time.Minute))
+	LineOf(ctx).Join(place)
+	defer LineOf(ctx).Leave(place)
+	return Reply{}, Sleep(ctx, time.Minute)
+}
+
+func TestARouterNeitherRepeatsNorProbesForACallThatIsInLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := &queued{}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		_, err := Reach.Ask(ctx, NewRouter(NewNode(network), []string{"a:1"}, &pb.Cluster{}), realm.Timeline, &pb.Milestone{})
+		if calls := network.calls.Load(); err != nil || calls != 1 {
+			t.Errorf("it made %d calls, and gave %v", calls, err)
 		}
 	})
 }

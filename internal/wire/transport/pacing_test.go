@@ -16,7 +16,7 @@ import (
 )
 
 // One call from each caller is worth about 10 s of the client's budget. Served in turn, none
-// would wait longer than that, but a router gives up a try after 5 s and joins the queue's end.
+// would wait longer than that, unless a router gave up its try after 5 s and joined the queue's end.
 func TestAPacedClientsCallsAreAnsweredInTurn(t *testing.T) {
 	const callers, limit = 2500, 20 * time.Second
 	issue, address := newIssuer(t), freeAddress(t)
