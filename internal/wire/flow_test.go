@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -31,7 +32,7 @@ func TestASilenceLimitCountsFromTheLastMove(t *testing.T) {
 			if _, inner := WithLine(ctx); inLine > 0 {
 				inner.Join(movingUntil(began.Add(inLine)))
 			}
-			if <-ctx.Done(); time.Since(began) != inLine+limit || context.Cause(ctx) != context.DeadlineExceeded {
+			if <-ctx.Done(); time.Since(began) != inLine+limit || !errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 				t.Errorf("after %v in line, it ended at %v with %v", inLine, time.Since(began), context.Cause(ctx))
 			}
 		})

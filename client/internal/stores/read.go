@@ -99,10 +99,13 @@ func (p *Pool) readFromGroup(ctx context.Context, transfer *wire.Transfer, reque
 			}
 			askNext()
 		case <-hedge.C:
+			if len(lines) == len(sources) {
+				continue
+			}
 			latest := len(lines) - 1
 			if wait := transfer.HedgeIn(lines[latest], delay); wait > 0 {
 				hedge.Reset(wait)
-			} else if len(lines) < len(sources) {
+			} else {
 				p.Hedged.Add(1)
 				p.judge(sources[latest], false)
 				askNext()
