@@ -19,7 +19,7 @@ The stores still send the replies that nobody waits for (internal/wire/transport
 writes, pings and reads of a write's base count only silence. A `wire.Flow` bounds the bytes in flight by what the link has carried in 2 s, and rations hedges against stores that are not silent.
 A server drops a queued reply whose call is cancelled, and gives a request 30 s for each 256 KiB, where it gave the whole as much. A member goes on asking a forwarder for bytes that are still on their way there.
 Never hedging while bytes arrive was rejected: one store on a slow link would then delay every third read.
-The original reproducer now reads its 48 MiB within 50 s, for 57 MiB sent. 24 readers at 100 Mbit/s take under 40 s, and 421 MiB for 384. A write of 48 MiB at 10 Mbit/s takes 49 s, and 58 MiB.
+The original reproducer read its 48 MiB within 50 and 60 s in two runs, for 57 and 66 MiB sent. 24 readers at 100 Mbit/s take under 40 s, and 421 MiB for 384. A write of 48 MiB at 10 Mbit/s takes 49 s, and 58 MiB.
 
 **Test** `TestReadsGoAtTheSpeedOfASlowLink` and `TestWritesGoAtTheSpeedOfASlowLink` in `client/slow_link_test.go`, on a simulated link. `TestOneStoreOnASlowLinkDelaysNeitherWritesNorReads` guards what must not change.
 `internal/wire/transport/place_test.go` has the same signals on real sockets, and the dropped reply.
