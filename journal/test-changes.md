@@ -442,3 +442,12 @@ spoil the timing of `TestPausedWriters`, and may have made [the late pipe](bug-s
 | `TestAPacedClientsCallsAreAnsweredInTurn` loses its mark, and `FuzzConnection` builds its waiting call with the new type. | | Neither demands anything else. |
 
 No second reader has seen these yet.
+## Whole and ordered writes
+
+The reproducer of [mapped stores](bug-mount-mapped-store-missing-before-done.md) makes its marker by a truncation, since its first case is fixed and is now an ordinary test.
+`TestASplitWritePutsOffTheCutUntilItEnds` logs its piece with `WritePiece`, which replaces two calls. Its checks are unchanged.
+## The tests of stores, and two lists of methods
+
+`depot.setUp`, which was `farm.setUp`, in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.
+`TestAReadOfAGivenUpVersionFails` now waits for health before the loss, and also demands that a read waits until the version is given up. `TestEachRoleMayCallTheseMethodsOnly` admits
+[the new method `Losses`](bug-leads-given-up-frame-is-safe-to-review.md) for every role, and the test of bad input sends it nonsense too.
