@@ -177,8 +177,9 @@ func inOneProcess(thread, other uint32) bool {
 // systemCall is what a thread waits in. Its arguments are named as for pwritev2.
 type systemCall struct {
 	number                     int
-	descriptor, address, count uint64 // The first three.
-	flags                      uint64 // The sixth.
+	descriptor, address, count uint64    // The first three.
+	flags                      uint64    // The sixth.
+	paths                      [4]uint64 // The first four, among which are the addresses of any paths.
 }
 
 var unknownCall = systemCall{number: -1}
@@ -228,5 +229,5 @@ func parseSystemCall(text string) systemCall {
 	if err != nil {
 		return unknownCall
 	}
-	return systemCall{number, arguments[0], arguments[1], arguments[2], arguments[5]}
+	return systemCall{number, arguments[0], arguments[1], arguments[2], arguments[5], [4]uint64(arguments[:])}
 }
