@@ -33,7 +33,7 @@ type FsckOptions struct {
 	// Patience is how long a copy may stay missing, or stay after its release,
 	// before that is a problem. 0 means DefaultPatience.
 	Patience time.Duration
-	// Quick reads no file data, so it finds only the damage that the stores know of.
+	// Quick reads no file data and no meta node's files, so it finds only the damage that the servers know of.
 	Quick bool
 }
 
@@ -110,7 +110,8 @@ type fsck struct {
 	suspects map[uint32]map[finding]bool // By group.
 }
 
-// Fsck checks a running cluster, busy or not: that the shards' records agree
+// Fsck checks a running cluster, busy or not: that every meta node's copy of the
+// metadata is up to date and sound, that the shards' records agree
 // with each other, that every version they name is on all three of its stores
 // with the right checksums, that those are in as many failure domains as can be,
 // and that the stores hold nothing else. It changes
@@ -131,10 +132,15 @@ func Fsck(ctx context.Context, network wire.Network, metas []string, options Fsc
 		report: FsckReport{Problems: []string{}, LostFiles: []LostFile{}, Away: []string{}},
 		silent: map[uint32]bool{}, listed: map[uint32]uint64{}, suspects: map[uint32]map[finding]bool{},
 	}
+	patience := cmp.Or(options.Patience, DefaultPatience)
+	// These come first: an audit that meets rot makes its node start afresh, and tells nobody.
+	if err := f.checkMetas(ctx, patience); err != nil {
+		return nil, err
+	}
 	if err := f.firstPass(ctx); err != nil {
 		return nil, err
 	}
-	deadline := time.Now().Add(cmp.Or(options.Patience, DefaultPatience))
+	deadline := time.Now().Add(patience)
 	for pause := 50 * time.Millisecond; len(f.suspects) > 0 && time.Now().Before(deadline); pause = min(2*pause, time.Second) {
 		if err := cmp.Or(wire.Sleep(ctx, pause), f.recheck(ctx)); err != nil {
 			return nil, err

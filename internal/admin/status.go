@@ -322,6 +322,9 @@ func (s *survey) metaBehind(status *pb.MetaStatus) string {
 	if status.Tenure != roster.Tenure(s.roster, status.Address) || len(status.Groups) < len(crew.GetGroups()) {
 		return "has yet to hear of a change to its seat"
 	}
+	if status.Hung {
+		return "has a disk that does not answer; the rest of its crew leads, and a spare, if there is one, will take its seat"
+	}
 	if status.Rot != "" {
 		return "has a damaged disk, which it will refill once the other meta nodes are sound: " + status.Rot
 	}

@@ -23,10 +23,11 @@ Every version that the live tree or a snapshot names must be on three stores wit
 the right checksums, in as many failure domains as the cluster allows, and the
 stores must hold nothing that nobody names. All the data is read. Directory
 entries must agree with their inodes, with the directory tree and with the table
-of snapshots.
+of snapshots. Every meta node that has a seat must be up to date, and reads all its
+files, at 8 MiB/s.
 The exit code is 0 only if there is no problem.
 
-fsck changes nothing, but a store repairs a copy that it finds damaged, so a second
+fsck changes nothing, but a server repairs a copy that it finds damaged, so a second
 run may be clean.
 
 A version of which no store has a copy is lost. fsck names each path that uses one, in
@@ -62,7 +63,7 @@ the files, or write them anew.`,
 	}
 	target.register(cmd)
 	cmd.Flags().DurationVar(&options.Patience, "patience", admin.DefaultPatience, "how long to wait for copies that may be on their way in or out")
-	cmd.Flags().BoolVar(&options.Quick, "quick", false, "read no file data, and so find only the damage that the stores know of")
+	cmd.Flags().BoolVar(&options.Quick, "quick", false, "read no file data and no meta node's files, and so find only the damage that the servers know of")
 	cmd.Flags().BoolVar(&giveUp, "give-up", false, "stop waiting for the versions that are lost; the exit code is 0 if that was done")
 	cmd.Flags().BoolVar(&yes, "yes", false, "give up without asking")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")

@@ -201,6 +201,10 @@ func (n *node) keepReporting(ctx context.Context) error {
 }
 
 func (n *node) report(ctx context.Context) (recovering bool, err error) {
+	if n.host.Hung() { // It passes for dead, so that a spare takes its seat.
+		n.afar.Store(len(n.router.Cluster().Crews) > 1)
+		return false, wire.Unavailable("the disk does not answer")
+	}
 	ctx, cancel := context.WithTimeout(ctx, wire.HeartbeatEvery)
 	defer cancel()
 	reply, err := wire.ReportMeta.AskAfresh(ctx, n.router, realm.Timeline, func() *pb.MetaReport {

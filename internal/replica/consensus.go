@@ -191,6 +191,7 @@ func (g *Group) tick() {
 // balance hands the group back to its preferred leader, or to anyone if this
 // member limps, is being drained or stopped, or its disk has fallen far behind.
 // One that is being drained would hand it straight back, so it is only a last resort.
+// One whose disk hangs is none.
 func (g *Group) balance() {
 	h, r := g.host, g.reign
 	if r == nil {
@@ -206,17 +207,20 @@ func (g *Group) balance() {
 		if r.wasCurrent {
 			r.abreast |= m.bit()
 		}
+		l := h.linkTo(m)
+		if l.stalls {
+			return
+		}
 		if h.draining&m.bit() != 0 {
-			if h.leaving && heir == 0 {
+			if (h.leaving || h.stalls()) && heir == 0 {
 				heir = m.raftID()
 			}
 			return
 		}
-		l := h.linkTo(m)
 		if m == g.preferred && !l.limps && !l.flow.halts(time.Since(h.born)) {
 			streak = r.keptUp + 1
 		}
-		wanted := h.limps() && !l.limps || m == g.preferred && streak >= handBackTicks
+		wanted := h.stalls() || h.limps() && !l.limps || m == g.preferred && streak >= handBackTicks
 		if wanted || h.writer.overloaded() || h.draining&h.self.bit() != 0 || h.leaving {
 			heir = m.raftID()
 		}

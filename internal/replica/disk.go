@@ -21,10 +21,11 @@ import (
 
 // disk is a member's data directory, laid out as identity.go shows.
 type disk struct {
-	fs   *scrub.FS
-	dir  string
-	lock io.Closer
-	fail func(error) // Stops the host.
+	fs       *scrub.FS
+	dir      string
+	lock     io.Closer
+	fail     func(error) // Stops the host.
+	watchdog watchdog
 
 	log          *pebble.DB
 	state        *pebble.DB
@@ -44,7 +45,8 @@ type disk struct {
 }
 
 func openDisk(life context.Context, config Config, fail func(error)) (*disk, error) {
-	d := &disk{fs: scrub.Wrap(walFS{config.FS}), dir: config.FS.PathJoin(config.Dir, dataDir), fail: fail, identityTurn: make(chan struct{}, 1)}
+	d := &disk{dir: config.FS.PathJoin(config.Dir, dataDir), fail: fail, identityTurn: make(chan struct{}, 1)}
+	d.fs = scrub.Wrap(watchedFS{walFS{config.FS}, &d.watchdog})
 	d.recorded = make(chan struct{})
 	d.identityTurn <- struct{}{}
 	if err := makeDir(d.fs, d.dir); err != nil {
@@ -100,7 +102,7 @@ func (d *disk) path(names ...string) string {
 
 func (d *disk) options(log *slog.Logger) *pebble.Options {
 	return &pebble.Options{
-		FS:                          d.fs,
+		FS:                          pebbleFS{d.fs, d},
 		FormatMajorVersion:          pebble.FormatNewest,
 		ErrorIfNotExists:            d.identity.Load().Cluster != 0,
 		Logger:                      durable.Logger{Log: log},
@@ -129,6 +131,7 @@ func (d *disk) openPebble(name string, options *pebble.Options) (*pebble.DB, err
 	}
 	// Pebble does not mark all damage as such, so go by what is not damage: the
 	// system's refusals, such as a full disk, which an empty start would not cure.
+	// Of those, only a bad block is damage, and its error says so itself.
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
 		return nil, fmt.Errorf("opening the %s: %w", name, err)
 	}

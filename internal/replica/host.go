@@ -17,6 +17,7 @@
 //   - A node that has lost its seat counts no more, even unawares: see seat.go.
 //   - A seat's data outlasts its occupant, and a drain passes it on whole: see heir.go.
 //   - Rot is not taken for a torn write (stamp.go), and is looked for (repair.go).
+//   - A member whose disk hangs leads nothing that another can, and a bad block is rot: see watch.go.
 //
 // A command for which Propose has returned survives any crashes, and the loss
 // or rollback of one member's disk at a time.
@@ -289,6 +290,9 @@ func (h *Host) Run(ctx context.Context) error {
 	h.workers.Wait()
 	if err := context.Cause(h.life); !errors.Is(err, errStopped) {
 		return err
+	}
+	if h.leaving {
+		h.part()
 	}
 	return nil
 }

@@ -8,7 +8,8 @@ import (
 )
 
 // Raft replaces a leader that is silent, and keeps one that only limps, though every
-// caller then limps with it. Three kinds of limp are made to show here.
+// caller then limps with it. Three kinds of limp are made to show here, and a fourth,
+// a disk that hangs, in watch.go.
 
 const (
 	// A member limps once its ticks have been late by limpAfter in all, beyond usualDelay for
@@ -42,7 +43,7 @@ func (h *Host) noteTick(late time.Duration) {
 // limps takes one halting link for the peer's fault, and all of them for this member's.
 func (h *Host) limps() bool {
 	now := time.Since(h.born)
-	return h.lost > limpAfter || len(h.links) > 1 && !slices.ContainsFunc(h.links, func(l *link) bool { return !l.flow.halts(now) })
+	return h.stalls() || h.lost > limpAfter || len(h.links) > 1 && !slices.ContainsFunc(h.links, func(l *link) bool { return !l.flow.halts(now) })
 }
 
 // flow is how smoothly batches pass on a link, both ways. Its times count from the host's start.

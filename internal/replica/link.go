@@ -55,10 +55,12 @@ type link struct {
 	// From the peer's latest batch.
 	run, polls, challenge, echo uint64
 	flow                        flow
-	limps                       bool
+	limps, stalls               bool
 	received                    uint64
 	heard                       uint64 // The tick of the last batch that counted.
 	early                       []*pb.RaftBatch
+
+	parting *parting // What the peer left when it last stopped.
 }
 
 // urgency says how soon a message must go.
@@ -171,7 +173,7 @@ func (h *Host) flushLink(l *link, tick bool) {
 		batch := &pb.RaftBatch{
 			Cluster: id.Cluster, Era: id.Era, Tenure: id.Tenure, Run: h.run, Number: l.sent,
 			Polls: h.polls, Challenge: h.challenge, Echo: l.challenge, Messages: l.outbox[:n:n],
-			Limps: h.limps(), Padding: h.pad(l), Clock: time.Since(h.born).Milliseconds(), Hitches: l.flow.hitches,
+			Limps: h.limps(), Stalls: h.stalls(), Padding: h.pad(l), Clock: time.Since(h.born).Milliseconds(), Hitches: l.flow.hitches,
 		}
 		if l.outbox = l.outbox[n:]; len(l.outbox) == 0 {
 			l.outbox, l.urgency = nil, routine
@@ -279,7 +281,7 @@ func (h *Host) takeBatch(l *link, batch *pb.RaftBatch) {
 	if batch.Echo != h.challenge || !sameEra(batch.Era, h.identity().Era) {
 		return
 	}
-	l.heard, l.limps = h.ticks, batch.Limps
+	l.heard, l.limps, l.stalls = h.ticks, batch.Limps, batch.Stalls
 	for _, m := range batch.Messages {
 		if g := h.Group(realm.Shard(m.Group)); g != nil { // A new one may not be known yet.
 			g.receive(l.peer, m)

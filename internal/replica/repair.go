@@ -87,7 +87,9 @@ func (h *Host) scrubFiles(ctx context.Context) error {
 		identityFile: func(data []byte) bool { _, err := decodeIdentity(data); return err == nil },
 		markFile:     func(data []byte) bool { _, ok := decodeStamp(data); return ok },
 	} {
-		if data, err := d.readFile(name); err != nil {
+		if data, err := d.readFile(name); errors.Is(err, errUnreadable) {
+			return &scrub.Rot{Path: d.path(name), Reason: err}
+		} else if err != nil {
 			return err
 		} else if !sound(data) {
 			return &scrub.Rot{Path: d.path(name), Reason: errors.New("it fails its checksum")}

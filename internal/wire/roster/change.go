@@ -188,6 +188,9 @@ func (h Health) ToCopy(c *pb.Cluster, spare string) *pb.Seat {
 // The spare is to get the seat's data from that node, even from a silent one: that may be at work, or wake,
 // and acknowledge more than any report has told of. Only Settle lets it start empty. The seat is out of
 // action for a while, so it waits until the rest of the crew can make up for that (R15).
+//
+// A new crew is founded only when all its members are up, so its rest would wait for ever. It has served
+// nobody, and its spare starts empty at once.
 func Replace(c *pb.Cluster, health Health, patience time.Duration) (changed *pb.Cluster, from, to string) {
 	spares := health.spares(c)
 	if len(spares) == 0 {
@@ -200,21 +203,35 @@ func Replace(c *pb.Cluster, health Health, patience time.Duration) (changed *pb.
 				return health[spare].Report.Copied && health[spare].Report.Copying == seat.Tenure
 			})
 			heir := &pb.Seat{Address: spares[0], Tenure: c.Tenures + 1, Source: seat.Address, Formers: append(slices.Clone(seat.Formers), seat.Tenure)}
-			switch {
-			case (heard.Silent > patience || draining && heard.Silent > goneAfter) && health.restHasAll(crew, place):
+			switch gone := heard.Silent > patience || draining && heard.Silent > goneAfter; {
+			case gone && !Founded(c, crew) && health.mostFoundersAreUp(crew):
+				heir.Source = ""
+			case !health.canSpare(crew, place):
+				continue
+			case gone && health.restHasAll(crew, place):
 			case draining && ready >= 0 && len(seat.Formers) == 0 && health.hasHandedOver(c, crew, heard):
 				heir.Address = spares[ready]
 			default:
 				continue
 			}
-			if health.canSpare(crew, place) {
-				c = next(c)
-				c.Tenures, c.Crews[i].Seats[place] = heir.Tenure, heir
-				return c, seat.Address, heir.Address
-			}
+			c = next(c)
+			c.Tenures, c.Crews[i].Seats[place] = heir.Tenure, heir
+			return c, seat.Address, heir.Address
 		}
 	}
 	return nil, "", ""
+}
+
+// mostFoundersAreUp reports whether a majority of a crew is live, and has had its seats from the start. If the
+// crew has formed before the roster says so, those meet every majority that there was, as R15 needs.
+func (h Health) mostFoundersAreUp(crew *pb.Crew) bool {
+	up := 0
+	for _, seat := range crew.Seats {
+		if heard := h[seat.Address]; heard.live() && heard.Report.Tenure == seat.Tenure && len(seat.Formers) == 0 {
+			up++
+		}
+	}
+	return up > len(crew.Seats)/2
 }
 
 // hasHandedOver reports whether a draining member leads nothing that another could take. That spares an election.

@@ -1,0 +1,106 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/replica"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+	"github.com/realmfs/realmfs/internal/wire/roster"
+)
+
+// checkMetas checks every copy of the metadata, where an audit reads only a leader's. Each meta node
+// that has a seat must have what the leaders had committed when the check began, in sound files.
+func (f *fsck) checkMetas(ctx context.Context, patience time.Duration) error {
+	s := &survey{target: Target{Metas: f.router.Cluster().Metas}, node: f.router.Node}
+	members, answers, err := s.findMetas(ctx)
+	if err != nil {
+		return err
+	}
+	// Whoever leads by now, no member is told of a commit that has not happened.
+	s.findLeaders(members, answers)
+	for _, a := range answers {
+		for _, group := range a.reply.GetGroups() {
+			if g := int(group.Group); g < len(s.Groups) {
+				s.Groups[g].Commit = max(s.Groups[g].Commit, group.Commit)
+			}
+		}
+	}
+	fanOut(members, func(_ int, address string) {
+		if roster.Tenure(s.roster, address) == 0 {
+			return
+		}
+		err := s.awaitMeta(ctx, address, patience)
+		if err == nil && !f.quick {
+			err = s.scrubMeta(ctx, address)
+		}
+		if err != nil {
+			f.problem("meta %s %v", address, err)
+		}
+	})
+	return ctx.Err()
+}
+
+// hearMeta rides out a short outage. Its error, like those below, reads on from the node's name.
+func (s *survey) hearMeta(ctx context.Context, address string) (*pb.MetaStatus, error) {
+	retries, cancel := context.WithTimeout(ctx, 2*askLimit)
+	defer cancel()
+	for backoff := (wire.Backoff{}); ; {
+		a := s.askMeta(ctx, address)
+		if a.err == nil {
+			return a.reply, nil
+		}
+		if !wire.Passing(a.err) || backoff.Wait(retries) != nil {
+			return nil, fmt.Errorf("could not be checked: %w", a.err)
+		}
+	}
+}
+
+// awaitMeta gives a node time to catch up. Damage is told at once, since a refill would hide it.
+func (s *survey) awaitMeta(ctx context.Context, address string, patience time.Duration) error {
+	for deadline := time.Now().Add(patience); ; {
+		status, err := s.hearMeta(ctx, address)
+		if err != nil {
+			return err
+		}
+		why := s.metaBehind(status)
+		if why == "" {
+			return nil
+		}
+		if status.Rot != "" || !time.Now().Before(deadline) || wire.Sleep(ctx, progressEvery) != nil {
+			return errors.New(why)
+		}
+	}
+}
+
+// scrubMeta has a node read all its files. That takes as long as they are large, so it
+// has no limit but that the node and its disk go on answering.
+func (s *survey) scrubMeta(ctx context.Context, address string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := replica.Scrub.Call(ctx, s.node, address, &pb.Empty{})
+		outcome <- err
+	}()
+	for {
+		select {
+		case err := <-outcome:
+			if wire.Is(err, pb.Failure_REFUSED) {
+				return fmt.Errorf("has a damaged copy of the metadata: %w", err)
+			} else if err != nil {
+				return fmt.Errorf("could not be checked: %w", err)
+			}
+			return nil
+		case <-time.After(askLimit):
+		}
+		if status, err := s.hearMeta(ctx, address); err != nil {
+			return err
+		} else if status.Hung {
+			return errors.New("could not be checked: its disk does not answer")
+		}
+	}
+}
