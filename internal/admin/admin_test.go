@@ -35,6 +35,7 @@ type scene struct {
 	held    [][]uint64 // By store.
 	damaged []uint64   // At the first store.
 	audit   []string
+	scrub   func(ctx context.Context, meta int) error
 }
 
 // Versions from this number on are staged, unless they are named.
@@ -109,6 +110,14 @@ func (s *scene) newMeta(i int) *wire.Node {
 	serve(node, wire.Roster, func(*pb.Empty) *pb.Cluster { return s.roster })
 	serve(node, wire.Leader, func(*pb.Header) *pb.Empty { return &pb.Empty{} })
 	serve(node, replica.Status, func(*pb.Empty) *pb.MetaStatus { return s.metas[i] })
+	replica.Scrub.Handle(node, func(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) {
+		if s.scrub == nil {
+			return &pb.Empty{}, nil
+		}
+		s.mu.Unlock() // It may take long.
+		defer s.mu.Lock()
+		return &pb.Empty{}, s.scrub(ctx, i)
+	})
 	serve(node, wire.TimelineStatus, func(*pb.Empty) *pb.TimelineStatus { return s.timeline })
 	serve(node, wire.ShardStatus, func(*pb.ShardStatusRequest) *pb.ShardStatus { return s.shard })
 	serve(node, wire.Audit, func(*pb.AuditRequest) *pb.AuditReply { return &pb.AuditReply{Problems: s.audit} })
@@ -185,6 +194,7 @@ func TestHealthNeedsEveryCondition(t *testing.T) {
 		"paused meta and store": {func(s *scene) { s.paused["m2"], s.paused["s4"] = true, true }, "no answer from s4 within"},
 		"recovering meta":       {func(s *scene) { s.metas[2].Recovering, s.metas[2].Awaits = true, "m1" }, "awaits m1"},
 		"lagging meta":          {func(s *scene) { s.metas[2].Groups[1].Applied = 40 }, "10 entries behind in shard 1"},
+		"meta's disk hangs":     {func(s *scene) { s.metas[2].Hung = true }, "m2 has a disk that does not answer"},
 		"no leader":             {func(s *scene) { s.metas[0].Groups[1].Role = "candidate" }, "no leader of shard 1"},
 		"no groups":             {func(s *scene) { s.timeline.Map.Groups = nil }, "no data can be stored"},
 		"groups moving":         {func(s *scene) { s.timeline.Settled = false }, "moved"},

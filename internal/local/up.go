@@ -35,7 +35,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 // Up starts the nodes that are not running, and returns once those answer and
-// every mount works. It does not wait for paused nodes, nor for repair.
+// every mount works. It does not wait for paused nodes, removed stores, or repair.
 func (c *Cluster) Up(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, upLimit)
 	defer cancel()
@@ -44,22 +44,35 @@ func (c *Cluster) Up(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, kind := range []Kind{Meta, Store} { // A store would wait for metas that have exited.
-		if err := each(slices.DeleteFunc(slices.Clone(servers), func(node Node) bool { return node.Kind != kind }), func(node Node) error {
-			return c.probeUntil(ctx, node, func(ctx context.Context) error { return listens(ctx, c.Address(node)) })
-		}); err != nil {
-			return err
-		}
+	if err := c.awaitListening(ctx, servers, Meta); err != nil {
+		return err // Stores and mounts would wait for metas that have exited.
 	}
+	// A running cluster works without a store, so its failure keeps no mount down.
+	failedStores := c.awaitListening(ctx, servers, Store)
 	if len(servers) == len(c.Nodes(Meta, Store)) {
+		if failedStores != nil {
+			return failedStores
+		}
 		if err := c.awaitColdStart(ctx, servers); err != nil {
 			return err
 		}
 	}
-	if _, err := c.startMissing(Mount); err != nil {
-		return err
+	if _, err = c.startMissing(Mount); err == nil {
+		err = each(c.Nodes(Mount), func(node Node) error { return c.AwaitMount(ctx, node.Index) })
 	}
-	return each(c.Nodes(Mount), func(node Node) error { return c.AwaitMount(ctx, node.Index) })
+	return errors.Join(failedStores, err)
+}
+
+func (c *Cluster) awaitListening(ctx context.Context, servers []Node, kind Kind) error {
+	return each(slices.DeleteFunc(slices.Clone(servers), func(node Node) bool { return node.Kind != kind }), func(node Node) error {
+		return c.probeUntil(ctx, node, func(ctx context.Context) error { return listens(ctx, c.Address(node)) })
+	})
+}
+
+// wasRemoved reports whether a store that is not running ended because an operator had removed it.
+// Up starts such a store all the same: with its directory emptied, it joins as a new one.
+func (c *Cluster) wasRemoved(node Node) bool {
+	return node.Kind == Store && strings.Contains(c.LogTail(node, 1), "has been removed from the cluster")
 }
 
 func (c *Cluster) startMissing(kinds ...Kind) ([]Node, error) {
@@ -100,7 +113,7 @@ func (c *Cluster) awaitColdStart(ctx context.Context, servers []Node) error {
 			err = errors.New(strings.Join(report.Problems, "; "))
 		}
 		for _, node := range servers {
-			if gone(c.Process(node)) {
+			if gone(c.Process(node)) && !c.wasRemoved(node) {
 				return c.exited(node)
 			}
 		}
@@ -119,10 +132,10 @@ func (c *Cluster) AwaitMount(ctx context.Context, k int) error {
 // probeUntil tries until probe succeeds, or the node is found paused or dead.
 func (c *Cluster) probeUntil(ctx context.Context, node Node, probe func(context.Context) error) error {
 	for {
-		if pid, paused := c.Process(node); pid == 0 {
-			return c.exited(node)
-		} else if paused {
+		if pid, paused := c.Process(node); paused || pid == 0 && c.wasRemoved(node) {
 			return nil
+		} else if pid == 0 {
+			return c.exited(node)
 		}
 		attempt, cancel := context.WithTimeout(ctx, probeLimit)
 		err := probe(attempt)

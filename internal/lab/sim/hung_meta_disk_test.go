@@ -1,4 +1,4 @@
-//go:build knownbugs
+//go:build heavy
 
 package sim
 
@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/meta"
@@ -20,64 +19,62 @@ import (
 // leader, or in the control a follower's. This runs in real time, since waits for a mutex stop a bubble's clock.
 func TestOneMetasHungDiskDoesNotStopTheCluster(t *testing.T) {
 	t.Parallel()
-	known.RacyBug(t, "raft-hung-disk-leader-keeps-leading", func(t *testing.T) {
-		for name, victim := range map[string]int{"follower": 2, "leader": 1} {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				ctx := t.Context()
-				must := func(err error) {
-					if t.Helper(); err != nil {
-						t.Skip("the set-up failed: ", err)
-					}
+	for name, victim := range map[string]int{"follower": 2, "leader": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx := t.Context()
+			must := func(err error) {
+				if t.Helper(); err != nil {
+					t.Fatal("the set-up failed: ", err)
 				}
-				c := Start(t, Options{Shards: 1, HandOverLimit: meta.DefaultHandOverLimit})
-				c.Net.SetConditions(simnet.Conditions{})
-				fs := c.Connect("render").FS()
+			}
+			c := Start(t, Options{Shards: 1, HandOverLimit: meta.DefaultHandOverLimit})
+			c.Net.SetConditions(simnet.Conditions{})
+			fs := c.Connect("render").FS()
+			for shot := range 20 {
+				must(fs.Mkdir(ctx, fmt.Sprint("/shot", shot), 0o755))
+				must(frames(ctx, fs, fmt.Sprint("/shot", shot, "/"), 100))
+			}
+
+			// After a restart the state is on the disk and not in memory, as most of a farm's always is.
+			var hung atomic.Bool
+			mended := make(chan struct{})
+			defer close(mended)
+			wait := func() {
+				if hung.Load() {
+					<-mended
+				}
+			}
+			server := c.Metas[victim]
+			server.cluster.mu.Lock()
+			run := server.run
+			server.run = func(ctx context.Context, name string, network wire.Network, disk *simdisk.Disk) error {
+				disk.Reading, disk.Syncing = wait, wait
+				return run(ctx, name, network, disk)
+			}
+			server.cluster.mu.Unlock()
+			server.Stop()
+			server.Start()
+			time.Sleep(8 * time.Second) // The shard goes back to meta1.
+			must(fs.WriteFile(ctx, "/before", []byte("saved")))
+
+			hung.Store(true)
+			began := time.Now()
+			limited, cancel := context.WithTimeout(ctx, 75*time.Second)
+			defer cancel()
+			other := c.Connect("other").FS()
+			go func() {
 				for shot := range 20 {
-					must(fs.Mkdir(ctx, fmt.Sprint("/shot", shot), 0o755))
-					must(frames(ctx, fs, fmt.Sprint("/shot", shot, "/"), 100))
+					_ = holdsFrames(limited, other, fmt.Sprint("/shot", shot, "/"), 1)
 				}
-
-				// After a restart the state is on the disk and not in memory, as most of a farm's always is.
-				var hung atomic.Bool
-				mended := make(chan struct{})
-				defer close(mended)
-				wait := func() {
-					if hung.Load() {
-						<-mended
-					}
-				}
-				server := c.Metas[victim]
-				server.cluster.mu.Lock()
-				run := server.run
-				server.run = func(ctx context.Context, name string, network wire.Network, disk *simdisk.Disk) error {
-					disk.Reading, disk.Syncing = wait, wait
-					return run(ctx, name, network, disk)
-				}
-				server.cluster.mu.Unlock()
-				server.Stop()
-				server.Start()
-				time.Sleep(8 * time.Second) // The shard goes back to meta1.
-				must(fs.WriteFile(ctx, "/before", []byte("saved")))
-
-				hung.Store(true)
-				began := time.Now()
-				limited, cancel := context.WithTimeout(ctx, 75*time.Second)
-				defer cancel()
-				other := c.Connect("other").FS()
-				go func() {
-					for shot := range 20 {
-						_ = holdsFrames(limited, other, fmt.Sprint("/shot", shot, "/"), 1)
-					}
-				}()
-				time.Sleep(2 * time.Second)
-				if err := fs.WriteFile(limited, "/during", []byte("saved")); err != nil {
-					status, _ := c.status(ctx)
-					t.Fatalf("with %s's disk hung for %v, nothing can be saved: %v\nstatus says: %q",
-						server.Name, time.Since(began).Round(time.Second), err, status.Problems)
-				}
-				t.Log("saved after", time.Since(began))
-			})
-		}
-	})
+			}()
+			time.Sleep(2 * time.Second)
+			if err := fs.WriteFile(limited, "/during", []byte("saved")); err != nil {
+				status, _ := c.status(ctx)
+				t.Fatalf("with %s's disk hung for %v, nothing can be saved: %v\nstatus says: %q",
+					server.Name, time.Since(began).Round(time.Second), err, status.Problems)
+			}
+			t.Log("saved after", time.Since(began))
+		})
+	}
 }

@@ -189,8 +189,8 @@ func (h Health) ToCopy(c *pb.Cluster, spare string) *pb.Seat {
 // and acknowledge more than any report has told of. Only Settle lets it start empty. The seat is out of
 // action for a while, so it waits until the rest of the crew can make up for that (R15).
 //
-// A new crew is founded only when all its members are up, so its rest would wait for ever. It has served
-// nobody, and its spare starts empty at once.
+// A new crew, which is never the timeline's, is founded only when all its members are up, so its rest
+// would wait for ever. It has served nobody, and its spare starts empty at once.
 func Replace(c *pb.Cluster, health Health, patience time.Duration) (changed *pb.Cluster, from, to string) {
 	spares := health.spares(c)
 	if len(spares) == 0 {
@@ -204,7 +204,7 @@ func Replace(c *pb.Cluster, health Health, patience time.Duration) (changed *pb.
 			})
 			heir := &pb.Seat{Address: spares[0], Tenure: c.Tenures + 1, Source: seat.Address, Formers: append(slices.Clone(seat.Formers), seat.Tenure)}
 			switch gone := heard.Silent > patience || draining && heard.Silent > goneAfter; {
-			case gone && !Founded(c, crew) && health.mostFoundersAreUp(crew):
+			case gone && i > 0 && !crew.Founded && health.mostFoundersAreUp(crew):
 				heir.Source = ""
 			case !health.canSpare(crew, place):
 				continue

@@ -1,0 +1,49 @@
+package admin
+
+import (
+	"context"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+func TestFsckChecksEveryCopyOfTheMetadata(t *testing.T) {
+	// scrubs has the last follower take so long over its files, and then answer.
+	scrubs := func(s *scene, takes time.Duration, answer error) {
+		s.scrub = func(ctx context.Context, meta int) error {
+			if meta != 2 {
+				return nil
+			}
+			if err := wire.Sleep(ctx, takes); err != nil {
+				return err
+			}
+			return answer
+		}
+	}
+	rot := wire.Denied(syscall.EINVAL, "a table has rotted")
+	play(t, map[string]scenario{
+		"a follower has rot":  {func(s *scene) { scrubs(s, 0, rot) }, "meta m2 has a damaged copy of the metadata"},
+		"far into its files":  {func(s *scene) { scrubs(s, time.Hour, rot) }, "a table has rotted"},
+		"its files are large": {func(s *scene) { scrubs(s, time.Hour, nil) }, ""},
+		"it knows of rot":     {func(s *scene) { s.metas[2].Rot = "a table has rotted" }, "meta m2 has a damaged disk"},
+		"it is paused":        {func(s *scene) { s.paused["m2"] = true }, "meta m2 could not be checked"},
+		"it is refilling":     {func(s *scene) { s.metas[2].Recovering = true }, "meta m2 is recovering"},
+		"it stays behind":     {func(s *scene) { s.metas[2].Groups[1].Applied = 40 }, "meta m2 is 10 entries behind"},
+		"it catches up": {func(s *scene) {
+			s.metas[2].Groups[1].Applied = 40
+			s.after(10*time.Second, func() { s.metas[2].Groups[1].Applied = 50 })
+		}, ""},
+		"its disk hangs meanwhile": {func(s *scene) {
+			scrubs(s, 24*time.Hour, nil)
+			s.after(time.Minute, func() { s.metas[2].Hung = true })
+		}, "its disk does not answer"},
+	}, time.Hour+time.Minute, func(t *testing.T, s *scene) (bool, []string) {
+		report, err := Fsck(t.Context(), s, metas, FsckOptions{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return report.Clean, report.Problems
+	})
+}

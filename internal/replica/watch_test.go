@@ -1,0 +1,218 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"path"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// onDisk calls a function before each call to a member's disk.
+func (c *cluster) onDisk(inject func(m int, op errorfs.Op) error) {
+	c.adjust = func(m int, config *Config) {
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error { return inject(m, op) }))
+	}
+}
+
+// hangs lets a test make one read of a member's disk wait until it calls mend.
+func (c *cluster) hangs() (hang func(m int) (mend func())) {
+	gates := make([]atomic.Pointer[chan struct{}], len(c.names))
+	c.onDisk(func(m int, op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileRead && strings.HasSuffix(op.Path, identityFile) {
+			if gate := gates[m].Swap(nil); gate != nil {
+				<-*gate
+			}
+		}
+		return nil
+	})
+	return func(m int) func() {
+		gate, disk := make(chan struct{}), c.node(m).disk
+		gates[m].Store(&gate)
+		go disk.readFile(identityFile)
+		return func() { close(gate) }
+	}
+}
+
+func TestALeaderWhoseDiskHangsHandsOverUntilItAnswers(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		hang := c.hangs()
+		c.up()
+		time.Sleep(10 * time.Second)
+		mend := hang(a)
+		time.Sleep(hangAfter + 2*time.Second)
+		for range 100 {
+			if c.leads(a) || !c.status(a).Hung {
+				c.t.Error("A leads, or does not say that its disk hangs")
+				break
+			}
+			time.Sleep(time.Second)
+		}
+		mend()
+		c.await("the group's return", func() bool { return c.leads(a) && !c.status(a).Hung })
+		c.verify(c.all()...)
+	})
+}
+
+func TestAHungLeaderHandsOverToOneThatOnlyLimps(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		hang := c.hangs()
+		c.up()
+		time.Sleep(10 * time.Second)
+		defer hang(a)()
+		defer hang(b)()
+		for range 100 {
+			c.inLoop(cc, func(g *Group) { g.host.lost = maxLost })
+			time.Sleep(tickEvery)
+		}
+		if !c.leads(cc) {
+			c.t.Error("the only member whose disk answers does not lead")
+		}
+	})
+}
+
+func TestSlowDisksEverywhereDoNotPassAGroupRound(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		hang := c.hangs()
+		c.up()
+		var term uint64
+		for round := range 4 {
+			for _, m := range c.all() {
+				mend := hang(m)
+				time.Sleep(hangAfter + 2*time.Second)
+				mend()
+			}
+			if now := c.status(a).Groups[0].Term; round > 0 && now != term {
+				c.t.Errorf("the term went from %d to %d", term, now)
+			} else {
+				term = now
+			}
+		}
+	})
+}
+
+// badBlock fails reads of some of C's files, as long as it has not set them aside.
+type badBlock struct {
+	pattern atomic.Pointer[string]
+	left    atomic.Int64 // How many more reads fail.
+	gone    atomic.Bool  // Nor can the damage be recorded.
+}
+
+func (c *cluster) withBadBlock() *badBlock {
+	bad := &badBlock{}
+	c.onDisk(func(m int, op errorfs.Op) error {
+		if m != cc {
+			return nil
+		}
+		pattern, reads := bad.pattern.Load(), op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt
+		if op.Kind == errorfs.OpRename && op.Path == "/data/meta/raft" {
+			bad.pattern.Store(nil)
+		}
+		if pattern != nil && reads {
+			if matches, _ := path.Match("/data/meta/raft/"+*pattern, op.Path); matches && bad.left.Add(-1) >= 0 {
+				return syscall.EIO
+			}
+		}
+		if bad.gone.Load() && op.Kind == errorfs.OpCreate && strings.Contains(op.Path, damagedFile) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	c.up()
+	c.fill(0, 100, 100)
+	time.Sleep(3 * restAfter)
+	return bad
+}
+
+func (b *badBlock) spoil(pattern string, reads int64) {
+	b.left.Store(reads)
+	b.pattern.Store(&pattern)
+}
+
+func (c *cluster) readState(m int) (err error) {
+	n := c.node(m)
+	n.groups[0].View(func(state pebble.Reader) { _, err = n.ledgers[0].read(state) })
+	return err
+}
+
+func TestAMemberThatStartsOnABadBlockRefillsItself(t *testing.T) {
+	for _, pattern := range []string{"identity", "synced", "log/*.log", "log/MANIFEST*", "state/MANIFEST*", "state/*.sst"} {
+		t.Run(pattern, func(t *testing.T) {
+			bubble(t, 3, 1, func(c *cluster) {
+				bad := c.withBadBlock()
+				c.crash(cc)
+				bad.spoil(pattern, 1<<40)
+				c.start(cc)
+				if c.verify(c.all()...); !c.setAside(cc) {
+					c.t.Error("C has kept its data")
+				}
+			})
+		})
+	}
+}
+
+func TestAMemberThatMeetsABadBlockRefillsItself(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		c.withBadBlock().spoil("state/*.sst", 1<<40)
+		if c.readState(cc) == nil {
+			c.t.Fatal("the block was not read")
+		}
+		if n := c.node(cc); !errors.Is(context.Cause(n.life), ErrDamaged) {
+			c.t.Fatalf("C has stopped with %v", context.Cause(n.life))
+		}
+		c.replaceDisk(cc, c.copyDisk(cc))
+		if c.verify(c.all()...); !c.setAside(cc) {
+			c.t.Error("C has kept its data")
+		}
+	})
+}
+
+func TestOneFailedReadIsNoDamage(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		bad := c.withBadBlock()
+		bad.spoil("state/*.sst", 1)
+		if err := c.readState(cc); err != nil || bad.left.Load() > 0 {
+			c.t.Fatalf("the read gave %v, with %d failures to come", err, bad.left.Load())
+		}
+		c.verify(c.all()...)
+	})
+}
+
+func TestADiskThatWasUnpluggedKeepsItsData(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		bad := c.withBadBlock()
+		bad.gone.Store(true)
+		bad.spoil("state/*.sst", 1<<40)
+		if c.readState(cc) == nil {
+			c.t.Fatal("the block was not read")
+		}
+		c.crash(cc)
+		bad.left.Store(0)
+		c.start(cc)
+		if c.verify(c.all()...); c.setAside(cc) {
+			c.t.Error("C has given up its data")
+		}
+	})
+}
+
+// The scrub's finds wait until the others can do without this member.
+func TestTheScrubTakesABadBlockForRot(t *testing.T) {
+	for _, pattern := range []string{"identity", "state/*.sst"} {
+		bubble(t, 3, 1, func(c *cluster) {
+			bad := c.withBadBlock()
+			c.crash(a)
+			bad.spoil(pattern, 1<<40)
+			if _, err := Scrub.Call(c.t.Context(), c.client, "C", &pb.Empty{}); err == nil || c.status(cc).Rot == "" {
+				c.t.Errorf("the bad block in %s was not found: %v", pattern, err)
+			}
+		})
+	}
+}
