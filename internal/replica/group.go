@@ -203,6 +203,9 @@ func (g *Group) look(ready func(pebble.Reader) bool) (done bool, changed <-chan 
 // Leading returns nil if this member takes itself for the leader, and else
 // NOT_LEADER. Only Barrier and Propose can be sure.
 func (g *Group) Leading() error {
+	if g.host.disk.watchdog.wedged.Load() {
+		return wire.NotLeader("")
+	}
 	if g.leader.Load() == g.host.self.raftID() {
 		return nil
 	}

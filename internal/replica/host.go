@@ -273,6 +273,7 @@ func (h *Host) Run(ctx context.Context) error {
 	h.running = true
 	h.workers.Go(h.writeLog)
 	h.workers.Go(h.keepMark)
+	h.workers.Go(h.watchDisk)
 	h.workers.Go(h.keepScrubbing)
 	h.workers.Go(h.tendSuccession)
 	if h.seats > 0 {

@@ -104,7 +104,7 @@ func (h *Host) keepTime() {
 		case <-ticker.C:
 			<-h.baton
 			h.noteTick(time.Since(due))
-			h.watchDisk(pause)
+			h.disk.watchdog.ticked.Store(true)
 			h.turn(true)
 			pause = time.Duration(h.pause.Load())
 			due = time.Now().Add(pause)

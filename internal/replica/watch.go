@@ -9,12 +9,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/realmfs/realmfs/internal/wire"
 )
 
 // A disk fails in two ways that no checksum shows: a call never returns, or a block
 // cannot be read. All of a member's calls pass through watchedFS, which notices both.
 
 const (
+	watchEvery = time.Second
 	// hangAfter is how long one call may take.
 	hangAfter = 5 * time.Second
 	// stallsFor is how long a hang is held against a member afterwards. Where all disks
@@ -23,16 +26,17 @@ const (
 )
 
 // watchdog counts the calls that are under way, in two generations. New calls join the
-// young one, and the two change places whenever the old one is empty. It goes by the loop's
-// ticks, so the disk is not blamed for a pause of the process.
+// young one, and the two change places whenever the old one is empty.
 type watchdog struct {
 	calls [2]atomic.Int64
 	young atomic.Uint32
-	hung  atomic.Bool
 
-	// These belong to the loop.
-	waited time.Duration // For the old generation.
-	grudge time.Duration // What is left of stallsFor.
+	hung   atomic.Bool // A call has been waiting for hangAfter.
+	stalls atomic.Bool // One has within stallsFor.
+	ticked atomic.Bool // The loop has, since the last look.
+	// wedged means that the loop itself waits for a hung disk, as when it reads old
+	// entries of the log. It can then neither hand over nor step down.
+	wedged atomic.Bool
 }
 
 // begin counts a call, until the caller adds -1 to the result.
@@ -42,28 +46,32 @@ func (w *watchdog) begin() *atomic.Int64 {
 	return calls
 }
 
-func (w *watchdog) tick(passed time.Duration) {
-	w.waited, w.grudge = w.waited+passed, max(w.grudge-passed, 0)
-	if old := 1 - w.young.Load(); w.calls[old].Load() == 0 {
-		w.young.Store(old)
-		w.waited = 0
-	}
-	if w.hung.Store(w.waited >= hangAfter); w.hung.Load() {
-		w.grudge = stallsFor
+// watchDisk counts its own rounds and reads no clock, so the disk is not blamed for a pause of the process.
+func (h *Host) watchDisk() {
+	w := &h.disk.watchdog
+	var waited, grudge time.Duration
+	for wire.Sleep(h.life, watchEvery) == nil {
+		waited, grudge = waited+watchEvery, max(grudge-watchEvery, 0)
+		if old := 1 - w.young.Load(); w.calls[old].Load() == 0 {
+			w.young.Store(old)
+			waited = 0
+		}
+		hung := waited >= hangAfter
+		if hung {
+			grudge = stallsFor
+		}
+		w.stalls.Store(grudge > 0)
+		w.wedged.Store(!w.ticked.Swap(false) && hung)
+		if !w.hung.Swap(hung) && hung {
+			h.log.Error("the disk does not answer; this node hands its groups over, and counts as silent until it does")
+		}
 	}
 }
 
 // Hung reports whether a call to the disk has been waiting for seconds.
 func (h *Host) Hung() bool { return h.disk.watchdog.hung.Load() }
 
-func (h *Host) stalls() bool { return h.disk.watchdog.grudge > 0 }
-
-func (h *Host) watchDisk(passed time.Duration) {
-	before := h.Hung()
-	if h.disk.watchdog.tick(passed); h.Hung() && !before {
-		h.log.Error("the disk does not answer; this node hands its groups over, and counts as silent until it does")
-	}
-}
+func (h *Host) stalls() bool { return h.disk.watchdog.stalls.Load() }
 
 // errUnreadable marks a read that the disk has refused twice.
 var errUnreadable = fmt.Errorf("%w: the disk cannot read it", ErrDamaged)

@@ -79,6 +79,29 @@ func TestAHungLeaderHandsOverToOneThatOnlyLimps(t *testing.T) {
 	})
 }
 
+func TestALeaderWhoseLoopWaitsForTheDiskSendsCallersAway(t *testing.T) {
+	bubble(t, 3, 1, func(c *cluster) {
+		var hung atomic.Bool
+		mended := make(chan struct{})
+		defer close(mended)
+		c.onDisk(func(m int, _ errorfs.Op) error {
+			if m == a && hung.Load() {
+				<-mended
+			}
+			return nil
+		})
+		c.up()
+		time.Sleep(10 * time.Second)
+		h := c.node(a).Host
+		hung.Store(true)
+		go h.report(func() { _, _ = h.disk.readFile(identityFile) })
+		time.Sleep(hangAfter + 2*watchEvery)
+		if c.leads(a) || !c.leads(b) && !c.leads(cc) {
+			c.t.Error("A still calls itself the leader, or nobody else does")
+		}
+	})
+}
+
 func TestSlowDisksEverywhereDoNotPassAGroupRound(t *testing.T) {
 	bubble(t, 3, 1, func(c *cluster) {
 		hang := c.hangs()

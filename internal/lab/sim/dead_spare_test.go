@@ -12,7 +12,7 @@ import (
 )
 
 // There are four spares. One dies for good just as `shards add` makes a crew of three of them, or in the control just after.
-func TestNewCrewOutlivesOneOfItsSpares(t *testing.T) {
+func TestShardIsAddedThoughASpareDies(t *testing.T) {
 	t.Parallel()
 	for _, early := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {

@@ -9,26 +9,29 @@ import (
 	"testing"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/meta"
 	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/roster"
 )
 
-// The disk of one meta of three stops answering, for reads as well as for syncs. It is that of the shard's
-// leader, or in the control a follower's. This runs in real time, since waits for a mutex stop a bubble's clock.
-func TestOneMetasHungDiskDoesNotStopTheCluster(t *testing.T) {
+// The disk of one meta of three stops answering, for reads as well as for syncs. It is that of the shard's leader, of the
+// timeline's, or in the control a follower's. Saves go on, and a spare takes the seat.
+// This runs in real time, since waits for a mutex stop a bubble's clock.
+func TestClusterOutlivesOneMetasHungDisk(t *testing.T) {
 	t.Parallel()
-	for name, victim := range map[string]int{"follower": 2, "leader": 1} {
+	for name, victim := range map[string]int{"follower": 2, "leader": 1, "timeline": 0} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			ctx := t.Context()
 			must := func(err error) {
 				if t.Helper(); err != nil {
-					t.Fatal("the set-up failed: ", err)
+					t.Fatal(err)
 				}
 			}
-			c := Start(t, Options{Shards: 1, HandOverLimit: meta.DefaultHandOverLimit})
+			c := Start(t, Options{Metas: 4, Joiners: 1, Shards: 1, ReplaceAfter: 15 * time.Second, HandOverLimit: meta.DefaultHandOverLimit})
 			c.Net.SetConditions(simnet.Conditions{})
 			fs := c.Connect("render").FS()
 			for shot := range 20 {
@@ -75,6 +78,15 @@ func TestOneMetasHungDiskDoesNotStopTheCluster(t *testing.T) {
 					server.Name, time.Since(began).Round(time.Second), err, status.Problems)
 			}
 			t.Log("saved after", time.Since(began))
+			labtest.Eventually(t, 3*time.Minute, func() error {
+				current, err := c.Router.Refresh(ctx)
+				if err == nil && (roster.Tenure(current, server.Name) != 0 || roster.IsSource(current, server.Name)) {
+					err = fmt.Errorf("no spare has taken over from %s", server.Name)
+				}
+				return err
+			})
+			must(fs.Mkdir(ctx, "/shot0/.snap/after", 0o755))
+			must(holdsFrames(ctx, other, "/shot0/.snap/after/", 100))
 		})
 	}
 }

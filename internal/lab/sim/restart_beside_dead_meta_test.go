@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package sim
 
 import (
@@ -11,48 +9,58 @@ import (
 	"github.com/realmfs/realmfs/internal/lab/sim/simdisk"
 )
 
-// meta0 loses its disk, and a spare is up. Ten seconds later the other two are disturbed, but keep their disks.
-// The cases in which meta0's machine comes back are the control.
-func TestOneLostMetaAndARestartNeedNoOperator(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "raft-one-dead-one-restarted-waits", func(t *testing.T) {
-		for _, loss := range []string{"back empty", "back old", "gone"} {
-			for _, upset := range []string{"one restarts cleanly", "power cut"} {
-				t.Run(loss+", "+upset, func(t *testing.T) {
-					directed(t, Options{Metas: 4, Joiners: 1, ReplaceAfter: time.Minute, HandOverLimit: 2 * time.Second}, func(ctx context.Context, c *Cluster, must func(error)) {
-						disk := c.Metas[0].Disk().Copy()
-						if loss != "back old" {
-							disk = simdisk.New(DiskCapacity)
-						}
-						fs := c.Connect("render").FS()
-						must(frames(ctx, fs, "/before", 10))
-						c.Metas[0].SwapDisk(disk)
-						time.Sleep(10 * time.Second)
-						must(frames(ctx, fs, "/after", 10))
-						if upset == "power cut" {
-							c.Metas[1].CutPower(1)
-							c.Metas[2].CutPower(1)
-						} else {
-							c.Metas[1].Stop()
-						}
-						c.Metas[1].Start()
-						c.Metas[2].Start()
-						if loss != "gone" {
-							c.Metas[0].Start()
-						}
-
-						limited, cancel := context.WithTimeout(ctx, 4*time.Minute)
-						defer cancel()
-						if err := frames(limited, fs, "/new", 1); err != nil {
-							t.Error("two metas and a spare are up, and nothing could be saved for four minutes")
-							return
-						}
-						viewer := c.Connect("viewer").FS()
-						must(holdsFrames(ctx, viewer, "/before", 10))
-						must(holdsFrames(ctx, viewer, "/after", 10))
-					})
-				})
-			}
+// upsetBesideALostMeta has meta0 lose its disk, with a spare up. Ten seconds later the other two are disturbed,
+// but keep their disks. The cases in which meta0's machine comes back are the control.
+func upsetBesideALostMeta(t *testing.T, loss, upset string) {
+	directed(t, Options{Metas: 4, Joiners: 1, ReplaceAfter: time.Minute, HandOverLimit: 2 * time.Second}, func(ctx context.Context, c *Cluster, must func(error)) {
+		disk := c.Metas[0].Disk().Copy()
+		if loss != "back old" {
+			disk = simdisk.New(DiskCapacity)
 		}
+		fs := c.Connect("render").FS()
+		must(frames(ctx, fs, "/before", 10))
+		c.Metas[0].SwapDisk(disk)
+		time.Sleep(10 * time.Second)
+		must(frames(ctx, fs, "/after", 10))
+		if upset == "power cut" {
+			c.Metas[1].CutPower(1)
+			c.Metas[2].CutPower(1)
+		} else {
+			c.Metas[1].Stop()
+		}
+		c.Metas[1].Start()
+		c.Metas[2].Start()
+		if loss != "gone" {
+			c.Metas[0].Start()
+		}
+
+		limited, cancel := context.WithTimeout(ctx, 4*time.Minute)
+		defer cancel()
+		if err := frames(limited, fs, "/new", 1); err != nil {
+			t.Error("two metas and a spare are up, and nothing could be saved for four minutes")
+			return
+		}
+		viewer := c.Connect("viewer").FS()
+		must(holdsFrames(ctx, viewer, "/before", 10))
+		must(holdsFrames(ctx, viewer, "/after", 10))
 	})
+}
+
+func TestRestartBesideALostMetaNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []string{"back empty", "back old", "gone"} {
+		t.Run(loss, func(t *testing.T) { upsetBesideALostMeta(t, loss, "one restarts cleanly") })
+	}
+}
+
+func TestPowerCutNeedsNoOperatorIfALostMetaComesBack(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []string{"back empty", "back old"} {
+		t.Run(loss, func(t *testing.T) { upsetBesideALostMeta(t, loss, "power cut") })
+	}
+}
+
+func TestPowerCutBesideALostMetaNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "raft-one-dead-one-restarted-waits", func(t *testing.T) { upsetBesideALostMeta(t, "gone", "power cut") })
 }
