@@ -86,7 +86,7 @@ func TestClusterOutlivesOneMetasHungDisk(t *testing.T) {
 				return err
 			})
 			must(fs.Mkdir(ctx, "/shot0/.snap/after", 0o755))
-			must(holdsFrames(ctx, other, "/shot0/.snap/after/", 100))
+			must(holds(ctx, other, "/shot0/.snap/after/99", "/shot0/99"))
 		})
 	}
 }
