@@ -134,7 +134,7 @@ func Fsck(ctx context.Context, network wire.Network, metas []string, options Fsc
 	}
 	patience := cmp.Or(options.Patience, DefaultPatience)
 	// These come first: an audit that meets rot makes its node start afresh, and tells nobody.
-	if err := f.checkMetas(ctx, patience); err != nil {
+	if err := f.checkMetas(ctx, network, patience); err != nil {
 		return nil, err
 	}
 	if err := f.firstPass(ctx); err != nil {

@@ -14,14 +14,15 @@ import (
 
 // checkMetas checks every copy of the metadata, where an audit reads only a leader's. Each meta node
 // that has a seat must have what the leaders had committed when the check began, in sound files.
-func (f *fsck) checkMetas(ctx context.Context, patience time.Duration) error {
-	s := &survey{target: Target{Metas: f.router.Cluster().Metas}, node: f.router.Node}
+func (f *fsck) checkMetas(ctx context.Context, network wire.Network, patience time.Duration) error {
+	s := &survey{target: Target{Metas: f.router.Cluster().Metas}, node: wire.NewNode(network)}
+	s.node.SetCluster(f.router.Cluster().Id)
 	members, answers, err := s.findMetas(ctx)
 	if err != nil {
 		return err
 	}
-	// Whoever leads by now, no member is told of a commit that has not happened.
 	s.findLeaders(members, answers)
+	// A group may be between two leaders, and what any member knows to be committed is.
 	for _, a := range answers {
 		for _, group := range a.reply.GetGroups() {
 			if g := int(group.Group); g < len(s.Groups) {
