@@ -1,6 +1,6 @@
 # One unreadable block makes a meta panic after every start, and it never refills itself
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Crash, and a broken promise.
 
@@ -15,9 +15,13 @@ With the same bytes changed but readable (`CONTROL=1`), it refills itself.
 **Cause** Only Pebble's `DataCorruption` event records damage (internal/replica/disk.go:110), and EIO is none. So `must` (internal/kv/kv.go:132) panics with nothing recorded.
 The scrub would call it rot, but first runs ten minutes after a start (internal/replica/repair.go:22). By the code, EIO while opening (disk.go:132) or in a compaction also ends the process for ever, with nothing recorded. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Catch a failed read in the file system wrapper (`scrub.FS`), and treat it as `meetRot` does. Take EIO in `openPebble` for damage too, as the scrub's `isLoss` does. Scrub at once after any unclean end. With the first of these the reproducer passed.
-The trap: a pulled cable gives EIO on several metas at once. They must set the data aside, never delete it, and should first read the block once more.
+**Fix** A read, an open or a listing that fails with EIO, or with a file system's word for a wrong checksum, is made once more. If it fails again it is damage (internal/replica/watch.go), and is treated as rot is:
+at a start the data is set aside; while serving or compacting, the damage is recorded and the program starts anew; in the scrub, the member waits until the others can do without it.
+Nothing is deleted. A disk that has gone altogether cannot record the damage, so it keeps its data. So does the only member of a crew, which nobody could refill. A failed write is still no damage, and stops the process.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/leads-bad-sector-crash-loops-a-meta/run`. It is expected to fail.
+**Test** `TestAMemberThatStartsOnABadBlockRefillsItself`, for each kind of file, and `TestAMemberThatMeetsABadBlockRefillsItself` in `internal/replica`. Both fail without the fix.
+Beside them are the tests of one failed read, an unplugged disk and the scrub. The original reproducer, on btrfs, now says "right", with no death.
 
-**Known issue** A bad sector makes a meta crash after every start. Start it on an empty disk.
+**Cost** If two disks of three refuse reads at once, and still take writes, both metas set their data aside. The crew then waits until an operator has put the directories back, and removed their `DAMAGED` files.
+
+**Attack** Not yet.

@@ -1,6 +1,6 @@
 # If a spare dies as `shards add` makes a crew of it, `shards add` and `metas remove` never end
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Hang of the operator's commands. Clients go on working.
 
@@ -13,9 +13,14 @@
 
 **Cause** A crew is founded only when all its members are up (internal/replica/recovery.go:224). `canSpare` (internal/wire/roster/change.go:178) gives a seat away only if the others have recovered, which they cannot. Each waits for the other. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. A crew that is not `Founded` has served nobody, so let `Replace` give any of its seats away, or give all three seats new tenures and begin again. With the first the reproducer passed.
-The trap: the crew may have formed before the roster says so. New tenures for all, in one change, are safe against that.
+**Fix** In a crew that is not founded, `Replace` gives a dead member's seat to a spare that starts empty, once a majority of the first members is up. They need not have recovered.
+If the crew has formed before the roster says so, that is one lost disk, which R15 covers: the spare polls the others before it counts.
+New tenures for all were not taken: the old crew could have gone on serving beside the new one, since the timeline does not know which tenure follows it.
+If two of three die for good, or one dies while another has yet to join a crew that has elected a leader, that is more than the crew can make up for. `status` then says what to start or to force.
 
-**Test** `TestNewCrewOutlivesOneOfItsSpares` in `internal/lab/sim/dead_spare_test.go`. It is expected to fail.
+**Test** `TestShardIsAddedThoughASpareDies` in `internal/lab/sim`, which fails without the fix. The original reproducer now says "right".
+Once, each of the three members was also killed at every second one of the new crew's first 90 calls, and the shard was always added.
 
-**Known issue** `shards add` never ends if a spare dies just then. Start an empty meta at its address.
+**Cost** None. `shards add` waits for `--replace-after`, or for 10 s after `metas remove`.
+
+**Attack** Not yet.

@@ -1,6 +1,6 @@
 # fsck says "No problems" while two of the three copies of the metadata have rotted
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Wrong answer.
 
@@ -12,9 +12,13 @@
 
 **Cause** `audit` (internal/admin/fsck.go:232) asks only each shard's leader. The metas have a method for just this, `replica.Scrub` (internal/replica/host.go:53), but fsck never calls it. Nothing compares the members' states either. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Unless `--quick` is given, call `Scrub` on every meta that has a seat, and count a refusal or a silence as a problem. Comparing a digest of each member's state at one Raft index would also catch replicas that have parted. Not tried.
-The trap: that scrub reads 8 MiB/s, so the call needs a long limit. It also changes the `fsck` by which the fault tests judge, so it needs a campaign of those.
+**Fix** `fsck` first checks every meta that has a seat (internal/admin/fsck_metas.go). It must answer, must within `--patience` have applied all that any member knew to be committed
+when the check began, and must then read all its files. A refusal, a silence or a hung disk is a problem. The reading has no time limit: fsck waits for as long as the node and its disk answer.
+`--quick` leaves out only the reading.
+The members' states are still not compared with each other. Checksums show that each holds what it wrote, and not that a bug has never made two of them write different things.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/leads-fsck-skips-the-followers/run`. It is expected to fail.
+**Test** `TestFsckChecksEveryCopyOfTheMetadata` in `internal/admin`, which fails without the fix. The original reproducer, with real processes, now says "right".
 
-**Known issue** `fsck` reads only the leaders' metadata. Don't take it as proof that the other metas' disks are sound.
+**Cost** A full `fsck` takes longer by one second for each 8 MiB of the largest meta. It is no longer clean while a seated meta is down or behind, and waits up to `--patience` for one that is behind.
+
+**Attack** Not yet.

@@ -1,6 +1,6 @@
 # After `stores remove`, `realmfs up` fails and no longer restarts dead mounts
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Broken promise, on one machine only.
 
@@ -12,9 +12,11 @@
 
 **Cause** `startMissing` (internal/local/up.go:65) starts the removed store again, which exits. `Up` (up.go:49) takes that for a failure, and returns before it starts the mounts. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Let a removed store leave a mark in its directory, and have `up` pass over it with a note. In any case start the mounts though one store has failed, and report that afterwards. Not tried.
-The trap: the store may have been removed while it was down, so `up` must also know the refusal when it meets it.
+**Fix** `up` passes over a store whose last words are that it has been removed, at a cold start too, and its note on that store says how to use it again. That also covers one that was removed while it was down.
+It is still started each time, and no mark is kept, so that emptying its directory brings it back as before. If a store of a running cluster fails for another reason, `up` starts the mounts, and reports the failure afterwards.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/leads-up-fails-after-stores-remove/run`. It is expected to fail.
+**Test** `TestUpPassesOverARemovedStore` and `TestUpRestartsAMountThoughAStoreFails` in `internal/e2e`. Both failed without the fix. The original reproducer now says "right".
 
-**Known issue** `realmfs up` fails after `stores remove`. Empty that store's directory.
+**Cost** None.
+
+**Attack** Not yet.

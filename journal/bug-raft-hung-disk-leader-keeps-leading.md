@@ -1,6 +1,6 @@
 # One meta whose disk hangs keeps leading, and stops its shards for as long as it hangs
 
-**State** Open.
+**State** Fixed.
 
 **Kind** Hang.
 
@@ -16,10 +16,16 @@ leader does not answer. The same fault on a follower delays nothing.
 The Raft loop never touches the disk, and goes on sending heartbeats. `balance` (consensus.go:207) and `limps` (limp.go:43) look only at late ticks, links and a
 log backlog of 32 MiB, which waiting clients take very long to fill. The node also goes on reporting, so no spare replaces it. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Give metas a watchdog, as stores have. If a read, a sync or an apply has been outstanding for some seconds, the member limps: it hands its groups over,
-refuses to campaign or take them back, and stops reporting. The trap: watching only syncs misses a disk whose reads hang, and if all members are slow they must not
-pass the groups round in a circle.
+**Fix** A watchdog counts the calls to a meta's disk, reads and writes alike (internal/replica/watch.go). Once one has waited for 5 s, the member hands its groups to any other whose disk answers,
+even one that limps or is being drained. It stops reporting, so that a spare takes its seat, and `status` names it. For 30 s after the last such call nobody hands it a group. So where all disks are slow,
+all members stall and the groups stay put. It may still win an election, since its log may be the only one that can, and then hands over again.
+The Raft loop does read the disk in one case: old entries, for a follower that lags. A hang there silences the member, so that the others elect a leader, but it could not step down,
+and would have gone on answering reports. It now sends all callers away.
 
-**Test** `TestOneMetasHungDiskDoesNotStopTheCluster` in `internal/lab/sim/hung_meta_disk_test.go`. It is expected to fail.
+**Test** `TestClusterOutlivesOneMetasHungDisk` in `internal/lab/sim` (tag `heavy`), which also hangs the timeline's leader and waits for the spare. In `internal/replica/watch_test.go`:
+`TestALeaderWhoseDiskHangsHandsOverUntilItAnswers` and the three after it, each of which fails without its part of the fix. The original reproducer now says "right", with the save made after about 6 s.
 
-**Known issue** A meta whose disk hangs on reads stops the shards that it leads. Kill that meta.
+**Cost** Two atomic additions for each call to the disk, and one waking a second. A sync of over 5 s now moves a leader's groups. The shards that a hung meta leads stand still for 5 to 6 s.
+A disk on which every call takes just under 5 s is not noticed, and nor is a hung one that nobody calls. Two messages have a new field, which older nodes ignore.
+
+**Attack** Not yet.

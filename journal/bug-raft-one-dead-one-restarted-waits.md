@@ -1,6 +1,6 @@
 # With one meta gone, a mere restart of another stops the cluster until an operator forces it
 
-**State** Open.
+**State** Partly fixed.
 
 **Kind** Hang. Nothing confirmed is lost by the wait itself.
 
@@ -13,11 +13,24 @@ If the lost meta comes back on an empty or an old disk, the cluster returns by i
 
 **Cause** internal/replica/recovery.go:231. A restarted member needs both others, since its own disk may be old. No spare can be seated while the timeline is down. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. If the meta dies at the very moment of the restart, nobody can tell this from an old disk beside a paused member, so that case must wait. If it died earlier, it need not.
-When a member has been silent for a few seconds, let the other two each store that its acknowledgements count no more, until both have stored the opposite.
-All commits are then on both, so two members that both have that note may recover from each other, even if one disk is old.
-The trap: trusting a "clean shutdown" mark is unsound, since a backup of a stopped meta has it too. The other member must have been told the mark's random number.
+**Fix** A restart is survived. A meta that is stopped by a signal syncs its log, and once it can promise no more, tells one other member its final terms and the ends of its logs (internal/replica/parting.go).
+That covers all that it has promised to anybody, so its next run needs only that member, on its own disk, an old one or an empty one. If neither of the two has all that the word names, it waits for the third as before.
+No disk is trusted: the word lies in the other member's memory, goes to one run only, and is refused if it comes late.
 
-**Test** `TestOneLostMetaAndARestartNeedNoOperator` in `internal/lab/sim/restart_beside_dead_meta_test.go`. It is expected to fail.
+A crash beside a dead meta, or a power cut of the other two, still waits. No fix is free of a worse fault. Call the dead member A:
 
-**Known issue** With one meta of three dead, restarting another stops the cluster. Replace the dead one first, or run five.
+- **B and C both restart.** All that they know is on their disks. Take copies of both at that moment, let A return and the crew commit more, pause A, and start B and C on the copies. They see exactly the same.
+  If they serve, they lose confirmed changes that A still holds, and A has applied commands that contradict theirs. Today they wait for A, and lose nothing. The note on both disks that was proposed would be in the copies too.
+- **Only B crashes.** C cannot tell that from this: A was only cut off; it came back as C was cut off in turn; A and B committed; and B started on an old disk. To serve, C must know that A and B did not commit.
+  So B would have to refuse to work with a returning A until C agrees, and then a crew whose C dies while A is cut off would stop for good, with two sound members up. That trades one stop after two faults for another.
+
+In both cases `force-recovery` loses nothing if the two disks are the latest. A crew of five has neither problem.
+
+**Test** `TestRestartBesideALostMetaNeedsNoOperator` in `internal/lab/sim`, and `internal/replica/parting_test.go`: restarts in turn on any disk, which fail without the fix; a test for each condition above, which fails without it;
+and random faults with clean stops (300 seeds passed). `TestPowerCutBesideALostMetaNeedsNoOperator` is expected to fail. In the original reproducer five cases of six pass, and the power cut with the meta gone does not.
+
+**Cost** A stop takes one more sync and one call, of at most a second. The poll has new fields, which older nodes ignore. Nothing new is stored.
+
+**Known issue** With one meta of three dead, a crash or a power cut of another stops the cluster until it is forced. A clean restart does not. Replace the dead one soon, or run five.
+
+**Attack** Not yet.
