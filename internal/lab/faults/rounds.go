@@ -107,7 +107,9 @@ func (r *rig) cleanse(ctx context.Context) bool {
 	}
 	for _, node := range slices.Collect(maps.Keys(r.rotten)) {
 		if node.Kind == local.Store && !r.await(ctx, "P4", healLimit, func(ctx context.Context) error {
-			r.noticeCrash(ctx, node)
+			for rotten := range r.rotten { // fsck makes a meta find its rot too.
+				r.noticeCrash(ctx, rotten)
+			}
 			return r.fsck(ctx)
 		}) {
 			return false
