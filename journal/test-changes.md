@@ -463,6 +463,14 @@ surviving frame. The control package's stand-in for a mount now returns one full
 `TestCallersCanBeKilledDuringAnOutage` also demanded that a caller of `fsync` or `flock` can be killed on a mount in its own pid namespace. That passed only because [living callers got EINTR too](bug-mount-container-fsync-eintr.md), and a mount
 [cannot tell them apart](bug-mount-container-killed-caller-hangs.md). That half is now `TestCallersCanBeKilledDuringAnOutageInAContainer`, with the same steps and limit, and is expected to fail. The other half is unchanged.
 `TestWhatEndsTheWaitOfARequest` lost its case "its limit", with the code that it tested.
+## fsck checks the metas, and tests of their faults
+
+The `fsck` by which the fault tests judge [now also checks every seated meta](bug-leads-fsck-skips-the-followers.md). That only adds demands. The scene in `internal/admin` answers `Scrub` for it.
+While `rig.cleanse` waits for a clean `fsck`, it now restarts any node that a corrupt disk has stopped, and not only the store in question, since fsck now needs the metas too. What excuses a stop is unchanged.
+
+The marked tests of a hung meta disk and of a dead spare are ordinary ones under new names. A failed set-up now fails them, and both demand more afterwards. The first has a spare and a third victim, with its limits unchanged.
+The six cases of a restart beside a lost meta are unchanged, in three tests: only the power cut with the meta gone keeps its mark.
+`TestRandomFaults` makes the same faults from the same seeds, by functions that a second test now shares.
 ## The tests of stores, and two lists of methods
 
 `depot.setUp`, which was `farm.setUp`, in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.
