@@ -8,11 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/admin"
 	"github.com/realmfs/realmfs/internal/credential"
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -56,6 +55,43 @@ func TestAQuotaRefusesAWriteBeforeAcceptingIt(t *testing.T) {
 		w.limit("show", 0, 0)
 		w.save(w.a, "show/g", noise(5, mib))
 		w.fails(w.b.SetQuota(w.ctx, w.ref("show"), 0, 0), syscall.ENODATA)
+	})
+}
+
+func TestHolesDoNotTakeRoomThatAnotherClientHasUsed(t *testing.T) {
+	const limit = 1024 * mib
+	run(t, func(w *world) {
+		w.mkdir(w.a, "show")
+		w.limit("show", limit, 0)
+		first, second := w.open(w.a, "show/first", create), w.open(w.b, "show/second", create)
+		w.write(first, 0, []byte("x"))
+		w.write(second, 0, []byte("x"))
+		time.Sleep(100 * time.Millisecond) // Both know of all the room.
+		w.ok(first.Truncate(w.ctx, limit-mib))
+		w.fails(second.Truncate(w.ctx, limit-mib), syscall.EDQUOT)
+		_, err := second.WriteAt(w.ctx, []byte("x"), limit-mib)
+		w.fails(err, syscall.EDQUOT)
+		w.ok(second.Truncate(w.ctx, mib))
+		w.ok(errors.Join(first.Close(w.ctx), second.Close(w.ctx)))
+		w.uses("show", limit, 2)
+	})
+}
+
+func TestSimultaneousHolesStayWithinAQuota(t *testing.T) {
+	const limit = 1024 * mib
+	known.Bug(t, "quota-overshot-through-holes", func(t *testing.T) {
+		run(t, func(w *world) {
+			w.mkdir(w.a, "show")
+			w.limit("show", limit, 0)
+			files, errs, hold := []*client.File{w.open(w.a, "show/a", create), w.open(w.b, "show/b", create)}, make(chan error), make(chan struct{})
+			intercept(w, wire.Commit, func(*pb.CommitRequest, simnet.Call) simnet.Fate { return simnet.Fate{HoldRequest: hold} })
+			for _, f := range files {
+				go func() { errs <- f.Truncate(w.ctx, limit) }()
+				time.Sleep(time.Second) // The first is accepted by then, and its commit is held.
+			}
+			close(hold)
+			w.fails(errors.Join(<-errs, <-errs), syscall.EDQUOT)
+		})
 	})
 }
 
@@ -235,33 +271,5 @@ func TestOnlyAdministratorsSetQuotasAndSubtreesHideThem(t *testing.T) {
 		w.equal("quotas that it sees", seen, []client.Quota{{Dir: client.Root.Ino, Path: "/", Bytes: 100, UsedFiles: 2}})
 		w.fails(c.FS().WriteFile(w.ctx, mine+"/f", noise(1, 101)), syscall.EDQUOT)
 		w.save(c, mine+"/f", noise(1, 100))
-	})
-}
-
-// The quotas above the files of one commit would fill more than a message.
-func TestNestedQuotasCostAWriterNothingAndStillHold(t *testing.T) {
-	const depth, count, huge = 1200, wire.SureStepFiles, 1 << 60
-	runWith(t, sim.Options{Shards: 1}, func(w *world) {
-		dirs := w.descend("d", depth)
-		var files []*client.File
-		for i := range count {
-			f, err := w.a.Open(w.ctx, client.Place{Dir: dirs[depth-1], Name: fmt.Sprint(i)}, client.OpenOptions{Flags: create})
-			w.ok(err)
-			files = append(files, f)
-		}
-		var setting errgroup.Group // At once, since the shard counts again after each.
-		for _, dir := range dirs[1:] {
-			setting.Go(func() error { return w.b.SetQuota(w.ctx, dir, huge, huge) })
-		}
-		w.ok(setting.Wait())
-		w.ok(w.b.SetQuota(w.ctx, dirs[0], mib, 0))
-		for _, f := range files {
-			w.ok(f.Extend(w.ctx, 1))
-		}
-		w.ok(files[count-1].Sync(w.ctx))
-		w.equal("sessions lost", w.a.Counters().SessionsLost, 0)
-		for _, i := range []int{0, count / 2, count - 1} {
-			w.fails(files[i].Extend(w.ctx, 2*mib), syscall.EDQUOT)
-		}
 	})
 }

@@ -80,7 +80,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A store that had been written back before a fence was lost in silence if another process that maps the file had an error](bug-mount-accepted-store-is-reported-to-the-wrong-process.md) | Fixed |
 | [A store through a mapping was lost beside a copy_file_range to other bytes of the file](bug-mount-copy-loses-mapped-stores.md) | Fixed |
 | [After a fence, the close of a later program counted as the report of an earlier one's loss](bug-mount-later-process-passes-for-the-writer.md) | Fixed |
-| [An error to a later program with the same process id counted as the report of a lost store](bug-mount-lost-store-is-reported-by-process-id.md) | Open |
+| [An error to a later program with the same process id counted as the report of a lost store](bug-mount-lost-store-is-reported-by-process-id.md) | Fixed |
 | [After a fence, a mapping's stores were lost in silence if another process that maps the file had had an error](bug-mount-lost-store-is-reported-to-the-wrong-process.md) | Fixed |
 | [An fsync through another descriptor succeeded, though the mapped stores that it wrote back were refused](bug-mount-readers-fsync-confirms-a-refused-store.md) | Fixed |
 | [After a fence, a script that closed its own redirection left a done marker without its frame](bug-mount-shells-close-counts-as-a-report.md) | Fixed |
@@ -106,11 +106,11 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [Rewriting one small file gives ENOSPC on a cluster that is 6% full](bug-leads-overwriting-fills-the-cluster.md) | Open |
 | [Long after the cluster has room again, another program's write, read or cat gets ENOSPC](bug-suites-enospc-long-after.md) | Open |
 | [Long after a full cluster has room again, a new descriptor gets ENOSPC for an earlier program's mapping](bug-leads-enospc-comes-later-with-room-free.md) | Open |
-| [After another mount has moved the working directory, ../ reads, writes and deletes in the old parent](bug-mount-dotdot-acts-in-old-parent.md) | Open |
+| [After another mount has moved the working directory, ../ reads, writes and deletes in the old parent](bug-mount-dotdot-acts-in-old-parent.md) | Partly fixed |
 | [A listing of a snapshot that is being deleted ends early, and reports success](bug-reads-listing-of-deleted-snapshot-ends-early.md) | Fixed |
 | [One listing shows half of a rollback](bug-reads-listing-shows-half-a-rollback.md) | Fixed |
 | [On a mount that is limited to a subtree, a snapshot loses a file for good](bug-reads-snapshot-loses-names-on-limited-mount.md) | Fixed |
-| [In a container, a harmless signal makes a stalled fsync and the following close fail](bug-mount-container-fsync-eintr.md) | Open |
+| [In a container, a harmless signal makes a stalled fsync and the following close fail](bug-mount-container-fsync-eintr.md) | Fixed |
 | [A DPX or TIFF frame that is cut in half is "Safe to review"](bug-tools-cut-dpx-is-safe-to-review.md) | Fixed |
 | [A shot with half a pass is "Safe to review" if that pass has mixed padding, a trailing version, or is behind a link](bug-tools-half-a-pass-is-safe-to-review.md) | Fixed |
 | [A snapshot is "Safe to review" although the middle of a frame has been given up as lost](bug-leads-given-up-frame-is-safe-to-review.md) | Fixed |
@@ -123,7 +123,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [An ordinary user makes a quota's usage wrap round, so that it shows 0 B and never fills](bug-leads-quota-usage-wraps.md) | Fixed |
 | [A store whose disk gives EIO for everything stays Healthy for as long as nobody uses it](bug-leads-idle-store-with-dead-disk-is-healthy.md) | Fixed |
 | [A store that was restarted more often than its scrub takes never checked its last groups](bug-leads-scrub-starts-over-at-each-restart.md) | Fixed |
-| [fsck says "No problems" while two of the three copies of the metadata have rotted](bug-leads-fsck-skips-the-followers.md) | Open |
+| [fsck says "No problems" while two of the three copies of the metadata have rotted](bug-leads-fsck-skips-the-followers.md) | Fixed |
 | [fsck says "No problems" with two disks, because it counts one of them twice](bug-store-fsck-counts-one-disk-twice.md) | Fixed |
 | [The console goes on showing "Healthy" when its server and the whole cluster have fallen silent](bug-tools-console-stays-healthy.md) | Fixed |
 | [A truncated file's count of blocks stayed too high on another mount](bug-blocks-stay-high-under-a-lease.md) | Fixed |
@@ -131,22 +131,25 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A diff called a file changed, where one was removed and another added](bug-diff-lacks-a-removal.md) | Fixed |
 | [A cluster that filled up cut a `write` in two, and snapshots held its first part](bug-full-cluster-cuts-a-write.md) | Fixed |
 | [An asynchronous read at a file's old end finds nothing, though another mount has lengthened it](bug-mount-asynchronous-read-ends-early.md) | Partly fixed |
-| [A file that was closed just before an unmount stays "still being written"](bug-mount-unmount-leaves-closed-file-unfinished.md) | Open |
+| [A file that was closed just before an unmount stays "still being written"](bug-mount-unmount-leaves-closed-file-unfinished.md) | Partly fixed |
 | [On a busy mount, a command's proof failed now and then with EIO](bug-proof-fails-on-a-busy-mount.md) | Fixed |
 | [A recovery rolled a shot back to a snapshot of which a part was lost, and reported the rollback as repeated](bug-recovery-repeats-a-rollback-to-remains.md) | Fixed |
 | [A recovery rolled back a shot again, and took later work out of it, though the shot's own crews had lost nothing](bug-recovery-repeats-a-whole-rollback.md) | Fixed |
 | [After a recovery that began again, `status` named snapshots that did not have the later saves](bug-recovery-that-begins-again-names-the-wrong-snapshot.md) | Fixed |
 | [A rollback that had succeeded was repeated, and gave EEXIST or the wrong undo snapshot](bug-rollback-repeated-after-success.md) | Fixed |
+| [Two listings seemed stale on machines whose clocks were 30 ms apart](bug-listings-stale-under-skew.md) | No bug |
+| [`link` said that its source was missing, when that had only been replaced](bug-mount-link-misses-a-replaced-source.md) | Partly fixed |
+| [Through holes, each mount could take all the room of a quota](bug-quota-overshot-through-holes.md) | Partly fixed |
 
 | Hangs and crashes | State |
 |---|---|
-| [One meta whose disk hangs keeps leading, and stops its shards for as long as it hangs](bug-raft-hung-disk-leader-keeps-leading.md) | Open |
-| [With one meta gone, a mere restart of another stops the cluster until an operator forces it](bug-raft-one-dead-one-restarted-waits.md) | Open |
-| [One unreadable block makes a meta panic after every start, and it never refills itself](bug-leads-bad-sector-crash-loops-a-meta.md) | Open |
-| [If a spare dies as `shards add` makes a crew of it, `shards add` and `metas remove` never end](bug-leads-dead-spare-blocks-shards-add.md) | Open |
-| [A read over a slow link stops making progress, while the link runs at full speed](bug-store-read-collapses-on-a-slow-link.md) | Open |
-| [Repair over a slow link goes on sending at full speed, and keeps nothing](bug-store-repair-collapses-on-a-full-link.md) | Open |
-| [If the first of two name servers is silent, no new connection can be made to any server](bug-leads-dead-nameserver-blocks-every-dial.md) | Open |
+| [One meta whose disk hangs keeps leading, and stops its shards for as long as it hangs](bug-raft-hung-disk-leader-keeps-leading.md) | Fixed |
+| [With one meta gone, a mere restart of another stops the cluster until an operator forces it](bug-raft-one-dead-one-restarted-waits.md) | Partly fixed |
+| [One unreadable block makes a meta panic after every start, and it never refills itself](bug-leads-bad-sector-crash-loops-a-meta.md) | Fixed |
+| [If a spare dies as `shards add` makes a crew of it, `shards add` and `metas remove` never end](bug-leads-dead-spare-blocks-shards-add.md) | Fixed |
+| [A read over a slow link stops making progress, while the link runs at full speed](bug-store-read-collapses-on-a-slow-link.md) | Fixed |
+| [Repair over a slow link goes on sending at full speed, and keeps nothing](bug-store-repair-collapses-on-a-full-link.md) | Fixed |
+| [If the first of two name servers is silent, no new connection can be made to any server](bug-leads-dead-nameserver-blocks-every-dial.md) | Fixed |
 | [Adding stores that nobody can call moves data onto them, and makes old files unreadable](bug-store-unreachable-stores-are-given-the-data.md) | Fixed |
 | [An old disk and its replacement restart each other for ever, while status says Healthy](bug-store-two-stores-with-one-id.md) | Fixed |
 | [A store that has repaired a missing segment exits soon afterwards, if clients are writing](bug-store-crash-after-a-missing-segment.md) | Fixed |
@@ -161,14 +164,14 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A paused reader delayed another mount's snapshot by half a second](bug-reads-paused-reader-delays-snapshot.md) | Fixed |
 | [During an outage, `realmfs quota` ignores SIGTERM and the first Ctrl-C, and waits without a word](bug-tools-quota-ignores-sigterm.md) | Fixed |
 | [In a container, a killed caller stays until the servers are back](bug-mount-container-killed-caller-hangs.md) | Open |
-| [After `stores remove`, `realmfs up` fails and no longer restarts dead mounts](bug-leads-up-fails-after-stores-remove.md) | Open |
+| [After `stores remove`, `realmfs up` fails and no longer restarts dead mounts](bug-leads-up-fails-after-stores-remove.md) | Fixed |
 | [A meta that lost power during its first start never started again](bug-meta-stopped-in-its-first-start.md) | Fixed |
 | [A stat or an open of a file that had grown could not be killed while the stores were away](bug-mount-killed-stat-waits-for-a-page.md) | Fixed |
-| [A load from the last page of a file that another mount had shortened hung, beside fstat or write](bug-mount-last-page-of-a-shrunk-file-hangs.md) | Partly fixed |
+| [A load from the last page of a file that another mount had shortened hung, beside fstat or write](bug-mount-last-page-of-a-shrunk-file-hangs.md) | Fixed |
 | [A snapshot waited for a whole cp, if its target was renamed meanwhile](bug-mount-long-copy-holds-up-snapshots.md) | Fixed |
 | [A file with links below very many directories holds up its shard at each change](bug-one-search-is-never-split.md) | Open |
 | [An overload of hundreds of stores went on after its load had ended](bug-overloaded-stores-never-recover.md) | Fixed |
-| [Mounts that share an address and use up its budget wait minutes for a `stat`](bug-paced-calls-starve.md) | Open |
+| [Mounts that share an address and use up its budget wait minutes for a `stat`](bug-paced-calls-starve.md) | Fixed |
 | [A drain never ended if its spare had once been given a dead meta's seat, and lost it](bug-raft-former-heir-never-copies-again.md) | Fixed |
 | [Two dead metas of a crew of five were never replaced, though two spares had their seats](bug-raft-two-heirs-wait-for-each-other.md) | Fixed |
 | [A rollback of one name could freeze a whole tree above it, and void its writers' leases](bug-rollback-of-a-name-freezes-a-tree.md) | Fixed |
@@ -177,6 +180,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [While a file is lost, stores that have crashed do not free the space of deleted files](bug-store-lost-file-holds-space-after-a-crash.md) | Fixed |
 | [One version that a peer never delivered held up all of a store's repair](bug-store-slow-peer-holds-up-repair.md) | Fixed |
 | [One store with another cluster's disk could keep a working cluster from serving new mounts](bug-stray-store-stops-new-mounts.md) | Fixed |
+| [On older kernels, callers can hang if a mount and its guard are killed together](bug-mount-callers-hang-without-the-guard.md) | Open |
 
 | Security | State |
 |---|---|
@@ -186,7 +190,7 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [A read-only client fills a shard leader's memory with pins](bug-security-pins-fill-a-leader.md) | Open |
 | [Replies that a client does not read stay in a server's memory, outside its budget](bug-security-unread-replies-escape-the-budget.md) | Open |
 | [A call that goes by way of another meta node is not charged for its memory](bug-security-relay-escapes-the-budget.md) | Open |
-| [A read-only client that repeats call numbers takes a server's memory outside every budget](bug-leads-repeated-call-numbers-leak.md) | Open |
+| [A read-only client that repeats call numbers takes a server's memory outside every budget](bug-leads-repeated-call-numbers-leak.md) | Fixed |
 | [A read-only client of one subtree shuts every mount out of any directory, the top one included](bug-security-reader-locks-everybody-out.md) | Open |
 | [One machine with twenty addresses gets the machines that share its credential fenced](bug-security-one-machine-fences-its-credential.md) | Open |
 | [A read-only client kept a whole shard from ever freeing removed files](bug-security-reader-stops-all-reaping.md) | Fixed |
@@ -216,4 +220,5 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [The fault test's final reading ran out of its two minutes](bug-slow-final-reading.md) | No bug |
 | [CI refused a sound tree, because the fault test saw fewer than three rollbacks](bug-too-few-rollbacks.md) | Fixed |
 | [A write that comes too late for a rollback is in neither the live tree nor the undo snapshot](bug-late-write-is-overwritten-by-a-rollback.md) | Open |
+| [A call that fails as its mount dies may still take effect](bug-mount-death-leaves-a-call-in-doubt.md) | Open |
 | [A rollback or a clone that reported EIO, or was interrupted, might have happened](bug-rollback-with-an-unknown-outcome.md) | Partly fixed |

@@ -4,8 +4,8 @@
 // here survives a crash, and the kernel checks the permissions.
 //
 // The kernel keeps no name of the live tree, so every call by path sees the latest state
-// (lookup.go). It may keep a directory's attributes for under a second, counted from when the
-// shard gave them. pages.go says what it may hold of a file.
+// (lookup.go). Nor does it keep a live directory's attributes (moved.go), except those of the top and
+// of each .snap, for under a second. pages.go says what it may hold of a file.
 package mount
 
 import (
@@ -45,21 +45,24 @@ type Config struct {
 type fileSystem struct {
 	fuse.RawFileSystem
 
-	ctx    context.Context // Ends with the mount.
-	client *client.Client
-	kernel *device.Device
-	log    *slog.Logger
-	table  *table
-	desk   control.Desk
-	proofs proofs
-	files  handles[client.File]
-	dirs   handles[listing]
-	copies allowance // For originals.
+	ctx     context.Context // Ends with the mount.
+	dir     string          // Where it is mounted.
+	client  *client.Client
+	kernel  *device.Device
+	log     *slog.Logger
+	table   *table
+	secrets *secrets
+	desk    control.Desk
+	proofs  proofs
+	files   handles[client.File]
+	dirs    handles[listing]
+	copies  allowance // For originals.
 
 	mappings mappings
+	symlinks symlinks
 
-	audiences   sync.Map // Has an *audience for the number of each open file (reports.go).
-	interrupted sync.Map // Has a key for each *client.File whose latest fsync or lock gave up.
+	lingering sync.Map // Has the result of Linger for the number of each file that is open for writing.
+	audiences sync.Map // Has an *audience for the number of each open file (reports.go).
 }
 
 // Run mounts the file system and serves it, until ctx ends or somebody unmounts
@@ -77,9 +80,11 @@ func Run(ctx context.Context, config Config) error {
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		ctx:           serving,
+		dir:           dir,
 		log:           config.Log,
 		table:         newTable(),
 	}
+	f.secrets = f.table.newSecrets(dir)
 	f.copies.Store(maxOriginals)
 	entrance := &lobby{f, make(chan struct{})}
 	if len(config.Client) > 0 {

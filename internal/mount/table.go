@@ -26,7 +26,7 @@ const forever = 365 * 24 * time.Hour
 type node struct {
 	id      client.Node
 	number  uint64         // The kernel's name for it. No number is used twice.
-	claim   *control.Claim // Set for a made-up file, whose id is that of its directory (access.go).
+	claim   *control.Claim // Set for a made-up file, whose id is that of its directory (access.go), and for that of secrets.
 	standIn *standIn
 
 	// The table's lock guards these.
@@ -39,9 +39,12 @@ type node struct {
 	children   map[string]*dentry // Of a directory: the latest answer for each name in it.
 	spared     string             // Of a directory: the name for which spare expects a second try.
 	attr       fuse.Attr          // What the kernel was told last.
+	owners     []uint32           // Those of whom the kernel may take one for the owner (owner.go).
 	pages      *pages             // Set for good when a file is first opened.
 	used       time.Time          // When it was last looked up, or picked (prune.go).
 	picked     bool
+	guide      *guide // Of a directory: whoever is moving its dentry (moved.go).
+	adrift     bool   // The kernel may or may not have moved it.
 
 	length  length
 	writing atomic.Pointer[writeCall] // The latest.
@@ -83,7 +86,9 @@ type table struct {
 	files    map[client.Node]*node   // The node that a lookup of each file gives.
 	open     map[client.Node][]*node // The nodes that have handles.
 	// sentBack has the threads whose open is starting again, and when it was refused (open.go).
-	sentBack map[uint32]time.Time
+	sentBack      map[uint32]time.Time
+	linksSentBack map[linkCall]time.Time // The same for links (names.go).
+	guides        map[uint32]*guide      // By their processes.
 }
 
 func newTable() *table {
@@ -91,11 +96,13 @@ func newTable() *table {
 	return &table{
 		// Before Linux 6.9 we cannot refuse name_to_handle_at, whose handles hold these
 		// numbers. A random start keeps an earlier mount's handles from matching.
-		first:    1<<62 + rand.Uint64N(1<<62),
-		byNumber: map[uint64]*node{root.number: root},
-		files:    map[client.Node]*node{},
-		open:     map[client.Node][]*node{},
-		sentBack: map[uint32]time.Time{},
+		first:         1<<62 + rand.Uint64N(1<<62),
+		byNumber:      map[uint64]*node{root.number: root},
+		files:         map[client.Node]*node{},
+		open:          map[client.Node][]*node{},
+		sentBack:      map[uint32]time.Time{},
+		linksSentBack: map[linkCall]time.Time{},
+		guides:        map[uint32]*guide{},
 	}
 }
 
