@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/realmfs/realmfs/internal/placement"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/wire"
 	"github.com/realmfs/realmfs/internal/wire/pb"
@@ -22,17 +23,19 @@ const (
 	callBackEvery = 10 * time.Second
 	// unreachableAfter is how many rounds in a row must fail before a store that has joined falls silent.
 	unreachableAfter = 3
+	// anyStore is no store's nonce. Every store answers a knock with it.
+	anyStore = 0
 )
 
 func (s *store) answerKnock(_ context.Context, request *pb.CallBackRequest) (*pb.Empty, error) {
-	if request.Nonce != s.nonce {
+	if request.Nonce != anyStore && request.Nonce != s.nonce {
 		return nil, wire.Denied(syscall.EADDRINUSE, "another store answers at that address")
 	}
 	return &pb.Empty{}, nil
 }
 
-// checkReachable fails if more metas say that they cannot call the store than that they can.
-func (s *store) checkReachable(ctx context.Context, address string) error {
+// checkReachable fails if more metas say that they cannot call a store than that they can.
+func (s *store) checkReachable(ctx context.Context, address string, nonce uint64) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, wire.KnockFor+wire.LongPoll)
@@ -42,7 +45,7 @@ func (s *store) checkReachable(ctx context.Context, address string) error {
 	for _, meta := range metas {
 		calls.Go(func() {
 			// A meta that does not answer has no say.
-			reply, _ := wire.CallBack.Call(ctx, s.node, meta, &pb.CallBackRequest{Address: address, Nonce: s.nonce})
+			reply, _ := wire.CallBack.Call(ctx, s.node, meta, &pb.CallBackRequest{Address: address, Nonce: nonce})
 			replies <- reply
 		})
 	}
@@ -63,7 +66,7 @@ func (s *store) checkReachable(ctx context.Context, address string) error {
 
 func (s *store) awaitReachable(ctx context.Context, address string) error {
 	for tries := 0; ; tries++ {
-		err := s.checkReachable(ctx, address)
+		err := s.checkReachable(ctx, address, s.nonce)
 		if err == nil {
 			return ctx.Err()
 		}
@@ -76,11 +79,25 @@ func (s *store) awaitReachable(ctx context.Context, address string) error {
 	}
 }
 
+// othersAreReachable reports whether writes could go on without this store. If not, its silence
+// gains nothing, and would stop them though the fault may be only on the way from the metas.
+func (s *store) othersAreReachable(ctx context.Context) bool {
+	found := 0
+	for _, other := range s.ledger.currentMap().Stores {
+		if other.Id != s.id && !other.Down && s.checkReachable(ctx, other.Address, anyStore) == nil {
+			if found++; found == placement.Quorum {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (s *store) reachLoop(ctx context.Context, address string) {
 	for failures, pause := 0, callBackEvery; wire.Sleep(ctx, pause) == nil; {
-		if s.checkReachable(ctx, address) == nil {
+		if s.checkReachable(ctx, address, s.nonce) == nil {
 			failures, pause = 0, callBackEvery
-		} else if failures, pause = failures+1, wire.HeartbeatEvery; failures == unreachableAfter {
+		} else if failures, pause = failures+1, wire.HeartbeatEvery; failures >= unreachableAfter && s.othersAreReachable(ctx) {
 			s.unreachable.Store(true)
 			if s.awaitReachable(ctx, address) == nil {
 				s.log.Info("this store can be called again")

@@ -96,3 +96,22 @@ func TestAStoreWhosePortClosesIsReplacedUntilItOpens(t *testing.T) {
 		d.setUp(d.awaitHealth(10 * time.Minute))
 	})
 }
+
+// Clients can call all stores. Were those that the metas cannot call to fall silent, too few would be left to take a write.
+func TestWritesGoOnWhileTheMetasCanCallTooFewStores(t *testing.T) {
+	t.Parallel()
+	inDepot(t, Options{Stores: 3}, func(d *depot) {
+		fs := d.Connect("render").FS()
+		d.setUp(d.awaitHealth(time.Minute))
+		d.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			return simnet.Fate{DropRequest: slices.Contains(Names(d.Metas), call.From) && slices.Contains(Names(d.Stores[1:]), call.To)}
+		})
+		defer d.Net.SetHook(nil)
+		time.Sleep(2 * time.Minute)
+		ctx, cancel := context.WithTimeout(d.ctx, time.Minute)
+		defer cancel()
+		if err := fs.WriteFile(ctx, "/frame", randomBytes(1, 1000)); err != nil {
+			t.Errorf("a write gives %v, with these stores: %v", err, d.clusterMap().Stores)
+		}
+	})
+}
