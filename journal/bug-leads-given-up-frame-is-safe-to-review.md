@@ -15,9 +15,10 @@
 **Fix** Before it reads a picture, the check asks whether any of its versions has been given up (`File.GivenUp`, and the shards' new method `Losses`). If so the picture counts as damaged, in the command and in the console.
 The answer is never cached, since a version can turn up again.
 
-**Test** `TestAGivenUpFrameIsNotSafeToReview` in `internal/e2e`, which was seen to fail without the fix, and `TestAFileCountsAsGivenUpUntilACopyTurnsUp` in `internal/lab/sim`. The original reproducer passes. The console's part has no test of its own.
+**Test** `TestAGivenUpFrameIsNotSafeToReview` in `internal/e2e`, which was seen to fail without the fix, and `TestAFileCountsAsGivenUpUntilACopyTurnsUp` in `internal/lab/sim`. The original reproducer passes.
 
-**Cost** For each picture, one more message to the mount, and about two calls to its shard. The protocol between commands and mounts is now control 6. Any credential may call `Losses`, with names that it must already know.
+**Cost** For each picture, one more message to the mount, and a call to its shard. The protocol between commands and mounts is now control 6. Any credential may call `Losses`, of a file that it may see, or with names that it must already know.
 The check still reads only the ends of a picture, so it does not notice a loss in the middle that nobody has given up yet.
 
-**Attack** Not yet.
+**Attack** A second reader found that the check walked every hole of a picture, so [a sparse one held it up](bug-frames-check-walks-every-hole.md). That is fixed, and the console has `TestAGivenUpFrameCountsAsDamaged`.
+`Losses` changes nothing and tells one bit. The hostile tests now see it refuse a hidden file.

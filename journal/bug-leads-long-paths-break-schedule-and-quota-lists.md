@@ -19,4 +19,4 @@ A client that only asks for its room gets no paths. A mount asks for one page fo
 
 **Cost** New fields in protocol 5. `quota get` gives ESTALE if its list has several pages, and the quota at the end of one is removed just then.
 
-**Attack**
+**Attack** A second reader found the pages sound. But the quotas in the answer to a commit could pass the limit too, and [cost a mount its writes](bug-nested-quotas-lose-writes.md). That is fixed.

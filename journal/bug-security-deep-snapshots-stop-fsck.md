@@ -18,4 +18,4 @@
 
 **Cost** None for ordinary paths.
 
-**Attack**
+**Attack** A second reader looked at every reply that has a path, and found [one more that stopped `fsck`](bug-long-paths-of-a-lost-file-stop-fsck.md). It is fixed.

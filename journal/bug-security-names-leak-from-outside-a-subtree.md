@@ -19,4 +19,4 @@ The outcomes of a commit pass through `shown`, as copies. That now also hides th
 
 **Cost** With a subtree credential, a copy of each outcome, and one more climb to the subtree for each inode in a reply. That was not timed.
 
-**Attack**
+**Attack** A second reader followed every inode that goes into a reply for a client, and each passes `shown`. The client needs only the names of directories that it may see, which stay; a hold-up does without the name. The test fails if outcomes are not filtered.

@@ -20,4 +20,4 @@ The replies to Schedules (timeline/keeping.go:149-155) and Quotas (shard/quotas.
 
 **Cost** None for ordinary paths.
 
-**Attack**
+**Attack** A second reader read the paging, with hidden snapshots before, within and after a page, and found none skipped or repeated. The test fails without the limit.

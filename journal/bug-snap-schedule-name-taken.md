@@ -23,4 +23,4 @@ Names of that form are not reserved. They can be taken before a schedule is adde
 
 **Cost** One more lookup for each scheduled snapshot.
 
-**Attack**
+**Attack** A second reader saw the test fail without the fix. By the code the longer name always fits, and expiry goes by the schedule's id, not by names. A chore that is repeated after it has stepped aside takes one snapshot too many, which expires like the others.

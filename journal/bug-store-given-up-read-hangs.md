@@ -19,4 +19,4 @@ Data that has not been given up is waited for as before. A write that patches su
 
 **Cost** One call to the shard after each failed read, and after a patch's second and later failures. If the shard is away too, the next try comes up to 2 s later.
 
-**Attack** Not yet.
+**Attack** A second reader saw both tests fail without the fix, and read the ways in which a read or a patch can fail. Only the shard's word ends the wait, and it is asked anew each time.

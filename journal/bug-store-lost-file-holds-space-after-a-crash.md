@@ -17,4 +17,5 @@ Before the record of a listed version is written, the list is emptied and the in
 Space is still held back where the store cannot know that it lacked the version: if its last checkpoint, of up to 20 s before the crash, did not list it, if its index was rebuilt, or while a shard is away.
 It may then have the last copy, and freeing the space would bring the loss of data back. `status` and the manual say so.
 
-**Attack** Not yet.
+**Attack** A second reader saw the simulation's test fail without the list, and read the orders of listing, writing, emptying and crashing. None leaves a written version listed.
+The return of one version empties the whole list, and a wary store cannot fill it again. That only holds space back.

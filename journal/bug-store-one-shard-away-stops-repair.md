@@ -20,4 +20,4 @@ A review with only such shards left stays open, so its group still counts as beh
 
 **Cost** Each shard that goes away holds a store's loops up once, for 5 s.
 
-**Attack** Not yet.
+**Attack** A second reader cut a blank store's listings of four shards at random, for up to 20 s at a time, in four simulated runs. It never called itself caught up early. The simulation's test fails without the fix.

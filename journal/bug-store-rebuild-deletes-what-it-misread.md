@@ -24,4 +24,6 @@ A census lists a group once more. One that fails is repeated after 10 s, or ten 
 Giving a version up ends this protection for it: that is how an operator gets the space back.
 
 **Attack** A second reader had a store that was over half full misread everything, and it deleted a last copy. `TestAFullRebuiltStoreMakesRoomOnlyIfAPeerHasWhatItLacks` shows that case,
-and `TestStoresThatAreAllOutOfRoomAfterACrashDoNotWaitForEachOther` the opposite danger. The census has yet to be attacked.
+and `TestStoresThatAreAllOutOfRoomAfterACrashDoNotWaitForEachOther` the opposite danger. A third reader saw the census's tests fail without it, and read it for stores that vouch for each other, groups that change and a pending recovery.
+A census takes only a peer's index for proof, and accepting a recovery needs no room. One gap was read and not run: a disk that misreads the replay of all that it has of a group, and is
+[given a new id](bug-store-two-stores-with-one-id.md) at the same start, takes no census of that group unless the group has changed.

@@ -22,4 +22,5 @@ All were seen to fail without the fix. The original reproducer passes.
 
 **Cost** A store that has moved joins up to 2 s later. No format changes. While the leader can call neither of two such disks, though most other metas can, they still take the id from each other.
 
-**Attack** Not yet.
+**Attack** A second reader started a blank disk and two copies of the old one at once, in the simulation, and dropped two of three answers to their joins. They ended with three ids, and the last copy was read.
+A moved disk whose old address swallows all calls joined in time. The three tests fail without the fix.
