@@ -107,6 +107,8 @@ type Client struct {
 	ticks    uint64 // See stamp.
 	waiters  waiters
 
+	allowance uint64 // From the last heartbeat, for the next session.
+
 	holdUps     map[*File]*holdUp // What keeps the client stuck.
 	lostSession *session          // The latest that was lost, under which a stuck client is listed.
 	resets      uint64            // How many it has carried out.

@@ -268,7 +268,7 @@ func TestWritesThatFindNoRoomWaitAndHoldUpNoOtherClient(t *testing.T) {
 	})
 }
 
-func TestWritesThatNeverFindRoomAreLostLoudlyAndDeletingWorksAgain(t *testing.T) {
+func TestWritesThatWaitForRoomAreLostOnlyToAFenceAndDeletingWorksAgain(t *testing.T) {
 	run(t, func(w *world) {
 		w.save(w.a, "old", noise(1, 100))
 		w.mkdir(w.a, ".snap/s")
@@ -278,7 +278,11 @@ func TestWritesThatNeverFindRoomAreLostLoudlyAndDeletingWorksAgain(t *testing.T)
 			store.Disk().SetCapacity(1)
 		}
 		time.Sleep(900 * time.Millisecond) // The stores notice before the write is sent.
-		w.within(100*time.Second, func() { w.fails(w.a.FS().Unlink(w.ctx, "old"), syscall.EIO) })
+		unlinked := background(func() error { return w.a.FS().Unlink(w.ctx, "old") })
+		time.Sleep(3 * time.Minute)
+		w.equal("sessions lost", w.a.Counters().SessionsLost, 0)
+		w.fence(w.a)
+		w.within(5*time.Second, func() { w.fails(unlinked(), syscall.EIO) })
 		w.holds(w.b, "old", noise(1, 100)) // It came after a write that was lost.
 		w.fails(f.Close(w.ctx), syscall.EIO)
 		w.within(time.Second, func() {

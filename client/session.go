@@ -39,6 +39,8 @@ type session struct {
 
 	log *writelog.Log // Never nil. It ends with the session.
 
+	credit credit
+
 	nextClaim uint64
 	claims    []uint64      // Of the requests for leases that are in flight.
 	claiming  chan struct{} // Has a token for each of those, which keeps them within wire.MaxClaims.
@@ -85,6 +87,7 @@ func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 	}
 	s.log = writelog.New(logHost{c, s}, c.config.DirtyBytes)
 	s.versions.Session, s.versions.Pass = s.id, s.pass
+	s.credit = credit{allowed: int64(c.allowance), reservation: stores.Reservation{Numbers: &s.versions}}
 	s.ctx, s.cancel = context.WithCancel(c.ctx)
 	c.session, c.beatAt = s, started
 	for shard, interest := range c.interests {
@@ -141,6 +144,8 @@ func (c *Client) beat() (reopen bool) {
 	if !s.ended {
 		request.Session, request.Pass = uint64(s.id), s.pass
 	}
+	c.tendReservationLocked(s)
+	settled := s.settled()
 	c.mu.Unlock()
 
 	if reason != "" {
@@ -162,6 +167,7 @@ func (c *Client) beat() (reopen bool) {
 	} else if err == nil {
 		c.barred = nil // One server's clock was wrong.
 		c.sawAliveLocked(s, started)
+		s.allow(settled, reply.AllowanceBytes)
 	}
 	if time.Since(c.beatAt) >= pausedAfter {
 		c.changed.raise()
@@ -201,6 +207,7 @@ func (c *Client) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*
 	defer c.mu.Unlock()
 	c.enterEra(reply.Era)
 	c.space = Space{FreeBytes: reply.FreeBytes, CapacityBytes: reply.CapacityBytes}
+	c.allowance = reply.AllowanceBytes
 	return reply, nil
 }
 

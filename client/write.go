@@ -128,7 +128,7 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	if err := f.yieldLocked(ctx, len(w.Data)); err != nil {
 		return 0, err
 	}
-	s, err := f.placeLocked(ctx, &w)
+	s, footprint, err := f.placeWithRoomLocked(ctx, &w)
 	if offset = uint64(w.Offset); w.Append {
 		offset = n.size()
 	}
@@ -141,13 +141,11 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 		err = errFenced // The page may hold stores that were made through a fenced handle's mapping.
 	case offset+uint64(len(w.Data)) > realm.MaxFileSize:
 		err = syscall.EFBIG
-	case c.stores.Full() && !s.log.InSplitWrite(f):
-		// The rest of a write() that has begun goes into the stores' margin, or snapshots would hold half of it.
-		err = syscall.ENOSPC
 	case w.Basis != 0 && w.Basis != f.basisLocked():
 		err = ErrOtherBasis
 	default:
 		was := n.size()
+		s.credit.spent += footprint
 		ch := s.log.Write(n, f, offset, w.Data, copies)
 		ch.DropPrivileges(privilegesToDrop(ctx))
 		ch.Mapped = ch.Mapped || w.WriteBack

@@ -56,6 +56,7 @@ func Serve(router *wire.Router, outage func() bool, log *slog.Logger) *Dispatche
 	handle(d, wire.Commit, (*leader).commit)
 	handle(d, wire.Prepare, (*leader).prepare)
 	handle(d, wire.Judge, (*leader).judge)
+	handle(d, wire.Releasing, (*leader).releasing)
 	handle(d, wire.Named, (*leader).named)
 	handle(d, wire.ShardStatus, (*leader).status)
 	handle(d, wire.Exclusive, (*leader).exclusive)

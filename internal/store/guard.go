@@ -25,13 +25,20 @@ func (s *store) guardRead(ctx context.Context, version *pb.Version) error {
 	return nil
 }
 
-func (s *store) guardWrite(ctx context.Context, request *pb.WriteRequest) error {
+func (s *store) guardSession(ctx context.Context, session uint64, pass []byte) error {
 	caller := wire.Caller(ctx)
 	if err := s.awaitJoin(ctx); err != nil || wire.Trusted(caller) {
 		return err
 	}
-	if version := request.Version; !s.key.Owns(caller.Serial, version.GetSession(), version.GetPermit()) {
+	if !s.key.Owns(caller.Serial, session, pass) {
 		return wire.ErrNotYours
+	}
+	return nil
+}
+
+func (s *store) guardWrite(ctx context.Context, request *pb.WriteRequest) error {
+	if err := s.guardSession(ctx, request.Version.GetSession(), request.Version.GetPermit()); err != nil {
+		return err
 	}
 	if request.Base != nil {
 		return s.guardRead(ctx, request.Base)

@@ -240,6 +240,12 @@ func (l *ledger) stage(ids ...engine.ID) {
 	}
 }
 
+func (l *ledger) hasStaged() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.staged) > 0
+}
+
 // dueStaged returns the staged versions to ask about now.
 func (l *ledger) dueStaged() []engine.ID {
 	l.mu.Lock()

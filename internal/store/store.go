@@ -111,6 +111,7 @@ type store struct {
 	transit transit
 	heat    heat
 	proxy   *proxy
+	inquiry inquiry
 
 	watchdog watchdog
 
@@ -125,7 +126,7 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 	s := &store{
 		log: config.Log, node: wire.NewNode(config.Network), joined: make(chan struct{}),
 		reads: make(slots, maxReads), fetches: make(slots, maxFetches), arrivals: map[engine.ID]*arrival{},
-		proxy: newProxy(), witness: witness,
+		proxy: newProxy(), witness: witness, inquiry: inquiry{turn: make(slots, 1)},
 	}
 	if s.router, err = discover(ctx, s.node, config, dir.stamp); err != nil {
 		return err
@@ -145,6 +146,8 @@ func runIncarnation(ctx context.Context, config Config, dir *directory, witness 
 	wire.Write.HandleBulk(s.node, s.write)
 	wire.Forward.HandleBulk(s.node, s.forward)
 	wire.Ping.Handle(s.node, func(ctx context.Context, _ *pb.Empty) (*pb.Empty, error) { return &pb.Empty{}, s.awaitJoin(ctx) })
+	wire.Reserve.Handle(s.node, s.reserve)
+	wire.Prospect.Handle(s.node, s.prospect)
 	wire.Read.HandleBulk(s.node, s.read)
 	wire.Notify.Handle(s.node, s.notify)
 	wire.StoreStatus.Handle(s.node, s.serveStatus)
@@ -271,6 +274,7 @@ func (s *store) reportLoop(ctx context.Context, config Config, dir *directory) e
 			s.witness.note(timelineGroup, seen, reply.Point)
 			s.router.Learn(reply.Roster) // First, so that a review asks every shard that the map's position has.
 			s.ledger.hear(reply)
+			s.engine.EndReservations(reply.Fenced)
 			if self := s.ledger.currentMap().Store(s.id); self.GetRemoved() {
 				return ErrRemoved
 			} else if self.GetIncarnation() != s.incarnation {
@@ -302,7 +306,7 @@ func (s *store) status() *pb.StoreStatus {
 		Repaired: s.repaired.Load(), Damaged: s.damaged.Load(), Clones: s.clones.Load(),
 		DiskBytes: uint64(stats.DiskBytes), FreeBytes: uint64(stats.FreeBytes), CapacityBytes: uint64(stats.CapacityBytes),
 		Full: stats.Full, WrittenBytes: uint64(stats.WrittenBytes), GarbageBytes: uint64(stats.GarbageBytes), RoomBytes: uint64(stats.RoomBytes),
-		HungSeconds: uint32(s.watchdog.hung() / time.Second), Listed: s.listed.Load(),
+		HungSeconds: uint32(s.watchdog.hung() / time.Second), Listed: s.listed.Load(), SpareBytes: uint64(stats.SpareBytes),
 		LatelyFull: time.Since(stats.LastFull) < fullLingers, Reads: s.served.Load(), ProxyReads: s.proxy.reads.Load(),
 	}
 	s.ledger.describe(status, s.engine.GroupSizes())

@@ -52,6 +52,7 @@ type leader struct {
 	joined    bool // A store joined during this tick.
 	free      uint64
 	capacity  uint64
+	spare     uint64 // See placement.Spare.
 	metas     roster.Health
 	saves     latency.History
 

@@ -152,6 +152,10 @@ func (l *leader) endSession(ctx context.Context, request *pb.EndSessionRequest) 
 	return reply, err
 }
 
+// allowanceOneIn is the part of the spare room that the sessions' allowances add up to (R18). A quarter of
+// each margin is theirs, and a session may spend two allowances before it hears that the stores are full.
+const allowanceOneIn = 8
+
 func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (reply *pb.HeartbeatReply, err error) {
 	id := realm.Session(request.Session)
 	if id != 0 {
@@ -168,6 +172,7 @@ func (l *leader) heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (r
 			Era:       l.machine.era(),
 			FreeBytes: l.free, CapacityBytes: l.capacity, Sessions: uint32(len(l.machine.sessions)), Roster: l.machine.rosterAfter(request.RosterVersion),
 		}
+		reply.AllowanceBytes = l.spare / allowanceOneIn / uint64(len(l.machine.sessions)+1) // The caller may be about to open one.
 		l.saves.Add(time.Now(), request.Saves)
 		switch {
 		case id == 0:

@@ -120,7 +120,15 @@ func (l *leader) report(ctx context.Context, request *pb.ReportRequest) (reply *
 	return reply, nil
 }
 
+func (l *leader) countSpare() {
+	spare := placement.Spare(l.clusterMap(), l.storeHealth())
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.spare = spare
+}
+
 func (l *leader) tendMap() {
+	defer l.countSpare() // With the groups that are made now.
 	cluster := l.clusterMap()
 	l.mu.Lock()
 	l.free, l.capacity = 0, 0

@@ -35,9 +35,14 @@ const (
 	HeartbeatEvery = time.Second
 	// FenceAfter is how long a session may be silent, or ignore a recall.
 	FenceAfter = 30 * time.Second
+	// ReservationTerm is how long a store keeps room for a session that does not renew it. It outlasts a fence.
+	ReservationTerm = FenceAfter * 3 / 2
 	// LongPoll is the longest that a server holds a call while it waits for news.
 	LongPoll = 2 * time.Second
 )
+
+// MaxReservation is the most that a store keeps for one session. It is twice what a step of small patches can need.
+const MaxReservation = 2 << 30
 
 // What some calls cost a client's budget, beyond what their size suggests.
 const (
@@ -132,6 +137,8 @@ var (
 	Exclusive      = Method[pb.ExclusiveRequest, pb.ExclusiveReply]{ID: 59, Who: Everyone, Work: searchWork}
 	Locate         = Method[pb.LocateRequest, pb.LocateReply]{ID: 150, Who: Inspectors}
 	GiveUp         = Method[pb.LossRequest, pb.Empty]{ID: 151, Who: Administrators}
+	// Releasing is for a store that has refused a reservation.
+	Releasing = Method[pb.ReleasingRequest, pb.ReleasingReply]{ID: 232, Who: Servers}
 	// Found is for a store that has a sound copy of a version that was given up.
 	Found = Method[pb.LossRequest, pb.Empty]{ID: 152, Who: Servers}
 
@@ -158,6 +165,9 @@ var (
 	// Witness asks a store for the latest that it has heard from the timeline.
 	Witness   = Method[pb.Empty, pb.LogPoint]{ID: 85, Who: Servers}
 	Inventory = Method[pb.InventoryRequest, pb.InventoryReply]{ID: 84, Who: Inspectors}
+	// Reserve and Prospect share a connection with the caller's writes, so they need no other.
+	Reserve  = Method[pb.ReserveRequest, pb.ReserveReply]{ID: 230, Who: Writers, Lane: Bulk}
+	Prospect = Method[pb.ProspectRequest, pb.ProspectReply]{ID: 231, Who: Writers, Lane: Bulk}
 	// Forward is how the other members of a group get the bytes that a client has sent to one.
 	Forward = Method[pb.ForwardRequest, pb.Empty]{ID: 220, Who: Servers, Lane: Bulk, Pooled: true}
 	// Ping shares a connection with the caller's writes, so its answer shows that the earlier ones have arrived.

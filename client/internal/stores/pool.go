@@ -156,10 +156,12 @@ func (p *Pool) scatter(n uint64) uint64 { return rand.NewPCG(p.seed, n).Uint64()
 func (v *view) manyStores() bool { return len(v.Stores) >= manyStores }
 
 func (v *view) hasRoom(group *pb.Group) bool {
-	return !slices.ContainsFunc(group.GetMembers(), func(id uint32) bool {
-		_, filled := v.filled[id]
-		return filled || v.Store(id).GetFull()
-	})
+	return !slices.ContainsFunc(group.GetMembers(), v.isFull)
+}
+
+func (v *view) isFull(store uint32) bool {
+	_, filled := v.filled[store]
+	return filled || v.Store(store).GetFull()
 }
 
 // fitness ranks groups for a write.

@@ -29,11 +29,6 @@ const (
 	// it ends, or a recall of the lease could fence the client meanwhile.
 	probeLimit = 2 * time.Second
 
-	// RoomPatience is how long a write that was accepted waits for room on some store.
-	// Nothing in the log may overtake it, not even the deletion that would make room,
-	// so it cannot wait for ever.
-	RoomPatience = 90 * time.Second
-
 	// A third copy may finish in the background within these bounds. Past them it
 	// is dropped, and the stores repair it once the version is committed.
 	thirdCopyLimit = 5 * time.Second
@@ -93,8 +88,7 @@ func (s *Staged) Record() *pb.Staged {
 
 // Stage makes a new version durable on two stores. It keeps trying, each time
 // under a new number, and fails only if the context ends, the session is fenced,
-// a store refuses the write, the base is gone, or there has been no
-// room for RoomPatience.
+// a store refuses the write, or the base is gone. For room it waits without end.
 func (p *Pool) Stage(ctx context.Context, numbers *Numbers, w Write) (*Staged, error) {
 	var r race
 	defer r.end()
@@ -110,9 +104,10 @@ func (p *Pool) persist(ctx context.Context, numbers *Numbers, w Write, r *race) 
 	patience := minPatience + 4*p.typical(&p.writeTime)
 	var backoff wire.Backoff
 	var absence Absence
-	var shortage shortage
+	var roomy *pb.Group // Where room has just been found, after a refusal.
 	for first := true; ; first = false {
-		out, err := p.attempt(ctx, numbers, &w, patience)
+		out, err := p.attempt(ctx, numbers, &w, roomy, patience)
+		roomy = nil
 		if out != nil && out.lingers {
 			ctx = r.enter(ctx, out)
 		}
@@ -122,8 +117,10 @@ func (p *Pool) persist(ctx context.Context, numbers *Numbers, w Write, r *race) 
 			return out.staged, nil
 		case ctx.Err() != nil, final(err), absence.Lasts(err):
 			return nil, err
-		case shortage.lasts(err):
-			return nil, fmt.Errorf("no store has had room for %v: %w", RoomPatience, err)
+		case wire.Is(err, pb.Failure_NO_SPACE):
+			if roomy, err = p.awaitRoom(ctx, numbers, &w); err != nil {
+				return nil, err
+			}
 		case errors.Is(err, errStuck):
 			patience = min(2*patience, maxPatience)
 		}
@@ -136,39 +133,23 @@ func (p *Pool) persist(ctx context.Context, numbers *Numbers, w Write, r *race) 
 	}
 }
 
-// shortage adds up the time for which a write has been refused for lack of space.
-// Outages, and pauses of this process, do not count.
-type shortage struct {
-	latest time.Time
-	total  time.Duration
-}
-
-func (s *shortage) lasts(err error) bool {
-	if !wire.Is(err, pb.Failure_NO_SPACE) {
-		return false
-	}
-	if !s.latest.IsZero() {
-		s.total += min(time.Since(s.latest), probeLimit)
-	}
-	s.latest = time.Now()
-	return s.total >= RoomPatience
-}
-
 var errStuck = errors.New("too few stores answered in time")
 
 func final(err error) bool {
 	return wire.Is(err, pb.Failure_FENCED) || wire.Is(err, pb.Failure_MALFORMED) || wire.Is(err, pb.Failure_REFUSED)
 }
 
-// attempt chooses a group and sends the write there. If it has to read the base,
-// it leaves the result in w for later attempts.
-func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, patience time.Duration) (*sending, error) {
+// attempt chooses a group, unless it is given one, and sends the write there. If it has to read
+// the base, it leaves the result in w for later attempts.
+func (p *Pool) attempt(ctx context.Context, numbers *Numbers, w *Write, group *pb.Group, patience time.Duration) (*sending, error) {
 	v := p.current.Load()
 	plan := *w
 	if w.Earlier != nil {
 		plan.Base, plan.Keep, plan.Extents = w.Earlier.Object.Version, int(w.Earlier.Object.Length), w.Since
 	}
-	group := p.choose(v, v.Group(plan.Base.GetGroup()), plan.Keep > 0, plan.Extents.Bytes())
+	if group = v.Group(group.GetId()); group == nil {
+		group = p.choose(v, v.Group(plan.Base.GetGroup()), plan.Keep > 0, plan.Extents.Bytes())
+	}
 	if group == nil {
 		return nil, errors.New("the cluster has no replica group yet")
 	}

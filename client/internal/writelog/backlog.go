@@ -20,6 +20,8 @@ type backlog struct {
 	// only files without a running job find room.
 	unstaged int64
 	window   int64 // Stays between minWindow and maxWindow.
+	// arriving is the sum of the footprints of the jobs whose writes may yet reach a store.
+	arriving int64
 }
 
 // staged notes the end of a job, and steers the window by how long it took.

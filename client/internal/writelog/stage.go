@@ -31,6 +31,8 @@ type Job struct {
 	cancel  func()
 	dropped bool // No commit will name its version.
 
+	footprint int64 // Its share of backlog.arriving.
+
 	staged *stores.Staged // Set before done is closed, if it succeeded.
 	done   chan struct{}
 }
@@ -114,6 +116,8 @@ func (l *Log) startJob(ch *Change, index uint64) {
 	ch.jobs[index] = j
 	ch.running++
 	l.backlog.unstaged += j.bytes
+	j.footprint = ch.footprint(index)
+	l.backlog.arriving += j.footprint
 	j.cancel = l.host.Stage(j)
 }
 
@@ -123,6 +127,7 @@ func (l *Log) Staged(j *Job, staged *stores.Staged) {
 	j.staged = staged
 	close(j.done)
 	l.backlog.staged(j.bytes, time.Since(j.started))
+	l.arrived(j)
 	l.host.Progressed()
 	if staged == nil || staged.Abandoned || j.dropped || j.Earlier != nil {
 		l.noteAbandoned(j.Write.Shard)

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,7 +59,10 @@ type keeper struct {
 	mu sync.Mutex
 	// spares are dead segments that wait to be written over: that takes the file
 	// system no allocation, and no journal entry at each sync.
-	spares []spare
+	spares   []spare
+	failedAt time.Time // When a turn last did.
+
+	removing atomic.Bool // Segments are on their way from the index to the disk.
 }
 
 type spare struct {
@@ -92,6 +96,11 @@ func (e *Engine) Run(ctx context.Context) error {
 	e.keeper.checkpointed = time.Now()
 	for pause := tendEvery; wire.Sleep(ctx, pause) == nil; {
 		compacted, err := e.tend(ctx)
+		if err != nil {
+			e.keeper.mu.Lock()
+			e.keeper.failedAt = time.Now()
+			e.keeper.mu.Unlock()
+		}
 		if err != nil && ctx.Err() == nil && !errors.Is(err, ErrNoSpace) {
 			e.config.Log.Warn("could not return space to the disk", "error", err)
 		}
@@ -107,7 +116,8 @@ func (e *Engine) tend(ctx context.Context) (compacted bool, err error) {
 		e.log.rest()
 	}
 	e.measureSpace()
-	full := e.Full()
+	e.space.endOldReservations()
+	full := e.space.pressed()
 	plan := e.survey(full)
 	if plan.seal {
 		if err := e.append(&appending{}); err != nil {
@@ -199,6 +209,8 @@ func (e *Engine) survey(full bool) chores {
 
 // remove gives up segments that the durable index does not need.
 func (e *Engine) remove(ctx context.Context, dead []segmentID) error {
+	e.keeper.removing.Store(true)
+	defer e.keeper.removing.Store(false)
 	e.mu.Lock()
 	for _, id := range dead {
 		e.keeper.addSpare(spare{id, e.segments[id].size})
@@ -232,7 +244,7 @@ func (e *Engine) whittle(ctx context.Context, s spare) spare {
 		return s // Removing it will tell what is wrong.
 	}
 	defer file.Close()
-	for s.size > whittleBytes && e.Busy() && !e.Full() && ctx.Err() == nil {
+	for s.size > whittleBytes && e.Busy() && !e.space.pressed() && ctx.Err() == nil {
 		start := time.Now()
 		if !shorten(file, s.size-whittleBytes) {
 			break
@@ -252,7 +264,7 @@ func (e *Engine) sparesWanted() int {
 		k.rate = max(k.rate*0.9, float64(written-k.writtenThen)/since.Seconds())
 		k.measured, k.writtenThen = time.Now(), written
 	}
-	if !e.wroteWithin(settleFor) {
+	if !e.wroteWithin(settleFor) || e.space.pressed() {
 		return 0
 	}
 	size := e.space.segmentSize()

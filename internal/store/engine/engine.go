@@ -204,6 +204,7 @@ type Stats struct {
 	StoredBytes   int64 // In blocks that some version uses.
 	DiskBytes     int64
 	FreeBytes     int64 // Until it is Full.
+	SpareBytes    int64 // The margin, or the free bytes that nobody has reserved if those are fewer.
 	GarbageBytes  int64 // What compaction would return if it were Full.
 	RoomBytes     int64 // Until writes fail, once the garbage is gone.
 	CapacityBytes int64

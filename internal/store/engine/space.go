@@ -28,7 +28,7 @@ const (
 
 // space decides how full the disk is. From the top, free space is for:
 //
-//	| new writes | margin: writes under way, after Full | reserve: compaction and the index |
+//	| new writes | margin: accepted writes, after Full | reserve: compaction and the index |
 type space struct {
 	mu        sync.Mutex
 	capacity  int64
@@ -43,6 +43,10 @@ type space struct {
 	ballast   int64
 	slack     int64
 	spendable int64 // What writes may still take of a slack that was given up.
+
+	reservations map[uint64]Reservation // By session.
+	reserved     int64                  // The sum of their bytes.
+	refusedAt    time.Time              // When a session last found no room.
 }
 
 func (s *space) free() int64 {
@@ -58,7 +62,7 @@ func segmentSizeFor(capacity int64) int64 { return roundUp(min(max(capacity/64, 
 func (s *space) forIndex() int64 { return min(s.capacity/32, 4<<20) }
 func (s *space) reserve() int64  { return segmentSizeFor(s.capacity) + min(s.capacity/16, 8<<20) }
 
-// margin must take what clients have accepted and not yet sent: tens of MiB each.
+// margin backs the clients' allowances, and takes what cannot be refused any more.
 func (s *space) margin() int64 { return min(max(s.capacity/8, min(s.capacity/4, 64<<20)), 1<<30) }
 
 func (s *space) segmentSize() int64 {
@@ -75,14 +79,33 @@ func (s *space) forSegments() int64 {
 	return s.available - s.forIndex()
 }
 
-func (s *space) admit(size int64) bool {
+// admits reports whether a write fits. Unless its session has reserved the room, it must leave the others theirs.
+func (s *space) admits(session uint64, size int64) bool {
+	room := s.free() - s.promised - s.reserve()
+	if own := s.reservations[session].Bytes; own < size {
+		room -= s.reserved - own
+	}
+	return size <= room
+}
+
+// admit takes the session 0 for a copy that no client is waiting for.
+func (s *space) admit(session uint64, size int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.free()-s.promised-size < s.reserve() {
+	if !s.admits(session, size) {
 		return false
+	}
+	if r, found := s.reservations[session]; found {
+		r.Bytes = max(r.Bytes-size, 0)
+		s.setReservation(session, r)
 	}
 	s.promised += size
 	return true
+}
+
+// beyondCapacity reports whether it is Config.Capacity, and not the disk, that has no room for a write.
+func (s *space) beyondCapacity(size int64) bool {
+	return s.limited && s.capacity-s.segments-s.index-s.promised-s.reserved-size < s.reserve()
 }
 
 // admitIntoSlack lets a write use the room that giving up the slack has made.
@@ -90,7 +113,7 @@ func (e *Engine) admitIntoSlack(size int64) bool {
 	s := &e.space
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.limited && s.capacity-s.segments-s.index-s.promised-size < s.reserve() {
+	if s.beyondCapacity(size) {
 		return false // The slack is outside the capacity.
 	}
 	if slack := s.slack; slack > 0 {
@@ -135,18 +158,26 @@ func (s *space) took(size int64) {
 	s.available -= size
 }
 
-func (s *space) stats() Stats {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+func (s *space) judgeFull() bool {
 	room := s.free() - s.reserve() - s.margin()
 	// It takes a little more to stop being full, so that the map does not flap.
 	s.full = room <= 0 || s.full && room < s.margin()/16 || time.Since(s.ranOutAt) < ranOutFor
 	if s.full {
-		room, s.lastFull = 0, time.Now()
+		s.lastFull = time.Now()
+	}
+	return s.full
+}
+
+func (s *space) stats() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	room := s.free() - s.reserve() - s.margin()
+	if s.judgeFull() {
+		room = 0
 	}
 	return Stats{
 		DiskBytes: s.segments + s.index, FreeBytes: room, RoomBytes: s.free() - s.reserve(), CapacityBytes: s.capacity,
-		Full: s.full, LastFull: s.lastFull,
+		SpareBytes: min(max(room-s.reserved, 0), s.margin()), Full: s.full, LastFull: s.lastFull,
 	}
 }
 

@@ -128,7 +128,11 @@ func (e *Engine) writeOn(base *layout, w *Write) error {
 	r := &record{id: w.ID, layout: l, contents: contents{length: uint32(len(data)), present: blocksOf(0, uint32(len(data)))}}
 	copy(r.sums[:], sums)
 	a := newAppending(r, data)
-	if size := int64(a.size()); !e.space.admit(size) && (w.Repair || !e.admitIntoSlack(size)) {
+	session := w.ID.Session
+	if w.Repair {
+		session = 0
+	}
+	if size := int64(a.size()); !e.space.admit(session, size) && (w.Repair || !e.admitIntoSlack(size)) {
 		return ErrNoSpace
 	}
 	defer e.space.admitted(int64(a.size()))

@@ -3349,6 +3349,103 @@ func (x *NamedReply) GetMore() bool {
 	return false
 }
 
+// Releasing asks whether the shard is about to release versions that a store may hold.
+type ReleasingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Store         uint32                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleasingRequest) Reset() {
+	*x = ReleasingRequest{}
+	mi := &file_shard_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleasingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleasingRequest) ProtoMessage() {}
+
+func (x *ReleasingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleasingRequest.ProtoReflect.Descriptor instead.
+func (*ReleasingRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *ReleasingRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *ReleasingRequest) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+type ReleasingReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Soon          bool                   `protobuf:"varint,1,opt,name=soon,proto3" json:"soon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleasingReply) Reset() {
+	*x = ReleasingReply{}
+	mi := &file_shard_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleasingReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleasingReply) ProtoMessage() {}
+
+func (x *ReleasingReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleasingReply.ProtoReflect.Descriptor instead.
+func (*ReleasingReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ReleasingReply) GetSoon() bool {
+	if x != nil {
+		return x.Soon
+	}
+	return false
+}
+
 type ShardStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -3358,7 +3455,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3467,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3480,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{41}
+	return file_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ShardStatusRequest) GetHeader() *Header {
@@ -3417,7 +3514,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3526,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3539,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{42}
+	return file_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ShardStatus) GetPosition() uint64 {
@@ -3541,7 +3638,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3650,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3663,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{43}
+	return file_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AuditRequest) GetHeader() *Header {
@@ -3588,7 +3685,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3600,7 +3697,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3710,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{44}
+	return file_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AuditReply) GetPosition() uint64 {
@@ -3657,7 +3754,7 @@ type LossRequest struct {
 
 func (x *LossRequest) Reset() {
 	*x = LossRequest{}
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3669,7 +3766,7 @@ func (x *LossRequest) String() string {
 func (*LossRequest) ProtoMessage() {}
 
 func (x *LossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3682,7 +3779,7 @@ func (x *LossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRequest.ProtoReflect.Descriptor instead.
 func (*LossRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{45}
+	return file_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LossRequest) GetHeader() *Header {
@@ -3712,7 +3809,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3724,7 +3821,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3737,7 +3834,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{46}
+	return file_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LocateRequest) GetHeader() *Header {
@@ -3771,7 +3868,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3783,7 +3880,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3796,7 +3893,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{47}
+	return file_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LocateReply) GetUses() []*LocateReply_Use {
@@ -3825,7 +3922,7 @@ type CrossingsRequest struct {
 
 func (x *CrossingsRequest) Reset() {
 	*x = CrossingsRequest{}
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3837,7 +3934,7 @@ func (x *CrossingsRequest) String() string {
 func (*CrossingsRequest) ProtoMessage() {}
 
 func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3850,7 +3947,7 @@ func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsRequest.ProtoReflect.Descriptor instead.
 func (*CrossingsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{48}
+	return file_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CrossingsRequest) GetHeader() *Header {
@@ -3878,7 +3975,7 @@ type CrossingsReply struct {
 
 func (x *CrossingsReply) Reset() {
 	*x = CrossingsReply{}
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3890,7 +3987,7 @@ func (x *CrossingsReply) String() string {
 func (*CrossingsReply) ProtoMessage() {}
 
 func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3903,7 +4000,7 @@ func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply.ProtoReflect.Descriptor instead.
 func (*CrossingsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{49}
+	return file_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CrossingsReply) GetPosition() uint64 {
@@ -3938,7 +4035,7 @@ type ListReply_Map struct {
 
 func (x *ListReply_Map) Reset() {
 	*x = ListReply_Map{}
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3950,7 +4047,7 @@ func (x *ListReply_Map) String() string {
 func (*ListReply_Map) ProtoMessage() {}
 
 func (x *ListReply_Map) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3990,7 +4087,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4002,7 +4099,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4042,7 +4139,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4054,7 +4151,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4095,7 +4192,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4107,7 +4204,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4161,7 +4258,7 @@ type LocateReply_Use struct {
 
 func (x *LocateReply_Use) Reset() {
 	*x = LocateReply_Use{}
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4173,7 +4270,7 @@ func (x *LocateReply_Use) String() string {
 func (*LocateReply_Use) ProtoMessage() {}
 
 func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4186,7 +4283,7 @@ func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply_Use.ProtoReflect.Descriptor instead.
 func (*LocateReply_Use) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{47, 0}
+	return file_shard_proto_rawDescGZIP(), []int{49, 0}
 }
 
 func (x *LocateReply_Use) GetSnapshot() uint64 {
@@ -4256,7 +4353,7 @@ type CrossingsReply_Crossing struct {
 
 func (x *CrossingsReply_Crossing) Reset() {
 	*x = CrossingsReply_Crossing{}
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4268,7 +4365,7 @@ func (x *CrossingsReply_Crossing) String() string {
 func (*CrossingsReply_Crossing) ProtoMessage() {}
 
 func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4281,7 +4378,7 @@ func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply_Crossing.ProtoReflect.Descriptor instead.
 func (*CrossingsReply_Crossing) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{49, 0}
+	return file_shard_proto_rawDescGZIP(), []int{51, 0}
 }
 
 func (x *CrossingsReply_Crossing) GetDir() uint64 {
@@ -4594,7 +4691,12 @@ const file_shard_proto_rawDesc = "" +
 	"NamedReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12,\n" +
 	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"=\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"Q\n" +
+	"\x10ReleasingRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x14\n" +
+	"\x05store\x18\x02 \x01(\rR\x05store\"$\n" +
+	"\x0eReleasingReply\x12\x12\n" +
+	"\x04soon\x18\x01 \x01(\bR\x04soon\"=\n" +
 	"\x12ShardStatusRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\x96\x03\n" +
 	"\vShardStatus\x12\x1a\n" +
@@ -4668,7 +4770,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
@@ -4713,79 +4815,81 @@ var file_shard_proto_goTypes = []any{
 	(*JudgeReply)(nil),              // 40: realmfs.JudgeReply
 	(*NamedRequest)(nil),            // 41: realmfs.NamedRequest
 	(*NamedReply)(nil),              // 42: realmfs.NamedReply
-	(*ShardStatusRequest)(nil),      // 43: realmfs.ShardStatusRequest
-	(*ShardStatus)(nil),             // 44: realmfs.ShardStatus
-	(*AuditRequest)(nil),            // 45: realmfs.AuditRequest
-	(*AuditReply)(nil),              // 46: realmfs.AuditReply
-	(*LossRequest)(nil),             // 47: realmfs.LossRequest
-	(*LocateRequest)(nil),           // 48: realmfs.LocateRequest
-	(*LocateReply)(nil),             // 49: realmfs.LocateReply
-	(*CrossingsRequest)(nil),        // 50: realmfs.CrossingsRequest
-	(*CrossingsReply)(nil),          // 51: realmfs.CrossingsReply
-	(*ListReply_Map)(nil),           // 52: realmfs.ListReply.Map
-	(*AttendReply_NewContext)(nil),  // 53: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),      // 54: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),           // 55: realmfs.Staged.Holder
-	(*LocateReply_Use)(nil),         // 56: realmfs.LocateReply.Use
-	(*CrossingsReply_Crossing)(nil), // 57: realmfs.CrossingsReply.Crossing
-	(*LogPoint)(nil),                // 58: realmfs.LogPoint
-	(*Place)(nil),                   // 59: realmfs.Place
-	(*Entry)(nil),                   // 60: realmfs.Entry
-	(*Inode)(nil),                   // 61: realmfs.Inode
-	(*Object)(nil),                  // 62: realmfs.Object
-	(*Holder)(nil),                  // 63: realmfs.Holder
-	(*Snapshot)(nil),                // 64: realmfs.Snapshot
-	(*Context)(nil),                 // 65: realmfs.Context
-	(*Quota)(nil),                   // 66: realmfs.Quota
-	(*Xattr)(nil),                   // 67: realmfs.Xattr
-	(*Version)(nil),                 // 68: realmfs.Version
+	(*ReleasingRequest)(nil),        // 43: realmfs.ReleasingRequest
+	(*ReleasingReply)(nil),          // 44: realmfs.ReleasingReply
+	(*ShardStatusRequest)(nil),      // 45: realmfs.ShardStatusRequest
+	(*ShardStatus)(nil),             // 46: realmfs.ShardStatus
+	(*AuditRequest)(nil),            // 47: realmfs.AuditRequest
+	(*AuditReply)(nil),              // 48: realmfs.AuditReply
+	(*LossRequest)(nil),             // 49: realmfs.LossRequest
+	(*LocateRequest)(nil),           // 50: realmfs.LocateRequest
+	(*LocateReply)(nil),             // 51: realmfs.LocateReply
+	(*CrossingsRequest)(nil),        // 52: realmfs.CrossingsRequest
+	(*CrossingsReply)(nil),          // 53: realmfs.CrossingsReply
+	(*ListReply_Map)(nil),           // 54: realmfs.ListReply.Map
+	(*AttendReply_NewContext)(nil),  // 55: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),      // 56: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),           // 57: realmfs.Staged.Holder
+	(*LocateReply_Use)(nil),         // 58: realmfs.LocateReply.Use
+	(*CrossingsReply_Crossing)(nil), // 59: realmfs.CrossingsReply.Crossing
+	(*LogPoint)(nil),                // 60: realmfs.LogPoint
+	(*Place)(nil),                   // 61: realmfs.Place
+	(*Entry)(nil),                   // 62: realmfs.Entry
+	(*Inode)(nil),                   // 63: realmfs.Inode
+	(*Object)(nil),                  // 64: realmfs.Object
+	(*Holder)(nil),                  // 65: realmfs.Holder
+	(*Snapshot)(nil),                // 66: realmfs.Snapshot
+	(*Context)(nil),                 // 67: realmfs.Context
+	(*Quota)(nil),                   // 68: realmfs.Quota
+	(*Xattr)(nil),                   // 69: realmfs.Xattr
+	(*Version)(nil),                 // 70: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	3,  // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
-	58, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
+	60, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
 	2,  // 2: realmfs.RenewRequest.header:type_name -> realmfs.Header
 	4,  // 3: realmfs.RenewReply.leases:type_name -> realmfs.Leases
 	2,  // 4: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	59, // 5: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	60, // 6: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	61, // 7: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	62, // 8: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	61, // 5: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	62, // 6: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	63, // 7: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	64, // 8: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	4,  // 9: realmfs.LookupReply.leases:type_name -> realmfs.Leases
-	61, // 10: realmfs.LookupReply.dir:type_name -> realmfs.Inode
+	63, // 10: realmfs.LookupReply.dir:type_name -> realmfs.Inode
 	12, // 11: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
-	58, // 12: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
+	60, // 12: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
 	2,  // 13: realmfs.StatRequest.header:type_name -> realmfs.Header
-	61, // 14: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	62, // 15: realmfs.StatReply.objects:type_name -> realmfs.Object
+	63, // 14: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	64, // 15: realmfs.StatReply.objects:type_name -> realmfs.Object
 	4,  // 16: realmfs.StatReply.leases:type_name -> realmfs.Leases
 	12, // 17: realmfs.StatReply.listings:type_name -> realmfs.ListReply
-	58, // 18: realmfs.StatReply.point:type_name -> realmfs.LogPoint
+	60, // 18: realmfs.StatReply.point:type_name -> realmfs.LogPoint
 	2,  // 19: realmfs.ListRequest.header:type_name -> realmfs.Header
-	60, // 20: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	61, // 21: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	61, // 22: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	62, // 20: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	63, // 21: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	63, // 22: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	4,  // 23: realmfs.ListReply.leases:type_name -> realmfs.Leases
-	52, // 24: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
-	58, // 25: realmfs.ListReply.point:type_name -> realmfs.LogPoint
+	54, // 24: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
+	60, // 25: realmfs.ListReply.point:type_name -> realmfs.LogPoint
 	2,  // 26: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	63, // 27: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	64, // 28: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	65, // 27: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	66, // 28: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,  // 29: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	61, // 30: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	62, // 31: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	65, // 32: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	66, // 33: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	58, // 34: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
+	63, // 30: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	64, // 31: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	67, // 32: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	68, // 33: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	60, // 34: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
 	2,  // 35: realmfs.AttendRequest.header:type_name -> realmfs.Header
 	2,  // 36: realmfs.FinishedRequest.header:type_name -> realmfs.Header
 	19, // 37: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
 	4,  // 38: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	53, // 39: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	55, // 39: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
 	2,  // 40: realmfs.CommitRequest.header:type_name -> realmfs.Header
 	24, // 41: realmfs.CommitRequest.steps:type_name -> realmfs.Step
 	25, // 42: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	54, // 43: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	58, // 44: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
+	56, // 43: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	60, // 44: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
 	26, // 45: realmfs.Step.changes:type_name -> realmfs.Changes
 	30, // 46: realmfs.Step.make:type_name -> realmfs.Make
 	31, // 47: realmfs.Step.link:type_name -> realmfs.Link
@@ -4794,50 +4898,51 @@ var file_shard_proto_depIdxs = []int32{
 	35, // 50: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
 	36, // 51: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
 	38, // 52: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	61, // 53: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	63, // 53: realmfs.Outcome.inodes:type_name -> realmfs.Inode
 	37, // 54: realmfs.Outcome.conflict:type_name -> realmfs.Lock
 	27, // 55: realmfs.Changes.files:type_name -> realmfs.FileChange
 	16, // 56: realmfs.Changes.claims:type_name -> realmfs.Claims
 	29, // 57: realmfs.FileChange.objects:type_name -> realmfs.Staged
 	28, // 58: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	62, // 59: realmfs.Staged.object:type_name -> realmfs.Object
-	55, // 60: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	59, // 61: realmfs.Make.place:type_name -> realmfs.Place
-	59, // 62: realmfs.Link.place:type_name -> realmfs.Place
-	59, // 63: realmfs.Remove.place:type_name -> realmfs.Place
+	64, // 59: realmfs.Staged.object:type_name -> realmfs.Object
+	57, // 60: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	61, // 61: realmfs.Make.place:type_name -> realmfs.Place
+	61, // 62: realmfs.Link.place:type_name -> realmfs.Place
+	61, // 63: realmfs.Remove.place:type_name -> realmfs.Place
 	32, // 64: realmfs.Remove.remover:type_name -> realmfs.Remover
-	59, // 65: realmfs.Rename.from:type_name -> realmfs.Place
-	59, // 66: realmfs.Rename.to:type_name -> realmfs.Place
+	61, // 65: realmfs.Rename.from:type_name -> realmfs.Place
+	61, // 66: realmfs.Rename.to:type_name -> realmfs.Place
 	32, // 67: realmfs.Rename.remover:type_name -> realmfs.Remover
 	28, // 68: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	67, // 69: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	69, // 69: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
 	0,  // 70: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
 	37, // 71: realmfs.SetLock.lock:type_name -> realmfs.Lock
 	2,  // 72: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	68, // 73: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	70, // 73: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
 	1,  // 74: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	58, // 75: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
+	60, // 75: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
 	2,  // 76: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	68, // 77: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	68, // 78: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 79: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 80: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,  // 81: realmfs.LossRequest.header:type_name -> realmfs.Header
-	68, // 82: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,  // 83: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	68, // 84: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	56, // 85: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,  // 86: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	57, // 87: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	62, // 88: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	65, // 89: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	66, // 90: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	60, // 91: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	70, // 77: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	70, // 78: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	2,  // 79: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
+	2,  // 80: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 81: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,  // 82: realmfs.LossRequest.header:type_name -> realmfs.Header
+	70, // 83: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,  // 84: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	70, // 85: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	58, // 86: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,  // 87: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	59, // 88: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	64, // 89: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	67, // 90: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	68, // 91: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	62, // 92: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	93, // [93:93] is the sub-list for method output_type
+	93, // [93:93] is the sub-list for method input_type
+	93, // [93:93] is the sub-list for extension type_name
+	93, // [93:93] is the sub-list for extension extendee
+	0,  // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -4864,7 +4969,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   56,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

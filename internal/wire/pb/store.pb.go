@@ -23,6 +23,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReserveRequest_Need int32
+
+const (
+	ReserveRequest_NEW      ReserveRequest_Need = 0 // For a write() that has not begun. A full store refuses.
+	ReserveRequest_BEGUN    ReserveRequest_Need = 1 // For the rest of one, which may take half of the margin.
+	ReserveRequest_ACCEPTED ReserveRequest_Need = 2 // For bytes that cannot be refused any more, which may take all of it.
+)
+
+// Enum value maps for ReserveRequest_Need.
+var (
+	ReserveRequest_Need_name = map[int32]string{
+		0: "NEW",
+		1: "BEGUN",
+		2: "ACCEPTED",
+	}
+	ReserveRequest_Need_value = map[string]int32{
+		"NEW":      0,
+		"BEGUN":    1,
+		"ACCEPTED": 2,
+	}
+)
+
+func (x ReserveRequest_Need) Enum() *ReserveRequest_Need {
+	p := new(ReserveRequest_Need)
+	*p = x
+	return p
+}
+
+func (x ReserveRequest_Need) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReserveRequest_Need) Descriptor() protoreflect.EnumDescriptor {
+	return file_store_proto_enumTypes[0].Descriptor()
+}
+
+func (ReserveRequest_Need) Type() protoreflect.EnumType {
+	return &file_store_proto_enumTypes[0]
+}
+
+func (x ReserveRequest_Need) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReserveRequest_Need.Descriptor instead.
+func (ReserveRequest_Need) EnumDescriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{3, 0}
+}
+
 type ReadRequest_Route int32
 
 const (
@@ -56,11 +105,11 @@ func (x ReadRequest_Route) String() string {
 }
 
 func (ReadRequest_Route) Descriptor() protoreflect.EnumDescriptor {
-	return file_store_proto_enumTypes[0].Descriptor()
+	return file_store_proto_enumTypes[1].Descriptor()
 }
 
 func (ReadRequest_Route) Type() protoreflect.EnumType {
-	return &file_store_proto_enumTypes[0]
+	return &file_store_proto_enumTypes[1]
 }
 
 func (x ReadRequest_Route) Number() protoreflect.EnumNumber {
@@ -69,7 +118,7 @@ func (x ReadRequest_Route) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReadRequest_Route.Descriptor instead.
 func (ReadRequest_Route) EnumDescriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3, 0}
+	return file_store_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Write stages a version: the first `keep` bytes of the base, overlaid with the
@@ -327,6 +376,267 @@ func (x *WriteReply) GetReceipt() []byte {
 	return nil
 }
 
+// Reserve sets how much room a store keeps for a session's writes that have yet to arrive.
+// Those writes use it up. It ends with the session, or after wire.ReservationTerm.
+type ReserveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Session       uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Pass          []byte                 `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`
+	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"` // Rises with each request of the session. One that was overtaken is refused.
+	Need          ReserveRequest_Need    `protobuf:"varint,4,opt,name=need,proto3,enum=realmfs.ReserveRequest_Need" json:"need,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"` // In place of what the session had. Less is never refused.
+	Extra         uint64                 `protobuf:"varint,6,opt,name=extra,proto3" json:"extra,omitempty"` // The store adds as much of this as it can easily spare.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveRequest) Reset() {
+	*x = ReserveRequest{}
+	mi := &file_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveRequest) ProtoMessage() {}
+
+func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
+func (*ReserveRequest) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReserveRequest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *ReserveRequest) GetPass() []byte {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *ReserveRequest) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ReserveRequest) GetNeed() ReserveRequest_Need {
+	if x != nil {
+		return x.Need
+	}
+	return ReserveRequest_NEW
+}
+
+func (x *ReserveRequest) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ReserveRequest) GetExtra() uint64 {
+	if x != nil {
+		return x.Extra
+	}
+	return 0
+}
+
+type ReserveReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         uint32                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Granted       bool                   `protobuf:"varint,2,opt,name=granted,proto3" json:"granted,omitempty"` // If not, the session has what it had.
+	Extra         uint64                 `protobuf:"varint,3,opt,name=extra,proto3" json:"extra,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveReply) Reset() {
+	*x = ReserveReply{}
+	mi := &file_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveReply) ProtoMessage() {}
+
+func (x *ReserveReply) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveReply.ProtoReflect.Descriptor instead.
+func (*ReserveReply) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReserveReply) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *ReserveReply) GetGranted() bool {
+	if x != nil {
+		return x.Granted
+	}
+	return false
+}
+
+func (x *ReserveReply) GetExtra() uint64 {
+	if x != nil {
+		return x.Extra
+	}
+	return 0
+}
+
+// Prospect asks about room, and reserves none.
+type ProspectRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
+	Pass    []byte                 `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`
+	Bytes   uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// If set, the question is whether a write of that size would fit now. Otherwise it
+	// is whether a new reservation would, or room is on its way back.
+	Accepted      bool `protobuf:"varint,4,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProspectRequest) Reset() {
+	*x = ProspectRequest{}
+	mi := &file_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProspectRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProspectRequest) ProtoMessage() {}
+
+func (x *ProspectRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProspectRequest.ProtoReflect.Descriptor instead.
+func (*ProspectRequest) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ProspectRequest) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *ProspectRequest) GetPass() []byte {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *ProspectRequest) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ProspectRequest) GetAccepted() bool {
+	if x != nil {
+		return x.Accepted
+	}
+	return false
+}
+
+type ProspectReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Good          bool                   `protobuf:"varint,1,opt,name=good,proto3" json:"good,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProspectReply) Reset() {
+	*x = ProspectReply{}
+	mi := &file_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProspectReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProspectReply) ProtoMessage() {}
+
+func (x *ProspectReply) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProspectReply.ProtoReflect.Descriptor instead.
+func (*ProspectReply) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ProspectReply) GetGood() bool {
+	if x != nil {
+		return x.Good
+	}
+	return false
+}
+
 // Read answers with exactly that version, or fails with LACKS. The bulk is
 // short only where the version ends.
 type ReadRequest struct {
@@ -342,7 +652,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +664,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +677,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3}
+	return file_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadRequest) GetVersion() *Version {
@@ -420,7 +730,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +742,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +755,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadReply) GetChecksums() []uint32 {
@@ -506,7 +816,7 @@ type Notices struct {
 
 func (x *Notices) Reset() {
 	*x = Notices{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +828,7 @@ func (x *Notices) String() string {
 func (*Notices) ProtoMessage() {}
 
 func (x *Notices) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +841,7 @@ func (x *Notices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notices.ProtoReflect.Descriptor instead.
 func (*Notices) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Notices) GetKeep() []*Version {
@@ -614,7 +924,7 @@ type Overwrite struct {
 
 func (x *Overwrite) Reset() {
 	*x = Overwrite{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +936,7 @@ func (x *Overwrite) String() string {
 func (*Overwrite) ProtoMessage() {}
 
 func (x *Overwrite) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +949,7 @@ func (x *Overwrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overwrite.ProtoReflect.Descriptor instead.
 func (*Overwrite) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Overwrite) GetVersion() *Version {
@@ -699,6 +1009,7 @@ type StoreStatus struct {
 	OutOfRoom     bool   `protobuf:"varint,154,opt,name=out_of_room,json=outOfRoom,proto3" json:"out_of_room,omitempty"`     // For some seconds, no copy that it fetched has fitted.
 	HungSeconds   uint32 `protobuf:"varint,155,opt,name=hung_seconds,json=hungSeconds,proto3" json:"hung_seconds,omitempty"` // For how long its disk has not answered, once that is too long.
 	LatelyFull    bool   `protobuf:"varint,157,opt,name=lately_full,json=latelyFull,proto3" json:"lately_full,omitempty"`    // It is full, or was so lately that clients may still think so.
+	SpareBytes    uint64 `protobuf:"varint,280,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`    // Its margin, or the free bytes that nobody has reserved if those are fewer.
 	Listed        uint64 `protobuf:"varint,156,opt,name=listed,proto3" json:"listed,omitempty"`                              // Names that it has had from the shards since it started.
 	Reads         uint64 `protobuf:"varint,200,opt,name=reads,proto3" json:"reads,omitempty"`                                // Served from its disk since it started.
 	ProxyReads    uint64 `protobuf:"varint,201,opt,name=proxy_reads,json=proxyReads,proto3" json:"proxy_reads,omitempty"`    // Served as a proxy since it started.
@@ -708,7 +1019,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +1031,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +1044,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoreStatus) GetId() uint32 {
@@ -890,6 +1201,13 @@ func (x *StoreStatus) GetLatelyFull() bool {
 	return false
 }
 
+func (x *StoreStatus) GetSpareBytes() uint64 {
+	if x != nil {
+		return x.SpareBytes
+	}
+	return 0
+}
+
 func (x *StoreStatus) GetListed() uint64 {
 	if x != nil {
 		return x.Listed
@@ -928,7 +1246,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1258,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1271,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupStatus) GetId() uint32 {
@@ -1019,7 +1337,7 @@ type InventoryRequest struct {
 
 func (x *InventoryRequest) Reset() {
 	*x = InventoryRequest{}
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1349,7 @@ func (x *InventoryRequest) String() string {
 func (*InventoryRequest) ProtoMessage() {}
 
 func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1362,7 @@ func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
 func (*InventoryRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{9}
+	return file_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InventoryRequest) GetGroup() uint32 {
@@ -1086,7 +1404,7 @@ type InventoryReply struct {
 
 func (x *InventoryReply) Reset() {
 	*x = InventoryReply{}
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1416,7 @@ func (x *InventoryReply) String() string {
 func (*InventoryReply) ProtoMessage() {}
 
 func (x *InventoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1429,7 @@ func (x *InventoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReply.ProtoReflect.Descriptor instead.
 func (*InventoryReply) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{10}
+	return file_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InventoryReply) GetVersions() []*Version {
@@ -1145,7 +1463,7 @@ type WriteRequest_Extent struct {
 
 func (x *WriteRequest_Extent) Reset() {
 	*x = WriteRequest_Extent{}
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1475,7 @@ func (x *WriteRequest_Extent) String() string {
 func (*WriteRequest_Extent) ProtoMessage() {}
 
 func (x *WriteRequest_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1535,29 @@ const file_store_proto_rawDesc = "" +
 	"digestHigh\x12\x1d\n" +
 	"\n" +
 	"digest_low\x18\x05 \x01(\x06R\tdigestLow\x12\x18\n" +
-	"\areceipt\x18\x06 \x01(\fR\areceipt\"\xf7\x01\n" +
+	"\areceipt\x18\x06 \x01(\fR\areceipt\"\xde\x01\n" +
+	"\x0eReserveRequest\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
+	"\x04pass\x18\x02 \x01(\fR\x04pass\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\x120\n" +
+	"\x04need\x18\x04 \x01(\x0e2\x1c.realmfs.ReserveRequest.NeedR\x04need\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x14\n" +
+	"\x05extra\x18\x06 \x01(\x04R\x05extra\"(\n" +
+	"\x04Need\x12\a\n" +
+	"\x03NEW\x10\x00\x12\t\n" +
+	"\x05BEGUN\x10\x01\x12\f\n" +
+	"\bACCEPTED\x10\x02\"T\n" +
+	"\fReserveReply\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
+	"\agranted\x18\x02 \x01(\bR\agranted\x12\x14\n" +
+	"\x05extra\x18\x03 \x01(\x04R\x05extra\"q\n" +
+	"\x0fProspectRequest\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
+	"\x04pass\x18\x02 \x01(\fR\x04pass\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x1a\n" +
+	"\baccepted\x18\x04 \x01(\bR\baccepted\"#\n" +
+	"\rProspectReply\x12\x12\n" +
+	"\x04good\x18\x01 \x01(\bR\x04good\"\xf7\x01\n" +
 	"\vReadRequest\x12*\n" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x16\n" +
@@ -1251,7 +1591,7 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\v2\x10.realmfs.VersionR\aversion\x12$\n" +
 	"\x04base\x18\x02 \x01(\v2\x10.realmfs.VersionR\x04base\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12#\n" +
-	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\x8b\x06\n" +
+	"\rbase_sequence\x18\x04 \x01(\x04R\fbaseSequence\"\xad\x06\n" +
 	"\vStoreStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1b\n" +
@@ -1279,7 +1619,9 @@ const file_store_proto_rawDesc = "" +
 	"\vout_of_room\x18\x9a\x01 \x01(\bR\toutOfRoom\x12\"\n" +
 	"\fhung_seconds\x18\x9b\x01 \x01(\rR\vhungSeconds\x12 \n" +
 	"\vlately_full\x18\x9d\x01 \x01(\bR\n" +
-	"latelyFull\x12\x17\n" +
+	"latelyFull\x12 \n" +
+	"\vspare_bytes\x18\x98\x02 \x01(\x04R\n" +
+	"spareBytes\x12\x17\n" +
 	"\x06listed\x18\x9c\x01 \x01(\x04R\x06listed\x12\x15\n" +
 	"\x05reads\x18\xc8\x01 \x01(\x04R\x05reads\x12 \n" +
 	"\vproxy_reads\x18\xc9\x01 \x01(\x04R\n" +
@@ -1316,55 +1658,61 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_store_proto_goTypes = []any{
-	(ReadRequest_Route)(0),      // 0: realmfs.ReadRequest.Route
-	(*WriteRequest)(nil),        // 1: realmfs.WriteRequest
-	(*ForwardRequest)(nil),      // 2: realmfs.ForwardRequest
-	(*WriteReply)(nil),          // 3: realmfs.WriteReply
-	(*ReadRequest)(nil),         // 4: realmfs.ReadRequest
-	(*ReadReply)(nil),           // 5: realmfs.ReadReply
-	(*Notices)(nil),             // 6: realmfs.Notices
-	(*Overwrite)(nil),           // 7: realmfs.Overwrite
-	(*StoreStatus)(nil),         // 8: realmfs.StoreStatus
-	(*GroupStatus)(nil),         // 9: realmfs.GroupStatus
-	(*InventoryRequest)(nil),    // 10: realmfs.InventoryRequest
-	(*InventoryReply)(nil),      // 11: realmfs.InventoryReply
-	(*WriteRequest_Extent)(nil), // 12: realmfs.WriteRequest.Extent
-	(*Version)(nil),             // 13: realmfs.Version
-	(*Context)(nil),             // 14: realmfs.Context
-	(*LogPoint)(nil),            // 15: realmfs.LogPoint
+	(ReserveRequest_Need)(0),    // 0: realmfs.ReserveRequest.Need
+	(ReadRequest_Route)(0),      // 1: realmfs.ReadRequest.Route
+	(*WriteRequest)(nil),        // 2: realmfs.WriteRequest
+	(*ForwardRequest)(nil),      // 3: realmfs.ForwardRequest
+	(*WriteReply)(nil),          // 4: realmfs.WriteReply
+	(*ReserveRequest)(nil),      // 5: realmfs.ReserveRequest
+	(*ReserveReply)(nil),        // 6: realmfs.ReserveReply
+	(*ProspectRequest)(nil),     // 7: realmfs.ProspectRequest
+	(*ProspectReply)(nil),       // 8: realmfs.ProspectReply
+	(*ReadRequest)(nil),         // 9: realmfs.ReadRequest
+	(*ReadReply)(nil),           // 10: realmfs.ReadReply
+	(*Notices)(nil),             // 11: realmfs.Notices
+	(*Overwrite)(nil),           // 12: realmfs.Overwrite
+	(*StoreStatus)(nil),         // 13: realmfs.StoreStatus
+	(*GroupStatus)(nil),         // 14: realmfs.GroupStatus
+	(*InventoryRequest)(nil),    // 15: realmfs.InventoryRequest
+	(*InventoryReply)(nil),      // 16: realmfs.InventoryReply
+	(*WriteRequest_Extent)(nil), // 17: realmfs.WriteRequest.Extent
+	(*Version)(nil),             // 18: realmfs.Version
+	(*Context)(nil),             // 19: realmfs.Context
+	(*LogPoint)(nil),            // 20: realmfs.LogPoint
 }
 var file_store_proto_depIdxs = []int32{
-	13, // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
-	13, // 1: realmfs.WriteRequest.base:type_name -> realmfs.Version
-	12, // 2: realmfs.WriteRequest.extents:type_name -> realmfs.WriteRequest.Extent
-	14, // 3: realmfs.WriteRequest.context:type_name -> realmfs.Context
-	13, // 4: realmfs.ForwardRequest.version:type_name -> realmfs.Version
-	12, // 5: realmfs.ForwardRequest.extent:type_name -> realmfs.WriteRequest.Extent
-	13, // 6: realmfs.ReadRequest.version:type_name -> realmfs.Version
-	0,  // 7: realmfs.ReadRequest.route:type_name -> realmfs.ReadRequest.Route
-	14, // 8: realmfs.ReadReply.context:type_name -> realmfs.Context
-	13, // 9: realmfs.ReadReply.family:type_name -> realmfs.Version
-	13, // 10: realmfs.Notices.keep:type_name -> realmfs.Version
-	13, // 11: realmfs.Notices.clone:type_name -> realmfs.Version
-	13, // 12: realmfs.Notices.release:type_name -> realmfs.Version
-	13, // 13: realmfs.Notices.unsettled:type_name -> realmfs.Version
-	7,  // 14: realmfs.Notices.overwrites:type_name -> realmfs.Overwrite
-	15, // 15: realmfs.Notices.point:type_name -> realmfs.LogPoint
-	13, // 16: realmfs.Overwrite.version:type_name -> realmfs.Version
-	13, // 17: realmfs.Overwrite.base:type_name -> realmfs.Version
-	9,  // 18: realmfs.StoreStatus.groups:type_name -> realmfs.GroupStatus
-	13, // 19: realmfs.InventoryRequest.after:type_name -> realmfs.Version
-	13, // 20: realmfs.InventoryReply.versions:type_name -> realmfs.Version
-	13, // 21: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
-	13, // 22: realmfs.InventoryReply.resume:type_name -> realmfs.Version
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	18, // 0: realmfs.WriteRequest.version:type_name -> realmfs.Version
+	18, // 1: realmfs.WriteRequest.base:type_name -> realmfs.Version
+	17, // 2: realmfs.WriteRequest.extents:type_name -> realmfs.WriteRequest.Extent
+	19, // 3: realmfs.WriteRequest.context:type_name -> realmfs.Context
+	18, // 4: realmfs.ForwardRequest.version:type_name -> realmfs.Version
+	17, // 5: realmfs.ForwardRequest.extent:type_name -> realmfs.WriteRequest.Extent
+	0,  // 6: realmfs.ReserveRequest.need:type_name -> realmfs.ReserveRequest.Need
+	18, // 7: realmfs.ReadRequest.version:type_name -> realmfs.Version
+	1,  // 8: realmfs.ReadRequest.route:type_name -> realmfs.ReadRequest.Route
+	19, // 9: realmfs.ReadReply.context:type_name -> realmfs.Context
+	18, // 10: realmfs.ReadReply.family:type_name -> realmfs.Version
+	18, // 11: realmfs.Notices.keep:type_name -> realmfs.Version
+	18, // 12: realmfs.Notices.clone:type_name -> realmfs.Version
+	18, // 13: realmfs.Notices.release:type_name -> realmfs.Version
+	18, // 14: realmfs.Notices.unsettled:type_name -> realmfs.Version
+	12, // 15: realmfs.Notices.overwrites:type_name -> realmfs.Overwrite
+	20, // 16: realmfs.Notices.point:type_name -> realmfs.LogPoint
+	18, // 17: realmfs.Overwrite.version:type_name -> realmfs.Version
+	18, // 18: realmfs.Overwrite.base:type_name -> realmfs.Version
+	14, // 19: realmfs.StoreStatus.groups:type_name -> realmfs.GroupStatus
+	18, // 20: realmfs.InventoryRequest.after:type_name -> realmfs.Version
+	18, // 21: realmfs.InventoryReply.versions:type_name -> realmfs.Version
+	18, // 22: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
+	18, // 23: realmfs.InventoryReply.resume:type_name -> realmfs.Version
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1378,8 +1726,8 @@ func file_store_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   12,
+			NumEnums:      2,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

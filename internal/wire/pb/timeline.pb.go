@@ -428,8 +428,10 @@ type HeartbeatReply struct {
 	Sessions      uint32                 `protobuf:"varint,11,opt,name=sessions,proto3" json:"sessions,omitempty"`                         // The more there are, the less eagerly each should retry.
 	Limited       bool                   `protobuf:"varint,80,opt,name=limited,proto3" json:"limited,omitempty"`                           // The cluster has a quota.
 	Era           uint64                 `protobuf:"varint,140,opt,name=era,proto3" json:"era,omitempty"`                                  // A map from before it is void, and `map` is then the whole map.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The room that a session may count on, for all that it has yet to stage, without a reservation.
+	AllowanceBytes uint64 `protobuf:"varint,280,opt,name=allowance_bytes,json=allowanceBytes,proto3" json:"allowance_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -521,6 +523,13 @@ func (x *HeartbeatReply) GetLimited() bool {
 func (x *HeartbeatReply) GetEra() uint64 {
 	if x != nil {
 		return x.Era
+	}
+	return 0
+}
+
+func (x *HeartbeatReply) GetAllowanceBytes() uint64 {
+	if x != nil {
+		return x.AllowanceBytes
 	}
 	return 0
 }
@@ -2233,7 +2242,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x04pass\x18\x04 \x01(\fR\x04pass\x12\x14\n" +
 	"\x05saves\x182 \x01(\fR\x05saves\x12%\n" +
 	"\x0eroster_version\x18\n" +
-	" \x01(\x04R\rrosterVersion\"\xa3\x02\n" +
+	" \x01(\x04R\rrosterVersion\"\xcd\x02\n" +
 	"\x0eHeartbeatReply\x12$\n" +
 	"\x03map\x18\x01 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x1d\n" +
 	"\n" +
@@ -2245,7 +2254,8 @@ const file_timeline_proto_rawDesc = "" +
 	" \x01(\v2\x10.realmfs.ClusterR\x06roster\x12\x1a\n" +
 	"\bsessions\x18\v \x01(\rR\bsessions\x12\x18\n" +
 	"\alimited\x18P \x01(\bR\alimited\x12\x11\n" +
-	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\"\xd8\x01\n" +
+	"\x03era\x18\x8c\x01 \x01(\x04R\x03era\x12(\n" +
+	"\x0fallowance_bytes\x18\x98\x02 \x01(\x04R\x0eallowanceBytes\"\xd8\x01\n" +
 	"\rSessionsReply\x128\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1c.realmfs.SessionsReply.StateR\bsessions\x1a\x8c\x01\n" +
 	"\x05State\x12*\n" +

@@ -1,0 +1,181 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/realmfs/realmfs/client/internal/stores"
+	"github.com/realmfs/realmfs/client/internal/writelog"
+	"github.com/realmfs/realmfs/internal/realm"
+	"github.com/realmfs/realmfs/internal/wire"
+	"github.com/realmfs/realmfs/internal/wire/pb"
+)
+
+// A write enters the log only against room at the stores that is certain (R18). Nothing may overtake
+// it there, not even the deletion that would make room, so all waiting for room is done before.
+//
+// Room comes in two ways. Each heartbeat brings an allowance, which is the session's share of a part of
+// the stores' margins, and costs no call. Whoever needs more reserves it at the stores of one group.
+
+const (
+	// commitPatience is how long a write that was refused waits for the log, whose commits may free room.
+	commitPatience = 2 * time.Second
+	// roomPatience is how long a write waits while room keeps coming back, and is never enough for it.
+	roomPatience = 90 * time.Second
+)
+
+// credit is what a session may still accept. Client.mu guards it.
+type credit struct {
+	// spent is the sum of the footprints of all the session's writes. It
+	// may rise as far as allowed or reserved, each of which covers all that is unstaged.
+	spent, allowed, reserved int64
+
+	reservation stores.Reservation // While asking is set, only that caller uses it.
+	asking      bool
+	granted     time.Time
+}
+
+// settled returns how much of what the session has spent is on the stores' disks.
+func (s *session) settled() int64 { return s.credit.spent - s.log.Footprint() }
+
+// coversLocked reports whether the session has certain room for a write.
+func (c *Client) coversLocked(s *session, need pb.ReserveRequest_Need, footprint int64) bool {
+	spent := s.credit.spent + footprint
+	return footprint == 0 || spent <= s.credit.reserved || spent <= s.credit.allowed && (need != pb.ReserveRequest_NEW || !c.stores.Full())
+}
+
+// allow takes the allowance in the answer to a heartbeat, with what was settled when that was sent.
+func (s *session) allow(settled int64, bytes uint64) {
+	// A write() that has begun keeps the room that it was begun with.
+	if allowed := settled + int64(bytes); allowed > s.credit.allowed || s.log.SplitWrites() == 0 {
+		s.credit.allowed = allowed
+	}
+}
+
+// tendReservationLocked renews what the log still needs of a reservation, and gives the rest back.
+func (c *Client) tendReservationLocked(s *session) {
+	cr := &s.credit
+	if s.ended || cr.asking || !cr.reservation.Held() || time.Since(cr.granted) < wire.HeartbeatEvery {
+		return
+	}
+	if s.log.SplitWrites() == 0 { // As in allow.
+		cr.reserved = 0
+	}
+	c.stores.Shrink(&cr.reservation, s.log.Footprint()+max(cr.reserved-cr.spent, 0))
+}
+
+// roomWait is one write's wait for room.
+type roomWait struct {
+	backoff   wire.Backoff
+	committed bool          // The log has had its chance to free some.
+	hoped     time.Duration // For how long room has been said to be coming.
+}
+
+// placeWithRoomLocked is placeLocked, and also waits until the stores are sure to have room. It returns
+// the write's footprint, for the caller to spend.
+func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, footprint int64, err error) {
+	c, n := f.client, f.inode
+	for wait := (roomWait{}); ; {
+		if s, err = f.placeLocked(ctx, w); err != nil {
+			return nil, 0, err
+		}
+		need := pb.ReserveRequest_NEW
+		if w.WriteBack {
+			need = pb.ReserveRequest_ACCEPTED // The program made its stores long ago.
+		} else if s.log.InSplitWrite(f) {
+			need = pb.ReserveRequest_BEGUN
+		}
+		if footprint = w.footprint(n); w.WriteBack && n.fenced > 0 || c.coversLocked(s, need, footprint) {
+			return s, footprint, nil
+		}
+		c.reviewLocked(n) // Another client may want the lease meanwhile.
+		if err := c.seekRoomLocked(ctx, s, need, footprint, &wait); err != nil {
+			return nil, 0, err
+		}
+	}
+}
+
+// footprint returns the most that the write would take of each of its stores.
+func (w *Write) footprint(n *inode) int64 {
+	offset, length := uint64(w.Offset), uint64(len(w.Data))
+	if w.Append {
+		offset = n.size()
+	}
+	if w.Within {
+		length = min(length, max(offset, n.size())-offset)
+	}
+	if offset+length > realm.MaxFileSize {
+		return 0
+	}
+	return writelog.FootprintOf(n, offset, int(length))
+}
+
+// seekRoomLocked makes one attempt to get room, or waits for a while. It gives up Client.mu meanwhile.
+func (c *Client) seekRoomLocked(ctx context.Context, s *session, need pb.ReserveRequest_Need, footprint int64, wait *roomWait) error {
+	if s.credit.asking {
+		return c.await(ctx, c.changed.next())
+	}
+	began, last := time.Now(), wait.committed || s.log.DirtyBytes() == 0 || need == pb.ReserveRequest_BEGUN
+	coming, err := c.reserveLocked(ctx, s, need, footprint, last && need != pb.ReserveRequest_ACCEPTED)
+	refused := errors.Is(err, stores.ErrRefused)
+	switch {
+	case err == nil || s.ended:
+		return nil
+	case refused && !last:
+		wait.committed = true
+		return c.commitBrieflyLocked(ctx, s)
+	case refused && need != pb.ReserveRequest_ACCEPTED && (!coming || wait.hoped >= roomPatience) && ctx.Err() == nil:
+		return syscall.ENOSPC
+	}
+	c.mu.Unlock()
+	defer c.mu.Lock()
+	_ = wait.backoff.Wait(ctx)
+	if refused {
+		wait.hoped += min(time.Since(began), wire.LongPoll) // A pause of this process does not count.
+	}
+	return interrupted(ctx)
+}
+
+// reserveLocked asks the stores for room. If they refuse, it can also find out whether some is coming.
+func (c *Client) reserveLocked(
+	ctx context.Context, s *session, need pb.ReserveRequest_Need, footprint int64, foresee bool,
+) (coming bool, err error) {
+	cr, accepted := &s.credit, s.log.Footprint()
+	settled := cr.spent - accepted
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	var bytes int64
+	done := make(chan struct{})
+	if !c.spawn(func() {
+		defer close(done)
+		bytes, err = c.stores.Reserve(ctx, &cr.reservation, need, accepted, footprint)
+		coming = foresee && errors.Is(err, stores.ErrRefused) && c.stores.RoomIsComing(ctx, &cr.reservation, accepted+footprint)
+	}) {
+		return false, errClosed
+	}
+	cr.asking, cr.reserved = true, 0
+	c.mu.Unlock()
+	<-done
+	c.mu.Lock()
+	if cr.asking = false; err == nil {
+		cr.reserved, cr.granted = settled+bytes, time.Now()
+	}
+	c.changed.raise()
+	return coming, err
+}
+
+// commitBrieflyLocked starts to commit the log, and waits a little for that. The log then needs less
+// room, and the stores can tell what its overwrites and truncations will free.
+func (c *Client) commitBrieflyLocked(ctx context.Context, s *session) error {
+	brief, cancel := context.WithTimeout(ctx, commitPatience)
+	defer cancel()
+	for s.log.Cut(); s.log.DirtyBytes() > 0; {
+		if c.await(brief, c.changed.next()) != nil {
+			break
+		}
+	}
+	return interrupted(ctx)
+}

@@ -1,0 +1,164 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+const (
+	// maxReservations is far more sessions than a cluster has.
+	maxReservations = 1 << 16
+	// pressedFor is how long a refusal makes compaction work as it does on a full store.
+	pressedFor = 5 * time.Second
+	// A session gets one part in extraOneIn of the free room, at most, beyond what it needs.
+	extraOneIn = 8
+)
+
+// Need says what a reservation is for, and so how much of the margin it may take.
+type Need int
+
+// The needs, from the one that is refused first.
+const (
+	NewWrite      Need = iota // None of it has been accepted.
+	BegunWrite                // Its first pieces have.
+	AcceptedWrite             // It cannot be refused any more.
+)
+
+// Reservation is room that is kept for a session's writes. It does not survive a restart.
+type Reservation struct {
+	Number uint64 // Orders the session's requests.
+	Bytes  int64  // What its writes have yet to use.
+
+	renewed time.Time
+}
+
+// roomBeside returns what is free above the margin, if so many bytes are reserved. It may be negative.
+func (s *space) roomBeside(reserved int64) int64 {
+	return s.free() - s.promised - reserved - s.reserve() - s.margin()
+}
+
+// fits reports whether a need can be met, if others have reserved so many bytes. A new write may reach
+// into the margin, so that only a store which says that it is full refuses an ordinary one.
+func (s *space) fits(need Need, bytes, reserved int64) bool {
+	room := s.roomBeside(reserved)
+	switch {
+	case time.Since(s.ranOutAt) < ranOutFor:
+		return false
+	case need == NewWrite:
+		return !s.judgeFull() && room > 0 && bytes <= room+s.margin()/2
+	case need == BegunWrite:
+		return bytes <= room+s.margin()*3/4
+	}
+	return bytes <= room+s.margin()-segmentSizeFor(s.capacity) // Segments grow ahead of their writes.
+}
+
+func (s *space) setReservation(session uint64, r Reservation) {
+	s.reserved += r.Bytes - s.reservations[session].Bytes
+	if s.reservations == nil {
+		s.reservations = map[uint64]Reservation{}
+	}
+	s.reservations[session] = r
+}
+
+func (s *space) endReservation(session uint64) {
+	s.reserved -= s.reservations[session].Bytes
+	delete(s.reservations, session)
+}
+
+// Reserve replaces a session's reservation, unless there is no room. It adds as much of the
+// extra bytes as can be spared, and returns how many those were.
+func (e *Engine) Reserve(session uint64, wanted Reservation, need Need, extra int64) (added int64, granted bool) {
+	s := &e.space
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	had, known := s.reservations[session]
+	if known && wanted.Number <= had.Number || !known && len(s.reservations) >= maxReservations {
+		return 0, false
+	}
+	others := s.reserved - had.Bytes
+	if granted = need == AcceptedWrite && wanted.Bytes <= had.Bytes || s.fits(need, wanted.Bytes, others); granted {
+		added = min(extra, max(s.roomBeside(others)-wanted.Bytes, 0)/extraOneIn)
+		wanted.Bytes += added
+	} else {
+		wanted.Bytes, s.refusedAt = had.Bytes, time.Now()
+	}
+	wanted.renewed = time.Now()
+	s.setReservation(session, wanted)
+	return added, granted
+}
+
+// EndReservations frees what sessions had reserved.
+func (e *Engine) EndReservations(sessions []uint64) {
+	s := &e.space
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, session := range sessions {
+		s.endReservation(session)
+	}
+}
+
+func (s *space) endOldReservations() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for session, r := range s.reservations {
+		if time.Since(r.renewed) >= wire.ReservationTerm {
+			s.endReservation(session)
+		}
+	}
+}
+
+// pressed reports whether somebody is waiting for room.
+func (s *space) pressed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.judgeFull() || time.Since(s.refusedAt) < pressedFor
+}
+
+// CouldReserve reports whether a new write would get its room if nothing were reserved.
+func (e *Engine) CouldReserve(bytes int64) bool {
+	s := &e.space
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.fits(NewWrite, bytes, -s.promised)
+}
+
+// WouldTake reports whether a session's write of some size would be admitted now.
+func (e *Engine) WouldTake(session uint64, size int64) bool {
+	s := &e.space
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.admits(session, size) {
+		return time.Since(s.ranOutAt) >= ranOutFor
+	}
+	s.refusedAt = time.Now()
+	return !s.beyondCapacity(size) && size <= s.slack+s.spendable && s.available+s.slack-s.promised-size >= s.forIndex()
+}
+
+// Reclaiming reports whether garbage is on its way back to the disk, as long as somebody waits for room.
+func (e *Engine) Reclaiming() bool {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	k := &e.keeper
+	k.mu.Lock()
+	spares, failing := len(k.spares), time.Since(k.failedAt) < pressedFor
+	k.mu.Unlock()
+	for _, s := range e.segments {
+		switch {
+		case s.unread || s.inherited && e.wary.Load():
+		case s.footprint() == 0:
+			return true
+		case failing: // Compaction needs room too.
+		case !s.sealed:
+			if garbage := s.end - s.footprint(); garbage >= minGarbage && float64(s.footprint()) < worthWhenFull*float64(s.end) {
+				return true
+			}
+		case s.reclaimable() > 0 && s.needed <= s.end && s.failures == 0:
+			return true
+		}
+	}
+	return spares > 0 || k.removing.Load()
+}
+
+// LastWrite returns when a client last wrote.
+func (e *Engine) LastWrite() time.Time { return time.Unix(0, e.lastWrite.Load()) }
