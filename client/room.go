@@ -152,7 +152,7 @@ func (c *Client) reserveLocked(
 	if !c.spawn(func() {
 		defer close(done)
 		bytes, err = c.stores.Reserve(ctx, &cr.reservation, need, accepted, footprint)
-		coming = foresee && errors.Is(err, stores.ErrRefused) && c.stores.RoomIsComing(ctx, &cr.reservation, accepted+footprint)
+		coming = foresee && errors.Is(err, stores.ErrRefused) && c.stores.RoomIsComing(ctx, &cr.reservation, need, accepted+footprint)
 	}) {
 		return false, errClosed
 	}

@@ -53,10 +53,12 @@ func (s *store) prospect(ctx context.Context, request *pb.ProspectRequest) (*pb.
 		return nil, err
 	}
 	bytes := int64(min(request.Bytes, wire.MaxReservation))
-	if request.Accepted {
+	need := needs[request.Need]
+	if need == engine.AcceptedWrite {
 		return &pb.ProspectReply{Good: s.engine.WouldTake(request.Session, bytes)}, nil
 	}
-	return &pb.ProspectReply{Good: s.engine.CouldReserve(bytes) || s.roomIsComing(ctx) || s.engine.CouldReserve(bytes)}, nil
+	fits := func() bool { return s.engine.CouldReserve(request.Session, need, bytes) }
+	return &pb.ProspectReply{Good: fits() || s.roomIsComing(ctx) || fits()}, nil
 }
 
 // roomIsComing looks at each stage on the way from a write to free space. It goes in

@@ -134,7 +134,7 @@ func (p *Pool) tell(v *view, stores []uint32, request *pb.ReserveRequest) {
 }
 
 // RoomIsComing follows ErrRefused, and reports whether it is worth waiting to reserve so many bytes.
-func (p *Pool) RoomIsComing(ctx context.Context, r *Reservation, bytes int64) bool {
+func (p *Pool) RoomIsComing(ctx context.Context, r *Reservation, need pb.ReserveRequest_Need, bytes int64) bool {
 	v := p.current.Load()
 	ctx, cancel := context.WithTimeout(ctx, prospectLimit)
 	defer cancel()
@@ -147,7 +147,7 @@ func (p *Pool) RoomIsComing(ctx context.Context, r *Reservation, bytes int64) bo
 	votes := make([]vote, len(stores))
 	var calls sync.WaitGroup
 	for i, store := range stores {
-		calls.Go(func() { votes[i] = p.prospect(ctx, v.Store(store), r.Numbers, bytes, false) })
+		calls.Go(func() { votes[i] = p.prospect(ctx, v.Store(store), r.Numbers, need, bytes) })
 	}
 	calls.Wait()
 	return slices.ContainsFunc(v.Groups, func(group *pb.Group) bool {
@@ -160,9 +160,9 @@ func (p *Pool) RoomIsComing(ctx context.Context, r *Reservation, bytes int64) bo
 	})
 }
 
-func (p *Pool) prospect(ctx context.Context, store *pb.Store, numbers *Numbers, bytes int64, accepted bool) vote {
+func (p *Pool) prospect(ctx context.Context, store *pb.Store, numbers *Numbers, need pb.ReserveRequest_Need, bytes int64) vote {
 	reply, err := wire.Prospect.Call(ctx, p.node, store.GetAddress(),
-		&pb.ProspectRequest{Session: uint64(numbers.Session), Pass: numbers.Pass, Bytes: uint64(bytes), Accepted: accepted})
+		&pb.ProspectRequest{Session: uint64(numbers.Session), Pass: numbers.Pass, Bytes: uint64(bytes), Need: need})
 	return voteOf(reply.GetGood(), err == nil, 0)
 }
 
@@ -177,7 +177,9 @@ func (p *Pool) awaitRoom(ctx context.Context, numbers *Numbers, w *Write) (*pb.G
 			if poll.foregone(group) != unknown {
 				continue
 			}
-			outcome, _ := poll.ask(ctx, group, func(ctx context.Context, store *pb.Store) vote { return p.prospect(ctx, store, numbers, bytes, true) })
+			outcome, _ := poll.ask(ctx, group, func(ctx context.Context, store *pb.Store) vote {
+				return p.prospect(ctx, store, numbers, pb.ReserveRequest_ACCEPTED, bytes)
+			})
 			if outcome == yes {
 				return group, nil
 			}

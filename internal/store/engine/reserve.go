@@ -115,12 +115,17 @@ func (s *space) pressed() bool {
 	return s.judgeFull() || time.Since(s.refusedAt) < pressedFor
 }
 
-// CouldReserve reports whether a new write would get its room if nothing were reserved.
-func (e *Engine) CouldReserve(bytes int64) bool {
+// CouldReserve reports whether a session may get some room without any garbage being freed. A new write can
+// wait to see how much the others use of theirs. One that has begun cannot: it keeps its client from
+// staging what is left of its log, so two such would wait for each other.
+func (e *Engine) CouldReserve(session uint64, need Need, bytes int64) bool {
 	s := &e.space
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.fits(NewWrite, bytes, -s.promised)
+	if need == NewWrite {
+		return s.fits(need, bytes, -s.promised)
+	}
+	return s.fits(need, bytes, s.reserved-s.reservations[session].Bytes)
 }
 
 // WouldTake reports whether a session's write of some size would be admitted now.

@@ -528,9 +528,9 @@ type ProspectRequest struct {
 	Session uint64                 `protobuf:"varint,1,opt,name=session,proto3" json:"session,omitempty"`
 	Pass    []byte                 `protobuf:"bytes,2,opt,name=pass,proto3" json:"pass,omitempty"`
 	Bytes   uint64                 `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	// If set, the question is whether a write of that size would fit now. Otherwise it
-	// is whether a new reservation would, or room is on its way back.
-	Accepted      bool `protobuf:"varint,4,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	// For ACCEPTED, the question is whether a write of that size would fit now. Otherwise
+	// it is whether a reservation would, or room is on its way back.
+	Need          ReserveRequest_Need `protobuf:"varint,4,opt,name=need,proto3,enum=realmfs.ReserveRequest_Need" json:"need,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,11 +586,11 @@ func (x *ProspectRequest) GetBytes() uint64 {
 	return 0
 }
 
-func (x *ProspectRequest) GetAccepted() bool {
+func (x *ProspectRequest) GetNeed() ReserveRequest_Need {
 	if x != nil {
-		return x.Accepted
+		return x.Need
 	}
-	return false
+	return ReserveRequest_NEW
 }
 
 type ProspectReply struct {
@@ -1550,12 +1550,12 @@ const file_store_proto_rawDesc = "" +
 	"\fReserveReply\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12\x18\n" +
 	"\agranted\x18\x02 \x01(\bR\agranted\x12\x14\n" +
-	"\x05extra\x18\x03 \x01(\x04R\x05extra\"q\n" +
+	"\x05extra\x18\x03 \x01(\x04R\x05extra\"\x87\x01\n" +
 	"\x0fProspectRequest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\fR\x04pass\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x12\x1a\n" +
-	"\baccepted\x18\x04 \x01(\bR\baccepted\"#\n" +
+	"\x05bytes\x18\x03 \x01(\x04R\x05bytes\x120\n" +
+	"\x04need\x18\x04 \x01(\x0e2\x1c.realmfs.ReserveRequest.NeedR\x04need\"#\n" +
 	"\rProspectReply\x12\x12\n" +
 	"\x04good\x18\x01 \x01(\bR\x04good\"\xf7\x01\n" +
 	"\vReadRequest\x12*\n" +
@@ -1691,28 +1691,29 @@ var file_store_proto_depIdxs = []int32{
 	18, // 4: realmfs.ForwardRequest.version:type_name -> realmfs.Version
 	17, // 5: realmfs.ForwardRequest.extent:type_name -> realmfs.WriteRequest.Extent
 	0,  // 6: realmfs.ReserveRequest.need:type_name -> realmfs.ReserveRequest.Need
-	18, // 7: realmfs.ReadRequest.version:type_name -> realmfs.Version
-	1,  // 8: realmfs.ReadRequest.route:type_name -> realmfs.ReadRequest.Route
-	19, // 9: realmfs.ReadReply.context:type_name -> realmfs.Context
-	18, // 10: realmfs.ReadReply.family:type_name -> realmfs.Version
-	18, // 11: realmfs.Notices.keep:type_name -> realmfs.Version
-	18, // 12: realmfs.Notices.clone:type_name -> realmfs.Version
-	18, // 13: realmfs.Notices.release:type_name -> realmfs.Version
-	18, // 14: realmfs.Notices.unsettled:type_name -> realmfs.Version
-	12, // 15: realmfs.Notices.overwrites:type_name -> realmfs.Overwrite
-	20, // 16: realmfs.Notices.point:type_name -> realmfs.LogPoint
-	18, // 17: realmfs.Overwrite.version:type_name -> realmfs.Version
-	18, // 18: realmfs.Overwrite.base:type_name -> realmfs.Version
-	14, // 19: realmfs.StoreStatus.groups:type_name -> realmfs.GroupStatus
-	18, // 20: realmfs.InventoryRequest.after:type_name -> realmfs.Version
-	18, // 21: realmfs.InventoryReply.versions:type_name -> realmfs.Version
-	18, // 22: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
-	18, // 23: realmfs.InventoryReply.resume:type_name -> realmfs.Version
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	0,  // 7: realmfs.ProspectRequest.need:type_name -> realmfs.ReserveRequest.Need
+	18, // 8: realmfs.ReadRequest.version:type_name -> realmfs.Version
+	1,  // 9: realmfs.ReadRequest.route:type_name -> realmfs.ReadRequest.Route
+	19, // 10: realmfs.ReadReply.context:type_name -> realmfs.Context
+	18, // 11: realmfs.ReadReply.family:type_name -> realmfs.Version
+	18, // 12: realmfs.Notices.keep:type_name -> realmfs.Version
+	18, // 13: realmfs.Notices.clone:type_name -> realmfs.Version
+	18, // 14: realmfs.Notices.release:type_name -> realmfs.Version
+	18, // 15: realmfs.Notices.unsettled:type_name -> realmfs.Version
+	12, // 16: realmfs.Notices.overwrites:type_name -> realmfs.Overwrite
+	20, // 17: realmfs.Notices.point:type_name -> realmfs.LogPoint
+	18, // 18: realmfs.Overwrite.version:type_name -> realmfs.Version
+	18, // 19: realmfs.Overwrite.base:type_name -> realmfs.Version
+	14, // 20: realmfs.StoreStatus.groups:type_name -> realmfs.GroupStatus
+	18, // 21: realmfs.InventoryRequest.after:type_name -> realmfs.Version
+	18, // 22: realmfs.InventoryReply.versions:type_name -> realmfs.Version
+	18, // 23: realmfs.InventoryReply.damaged:type_name -> realmfs.Version
+	18, // 24: realmfs.InventoryReply.resume:type_name -> realmfs.Version
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
