@@ -218,3 +218,23 @@ func TestRoomThatAClientHasReservedIsKeptWhileItIsCutOff(t *testing.T) {
 		w.ok(filled())
 	})
 }
+
+// Each has room reserved for a piece that it cannot stage until its write() is over.
+func TestWritesThatHaveBegunDoNotWaitForEachOther(t *testing.T) {
+	cramped(t, 3, 16*mib, func(w *world) {
+		var all errgroup.Group
+		for i, c := range []*client.Client{w.a, w.b} {
+			f := w.open(c, fmt.Sprint(i), create)
+			all.Go(func() (err error) {
+				for offset := int64(0); err == nil; offset += mib {
+					_, err = f.Write(w.ctx, client.Write{Data: noise(1, mib), Offset: offset + 1, More: true})
+				}
+				if errors.Is(err, syscall.ENOSPC) {
+					err = f.Close(w.ctx)
+				}
+				return err
+			})
+		}
+		w.within(time.Minute, func() { w.ok(all.Wait()) })
+	})
+}

@@ -1,0 +1,42 @@
+package engine
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/realmfs/realmfs/internal/wire"
+)
+
+func TestReservedRoomIsKeptFromOthersUntilItEnds(t *testing.T) {
+	const session, bytes, size = 1 << 40, 8 << 20, 100 << 10
+	for name, end := range map[string]func(*rig){
+		"given back": func(r *rig) { r.Reserve(session, Reservation{Number: 3}, AcceptedWrite, 0) },
+		"fenced":     func(r *rig) { r.EndReservations([]uint64{session}) },
+		"lapsed":     func(r *rig) { r.idle(wire.ReservationTerm + 2*tendEvery) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t, vfs.NewMem(), "", 16<<20)
+				if _, granted := r.Reserve(session, Reservation{Number: 2, Bytes: bytes}, NewWrite, 0); !granted {
+					t.Fatal("an empty store refuses")
+				}
+				r.Reserve(session, Reservation{Number: 1}, AcceptedWrite, 0) // It has been overtaken.
+				if _, granted := r.Reserve(session+1, Reservation{Number: 1, Bytes: bytes}, NewWrite, 0); granted {
+					t.Fatal("the same room was granted twice")
+				}
+				var err error
+				for err == nil {
+					_, err = r.try(ID{}, 0, size, Range{0, size})
+				}
+				if !errors.Is(err, ErrNoSpace) || !r.WouldTake(session, bytes-segmentSizeFor(16<<20)) {
+					t.Fatalf("got %v, and %+v", err, r.Stats())
+				}
+				end(r)
+				r.create(size)
+			})
+		})
+	}
+}
