@@ -28,29 +28,44 @@ const (
 
 // credit is what a session may still accept. Client.mu guards it.
 type credit struct {
-	// spent is the sum of the footprints of all the session's writes. It
-	// may rise as far as allowed or reserved, each of which covers all that is unstaged.
-	spent, allowed, reserved int64
+	spent             int64 // The sum of the footprints of all the session's writes.
+	allowed, reserved limit // Each by itself covers all that is unstaged.
 
 	reservation stores.Reservation // While asking is set, only that caller uses it.
 	asking      bool
 	granted     time.Time
 }
 
+// limit is how far credit.spent may rise. New writes stop short of the end, so that one
+// which has begun need not ask, and be cut short, if the disks fill up meanwhile.
+type limit struct{ new, end int64 }
+
+// limitAt returns a limit that has so many bytes to spare beyond what is needed.
+func limitAt(needed, spare int64) limit { return limit{new: needed + spare/2, end: needed + spare} }
+
 // settled returns how much of what the session has spent is on the stores' disks.
 func (s *session) settled() int64 { return s.credit.spent - s.log.Footprint() }
 
 // coversLocked reports whether the session has certain room for a write.
 func (c *Client) coversLocked(s *session, need pb.ReserveRequest_Need, footprint int64) bool {
-	spent := s.credit.spent + footprint
-	return footprint == 0 || spent <= s.credit.reserved || spent <= s.credit.allowed && (need != pb.ReserveRequest_NEW || !c.stores.Full())
+	cr := &s.credit
+	switch spent := cr.spent + footprint; {
+	case footprint == 0:
+		return true
+	case need == pb.ReserveRequest_NEW:
+		return spent <= cr.reserved.new || spent <= cr.allowed.new && !c.stores.Full()
+	default:
+		return spent <= max(cr.reserved.end, cr.allowed.end)
+	}
 }
 
 // allow takes the allowance in the answer to a heartbeat, with what was settled when that was sent.
 func (s *session) allow(settled int64, bytes uint64) {
 	// A write() that has begun keeps the room that it was begun with.
-	if allowed := settled + int64(bytes); allowed > s.credit.allowed || s.log.SplitWrites() == 0 {
+	if allowed := limitAt(settled, int64(bytes)); allowed.end > s.credit.allowed.end || s.log.SplitWrites() == 0 {
 		s.credit.allowed = allowed
+	} else {
+		s.credit.allowed.new = allowed.new
 	}
 }
 
@@ -60,10 +75,10 @@ func (c *Client) tendReservationLocked(s *session) {
 	if s.ended || cr.asking || !cr.reservation.Held() || time.Since(cr.granted) < wire.HeartbeatEvery {
 		return
 	}
-	if s.log.SplitWrites() == 0 { // As in allow.
-		cr.reserved = 0
+	if cr.reserved.new = 0; s.log.SplitWrites() == 0 { // As in allow.
+		cr.reserved.end = 0
 	}
-	c.stores.Shrink(&cr.reservation, s.log.Footprint()+max(cr.reserved-cr.spent, 0))
+	c.stores.Shrink(&cr.reservation, s.log.Footprint()+max(cr.reserved.end-cr.spent, 0))
 }
 
 // roomWait is one write's wait for room.
@@ -143,25 +158,25 @@ func (c *Client) reserveLocked(
 	ctx context.Context, s *session, need pb.ReserveRequest_Need, footprint int64, foresee bool,
 ) (coming bool, err error) {
 	cr, accepted := &s.credit, s.log.Footprint()
-	settled := cr.spent - accepted
+	needed := cr.spent + footprint
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
-	var bytes int64
+	var extra int64
 	done := make(chan struct{})
 	if !c.spawn(func() {
 		defer close(done)
-		bytes, err = c.stores.Reserve(ctx, &cr.reservation, need, accepted, footprint)
+		extra, err = c.stores.Reserve(ctx, &cr.reservation, need, accepted, footprint)
 		coming = foresee && errors.Is(err, stores.ErrRefused) && c.stores.RoomIsComing(ctx, &cr.reservation, need, accepted+footprint)
 	}) {
 		return false, errClosed
 	}
-	cr.asking, cr.reserved = true, 0
+	cr.asking, cr.reserved = true, limit{}
 	c.mu.Unlock()
 	<-done
 	c.mu.Lock()
 	if cr.asking = false; err == nil {
-		cr.reserved, cr.granted = settled+bytes, time.Now()
+		cr.reserved, cr.granted = limitAt(needed, extra), time.Now()
 	}
 	c.changed.raise()
 	return coming, err

@@ -87,7 +87,7 @@ func (c *Client) openSession(ctx context.Context, nonce uint64) error {
 	}
 	s.log = writelog.New(logHost{c, s}, c.config.DirtyBytes)
 	s.versions.Session, s.versions.Pass = s.id, s.pass
-	s.credit = credit{allowed: int64(c.allowance), reservation: stores.Reservation{Numbers: &s.versions}}
+	s.credit = credit{allowed: limitAt(0, int64(c.allowance)), reservation: stores.Reservation{Numbers: &s.versions}}
 	s.ctx, s.cancel = context.WithCancel(c.ctx)
 	c.session, c.beatAt = s, started
 	for shard, interest := range c.interests {

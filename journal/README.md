@@ -99,13 +99,13 @@ One file for each bug since 34e1abb. Earlier ones are in [bugs.md](bugs.md).
 | [Thousands of first writes beside one long write() make a step that the shard refuses, and the session is lost](bug-mount-many-writers-lose-the-session.md) | Fixed |
 | [One user's writes to her own files end the session of the whole mount](bug-security-user-gets-the-mount-refused.md) | Open |
 | [One meta with a wrong clock fences every mount whose credential can expire, and status says healthy](bug-raft-one-wrong-clock-fences-mounts.md) | Open |
-| [When the cluster fills up, accepted writes hang for 90 s and are then thrown away](bug-mount-full-cluster-loses-accepted-writes.md) | Open |
-| [Overwriters fill the stores with garbage that cannot be freed, hang for 90 s, and lose their accepted writes](bug-suites-garbage-blocks-accepted-writes.md) | Open |
-| [On a full cluster, a store to space that posix_fallocate reserved is dropped in silence, and later writes succeed](bug-mount-full-cluster-drops-mapped-stores.md) | Open |
-| [Every mount gets ENOSPC while a third of the space is garbage, on disks larger than the manual asks for](bug-suites-garbage-gives-enospc.md) | Open |
-| [Rewriting one small file gives ENOSPC on a cluster that is 6% full](bug-leads-overwriting-fills-the-cluster.md) | Open |
-| [Long after the cluster has room again, another program's write, read or cat gets ENOSPC](bug-suites-enospc-long-after.md) | Open |
-| [Long after a full cluster has room again, a new descriptor gets ENOSPC for an earlier program's mapping](bug-leads-enospc-comes-later-with-room-free.md) | Open |
+| [When the cluster fills up, accepted writes hang for 90 s and are then thrown away](bug-mount-full-cluster-loses-accepted-writes.md) | Fixed |
+| [Overwriters fill the stores with garbage that cannot be freed, hang for 90 s, and lose their accepted writes](bug-suites-garbage-blocks-accepted-writes.md) | Fixed |
+| [On a full cluster, a store to space that posix_fallocate reserved is dropped in silence, and later writes succeed](bug-mount-full-cluster-drops-mapped-stores.md) | Fixed |
+| [Every mount gets ENOSPC while a third of the space is garbage, on disks larger than the manual asks for](bug-suites-garbage-gives-enospc.md) | Fixed |
+| [Rewriting one small file gives ENOSPC on a cluster that is 6% full](bug-leads-overwriting-fills-the-cluster.md) | Fixed |
+| [Long after the cluster has room again, another program's write, read or cat gets ENOSPC](bug-suites-enospc-long-after.md) | Fixed |
+| [Long after a full cluster has room again, a new descriptor gets ENOSPC for an earlier program's mapping](bug-leads-enospc-comes-later-with-room-free.md) | Fixed |
 | [After another mount has moved the working directory, ../ reads, writes and deletes in the old parent](bug-mount-dotdot-acts-in-old-parent.md) | Open |
 | [A listing of a snapshot that is being deleted ends early, and reports success](bug-reads-listing-of-deleted-snapshot-ends-early.md) | Fixed |
 | [One listing shows half of a rollback](bug-reads-listing-shows-half-a-rollback.md) | Fixed |

@@ -12,5 +12,6 @@ A quota still ends a write at its limit, with a short count, as a local file sys
 **Test** `TestAWriteThatHasBegunIsNotCutShortWhenTheClusterFillsUp` in `client/faults_test.go`. It failed without the fix. That run of `torture` was not repeated.
 
 **Cost** A mount cannot tell the next piece from the next call, so a stream of large writes can get ENOSPC up to 32 MiB later. If the margin is too small for that, those writes wait for room.
+Since [room is reserved](bug-mount-full-cluster-loses-accepted-writes.md), the rest has half of the client's credit and three quarters of the margin. Beyond those the call returns a short count.
 
 **Attack** A second reader only read the change, and found nothing.

@@ -1,8 +1,6 @@
 # Long after a full cluster has room again, a new descriptor gets ENOSPC for an earlier program's mapping
 
-**State** Open.
-
-**Kind** Wrong answer.
+**State** Fixed.
 
 **Promise** "ENOSPC comes from the `write` that is refused, never later" (docs/semantics.md). A lost store is reported "on every descriptor that may have made it", and this one did not exist yet.
 
@@ -12,9 +10,10 @@
 
 **Cause** The mount refuses the write-back (client/write.go:120). By our reading of Linux, the kernel keeps that error in the inode's pages until some later call collects it, whoever makes that. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. That of mount-full-cluster-drops-mapped-stores: a write-back should not be refused for lack of room. For one that is refused all the same, retire the kernel's node when its last handle is released, so that the next open gets a new one. Not tried.
-The trap: today this late error is the only sign of the loss, so do not remove it before that other bug is mended.
+**Fix** A write-back [is never refused for lack of room](bug-mount-full-cluster-drops-mapped-stores.md), so the kernel has no such error to keep. It was never told of an EIO.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/leads-enospc-comes-later-with-room-free/run`. It is expected to fail.
+**Test** `TestStoresThroughAMappingAreSavedOnAFullCluster` in `internal/e2e/full_test.go`. Without the fix, a new descriptor's read got ENOSPC. The original reproducer passes.
 
-**Known issue** After a full cluster has refused a mapping's stores, the next `fsync` of that file can get ENOSPC though there is room. Try again.
+**Cost** That of the other fix.
+
+**Attack** None yet.

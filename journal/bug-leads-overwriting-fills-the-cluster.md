@@ -1,8 +1,6 @@
 # Rewriting one small file gives ENOSPC on a cluster that is 6% full
 
-**State** Open.
-
-**Kind** Wrong answer.
+**State** Fixed.
 
 **Promise** docs/operations.md says to plan disks for "four times the data"; here they have 48 times. Servers that are behind should make calls wait, not fail (docs/semantics.md).
 
@@ -13,9 +11,12 @@ Several long xfstests (074, 192, 344, 551) fail in this way on a cluster of 1.2 
 
 **Cause** A replaced version is released only after `releaseGrace` (internal/shard/notices.go:19), and then awaits compaction. The stores count it as used and say that they are full, and the client refuses at once (client/write.go:120). (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Let a store tell "full" from "full until the garbage has gone": the shards know what they are about to release. In the second case the client should hold the `write` back, before accepting it, for as long as room is still coming. Not tried.
-The trap: staged data and what snapshots hold never go by themselves, so the wait needs an end.
+**Fix** A `write` that the stores refuse now waits while room is on its way back ([the fix of a full cluster](bug-mount-full-cluster-loses-accepted-writes.md)). A store counts versions that were staged lately, what the shards
+are about to release (queued releases, deleted snapshots, truncations, removed files that nobody has open), and garbage that it can compact. After a refusal it compacts as if it were full, and keeps no spare segments.
+The wait has an end: ENOSPC comes when nothing more is due, or when what comes back has not been enough for 90 s.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/leads-overwriting-fills-the-cluster/run`. It is expected to fail.
+**Test** `TestRewritingAFileWaitsForWhatItReplaces`, `TestAWriteWaitsForTheRoomThatWasJustMade` and `TestARemovedFileThatIsOpenIsNoRoomToWaitFor` in `client/room_test.go`. They failed without the fix. The original reproducer passes.
 
-**Known issue** Very fast overwriting gives ENOSPC for some seconds on a small cluster that has room. Try again.
+**Cost** A store that has refused a write asks every shard, at most ten times a second.
+
+**Attack** None yet.

@@ -1,8 +1,6 @@
 # When the cluster fills up, accepted writes hang for 90 s and are then thrown away
 
-**State** Open.
-
-**Kind** Broken promise, and loss of accepted writes that were not yet confirmed.
+**State** Fixed.
 
 **Promise** "ENOSPC comes from the write that is refused, never later" (docs/semantics.md). The same page admits the loss, though for a disk that another program fills.
 
@@ -13,9 +11,21 @@
 **Cause** A client accepts bytes unless it has heard that all groups are full (client/write.go:120). Nothing ties the sum over all clients to the margin (internal/store/engine/space.go:62).
 After `RoomPatience` (client/internal/stores/stage.go:124) the job fails, and client/stage.go:25 gives up the session. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Accept bytes only against room that has been granted. The timeline knows the free space and the sessions, and can give each a share with its heartbeat.
-When a share is used up, a `write` waits until its bytes are staged before it enters the log, and gets ENOSPC if they cannot be. A larger margin only moves the limit, and waiting for ever blocks the deletion that would make room. Not tried.
+**Fix** Rule R18 of [the architecture](../docs/architecture.md#room). A write is accepted only against an allowance from the timeline, which the stores' margins back, or a reservation at one group's stores.
+All waiting for room is done before the log, so deleting works beside it. A job that finds no room all the same waits without end, and `RoomPatience` is gone. That also removes the limit on B14 for disks that another program fills.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/mount-full-cluster-loses-accepted-writes/run`. It is expected to fail.
+Grants from the timeline alone were rejected: its figures are a second old, and only a store knows its own room. Reservations alone would make every first write wait for the stores.
+At first a write that had begun also waited for others' reservations. Each kept its own log from being cut, so they waited for each other for 90 s. Such a write now waits only for garbage.
 
-**Known issue** When the cluster fills up, accepted writes can hang for 90 s and then fail with EIO. Add stores before it is full.
+Room is not certain in these cases, of which none loses a write. Another program takes the disk. A store restarts, and has forgotten a reservation until the next heartbeat. Repair uses the margin. A truncation or a restaging sends
+an object again. Many cut-off clients hold allowances from a time with fewer sessions. If the margin and the slack do not cover that, the mount's later changes wait too, deletions included, since none may overtake
+a write (B3) and the write may not be lost (B14). Those two win over S25's "deleting still works", which then holds for the other mounts only.
+
+**Test** `TestManyWritersFillTheClusterAndLoseNothing`, `TestAcceptedWritesOutlastAnotherProgramThatFillsTheDisks`, `TestRoomThatAClientHasReservedIsKeptWhileItIsCutOff` and
+`TestWritesThatHaveBegunDoNotWaitForEachOther` in `client/room_test.go`. They failed without the fix. The original reproducer passes. `TestReservedRoomIsKeptFromOthersUntilItEnds` tests the store's part.
+
+**Cost** Wire 5. A client that outruns its allowance waits for one round trip to a group for each 32 MiB or so, and for each write when the cluster is all but full. A patch counts as its whole object.
+Such a client accepts nothing more while it cannot reach two stores of any group. ENOSPC takes up to 100 ms, and can take tens of seconds just after many writers have filled the cluster: the reproducer takes 40 s.
+Room that a cut-off client has reserved makes others wait for its fence, if it is the last. A write that has begun can return a short count on a full cluster.
+
+**Attack** None yet.

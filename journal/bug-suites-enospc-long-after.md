@@ -1,8 +1,6 @@
 # Long after the cluster has room again, another program's write, read or cat gets ENOSPC
 
-**State** Open.
-
-**Kind** Wrong answer. It comes once for each file, and nothing more is lost unless the program ignores the result.
+**State** Fixed.
 
 **Promise** "ENOSPC comes from the `write` that is refused, never later" (docs/semantics.md). For a refused store it names only `msync`, `fsync` and `close`, on descriptors "that may have made it".
 
@@ -14,10 +12,10 @@ xfstests' holetest ignores the result of `pwrite`, so there this looks like one 
 **Cause** `writeBack` gives the kernel the error (internal/mount/data.go:129). The kernel keeps it as a flag of the inode, and hands it to whoever next waits for write-back.
 Every read and write through a direct handle does so, and every `close`. The flag has no age, and belongs to no descriptor. EIO from a fenced write-back should behave in the same way. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Tell the kernel that the write-back succeeded, and report the loss only through the handles, as `lostStoresLocked` (client/loss.go:81) already does. With that the reproducer passed.
-The trap is that the flag is now the only report for a descriptor that cannot be mapped, although `fsync` of any descriptor confirms mapped stores. So `Sync` and `Flush` must fail on all that were open then.
-A loss that nobody has heard of must also still be reported: see mount-full-cluster-drops-mapped-stores.
+**Fix** A write-back [is never refused for lack of room](bug-mount-full-cluster-drops-mapped-stores.md), so the kernel has no such error to keep. It was never told of an EIO.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/suites-enospc-long-after/run`. It is expected to fail.
+**Test** `TestStoresThroughAMappingAreSavedOnAFullCluster` in `internal/e2e/full_test.go`. Without the fix, a new descriptor's read got ENOSPC. The original reproducer passes.
 
-**Known issue** After a full cluster has refused a mapping's stores, another program's `read` or `write` of that file can get ENOSPC once. Try again.
+**Cost** That of the other fix.
+
+**Attack** None yet.

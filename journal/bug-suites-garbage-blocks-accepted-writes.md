@@ -1,8 +1,6 @@
 # Overwriters fill the stores with garbage that cannot be freed, hang for 90 s, and lose their accepted writes
 
-**State** Open.
-
-**Kind** Hang, and loss of accepted writes that were not yet confirmed. `close` gives EIO, and each mount loses its session.
+**State** Fixed.
 
 **Promise** "ENOSPC comes from the `write` that is refused, never later" (docs/semantics.md). The loss is admitted only for a disk that another program fills. Here no program does, and all the files fit easily.
 
@@ -15,10 +13,11 @@ During the wait each store held 16 committed versions and 42 uncommitted ones. T
 A stuck job keeps that at its first number (client/internal/writelog/commit.go:74), so all that is abandoned afterwards stays `committable` (internal/shard/guard.go:71). That includes the copy which a failed try leaves on one store, since each try has a new number (client/internal/stores/stage.go:187).
 Not even the garbage below the floor goes: `tend` is silent unless all of it is below (log.go:260), and its entry would queue behind the stuck one. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Let a client name the versions that it has abandoned, in a call that does not go through its log. While stores lack room, stage only the oldest change of the log, so that room goes to what can be committed.
-The grants proposed in mount-full-cluster-loses-accepted-writes would also prevent it, but only if abandoned versions and failed tries are charged to the grant.
-The trap is to mend only `tend`. With the floor sent at once and ahead of the queue, 14 of 16 saves were still lost. The rest was not tried.
+**Fix** Under [the fix of a full cluster](bug-mount-full-cluster-loses-accepted-writes.md), each version that a write can cause is charged before the write is accepted, and one that was cancelled counts until it must have arrived. So no job is stuck, the floor moves, and the garbage goes.
+A writer that is refused first commits its log. A job that is refused all the same no longer leaves a copy with each try: it asks the stores until a quorum has room.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/suites-garbage-blocks-accepted-writes/run`. It is expected to fail.
+**Test** `TestOverwritersOnASmallClusterAreNeitherRefusedNorStuck` and `TestAcceptedWritesOutlastAnotherProgramThatFillsTheDisks` in `client/room_test.go`. They failed without the fix, the first with ENOSPC. The original reproducer passes.
 
-**Known issue** On a nearly full cluster, many mounts that overwrite quickly can hang for 90 s and get EIO. Keep 64 MiB free for each writing mount.
+**Cost** Overwriters go at the pace at which garbage is freed. In the reproducer the slowest save takes 40 s.
+
+**Attack** None yet.

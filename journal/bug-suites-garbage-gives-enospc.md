@@ -1,8 +1,6 @@
 # Every mount gets ENOSPC while a third of the space is garbage, on disks larger than the manual asks for
 
-**State** Open.
-
-**Kind** Wrong answer, and broken promise. Stores through mappings are lost to it, with an error from `msync`.
+**State** Fixed.
 
 **Promise** docs/operations.md: the stores' disks need "four times the data", garbage included. docs/reliability.md: ENOSPC needs "a full disk".
 
@@ -15,10 +13,11 @@ By hand, a second way: one file of 32 MiB, overwritten at full speed on stores o
 So compaction begins only when programs are failing, and stops as soon as they no longer are. `stats` (space.go:141) counts garbage as used.
 In the second way, overwritten data stays for `releaseGrace` (internal/shard/notices.go:19) and a few seconds more, and nothing slows a writer meanwhile. (Line numbers are those of 34e1abb.)
 
-**Fix** None yet: worse bugs came first. This is proposed, and not proved. Lower the bar as free space falls, well before the margin. Treating a store as full for compaction below an eighth of its capacity made the reproducer pass.
-For the whole class, a store should report how much will come back (garbage, and releases that are due). While that is enough, a client should make `write` and write-back wait, and not refuse them.
-The trap is the first step alone: a writer that outruns compaction or the grace still gets ENOSPC.
+**Fix** A `write` that the stores refuse now waits while room is on its way back ([the fix of a full cluster](bug-mount-full-cluster-loses-accepted-writes.md)). A store counts versions that were staged lately, what the shards
+are about to release (queued releases, deleted snapshots, truncations, removed files that nobody has open), and garbage that it can compact. After a refusal it compacts as if it were full, and keeps no spare segments.
 
-**Test** `TestReproducers`, which runs `internal/e2e/reproducers/testdata/suites-garbage-gives-enospc/run`. It is expected to fail.
+**Test** `TestScatteredOverwritingWaitsForCompaction` in `client/room_test.go`. It failed without the fix. The original reproducer passes.
 
-**Known issue** Scattered overwriting gives ENOSPC on stores that are more than half full. Keep them under half, or try again.
+**Cost** Compaction still begins in earnest only when the store is full, so writers then pause for it.
+
+**Attack** None yet.

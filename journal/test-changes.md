@@ -430,3 +430,10 @@ A second reader found it as strict.
 
 That reader also saw that `TestAKilledReaderCostsAMappingNothing` holds a changed file open while its meta is paused for two seconds. A program that another test starts then must wait, which could
 spoil the timing of `TestPausedWriters`, and may have made [the late pipe](bug-script-fails-on-a-late-pipe.md). As they proposed, it now runs alone, and is otherwise unchanged.
+
+
+## Writes that never find room
+
+`TestWritesThatNeverFindRoomAreLostLoudlyAndDeletingWorksAgain` demanded that accepted writes be thrown away after 90 s, which [was the bug](bug-mount-full-cluster-loses-accepted-writes.md).
+It is now `TestWritesThatWaitForRoomAreLostOnlyToAFenceAndDeletingWorksAgain`: the session must outlast three minutes, an operator then fences it, and every later check is as it was.
+`TestEachRoleMayCallTheseMethodsOnly` lets writers call the two new methods `Reserve` and `Prospect`, and the test of bad input sends those and `Releasing` too.

@@ -69,7 +69,7 @@ func (p *Pool) roomiest(v *view) []*pb.Group {
 }
 
 // Reserve has some group keep room for the bytes that the session has accepted, and for more. It returns how
-// much is kept, which may be more still. After an error, only the accepted bytes are sure to have room.
+// many extra bytes are kept beyond those. After an error, only the accepted bytes are sure to have room.
 func (p *Pool) Reserve(ctx context.Context, r *Reservation, need pb.ReserveRequest_Need, accepted, more int64) (int64, error) {
 	v := p.current.Load()
 	groups := p.roomiest(v)
@@ -92,7 +92,7 @@ func (p *Pool) Reserve(ctx context.Context, r *Reservation, need pb.ReserveReque
 		}
 		if outcome == yes {
 			r.group, r.patience = group, 0
-			return accepted + more + int64(extra), nil
+			return int64(extra), nil
 		} else if outcome == silent && v.hasRoom(group) {
 			failure = errStuck
 		}
