@@ -274,7 +274,7 @@ func (c *canvass) ask(ctx context.Context, group *pb.Group, call func(context.Co
 		if outcome := c.foregone(group); outcome != unknown {
 			return outcome, 0
 		}
-		if agreed >= placement.Quorum && !(c.unanimous && slices.ContainsFunc(awaited, c.view.isFull)) {
+		if doubted := c.unanimous && slices.ContainsFunc(awaited, c.view.isFull); agreed >= placement.Quorum && !doubted {
 			return yes, extra
 		}
 	}
