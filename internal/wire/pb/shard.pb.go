@@ -3796,6 +3796,51 @@ func (x *LossRequest) GetVersions() []*Version {
 	return nil
 }
 
+// Losses takes a LossRequest, and changes nothing.
+type LossesReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GivenUp       bool                   `protobuf:"varint,1,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"` // Some of the versions have been.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossesReply) Reset() {
+	*x = LossesReply{}
+	mi := &file_shard_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossesReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossesReply) ProtoMessage() {}
+
+func (x *LossesReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossesReply.ProtoReflect.Descriptor instead.
+func (*LossesReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *LossesReply) GetGivenUp() bool {
+	if x != nil {
+		return x.GivenUp
+	}
+	return false
+}
+
 // Locate finds where some versions are used, and all that have been given up. It
 // reads all of the shard's object records.
 type LocateRequest struct {
@@ -3809,7 +3854,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3821,7 +3866,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3834,7 +3879,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{48}
+	return file_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LocateRequest) GetHeader() *Header {
@@ -3868,7 +3913,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +3925,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +3938,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{49}
+	return file_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LocateReply) GetUses() []*LocateReply_Use {
@@ -3922,7 +3967,7 @@ type CrossingsRequest struct {
 
 func (x *CrossingsRequest) Reset() {
 	*x = CrossingsRequest{}
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +3979,7 @@ func (x *CrossingsRequest) String() string {
 func (*CrossingsRequest) ProtoMessage() {}
 
 func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +3992,7 @@ func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsRequest.ProtoReflect.Descriptor instead.
 func (*CrossingsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{50}
+	return file_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CrossingsRequest) GetHeader() *Header {
@@ -3975,7 +4020,7 @@ type CrossingsReply struct {
 
 func (x *CrossingsReply) Reset() {
 	*x = CrossingsReply{}
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3987,7 +4032,7 @@ func (x *CrossingsReply) String() string {
 func (*CrossingsReply) ProtoMessage() {}
 
 func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4000,7 +4045,7 @@ func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply.ProtoReflect.Descriptor instead.
 func (*CrossingsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{51}
+	return file_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CrossingsReply) GetPosition() uint64 {
@@ -4035,7 +4080,7 @@ type ListReply_Map struct {
 
 func (x *ListReply_Map) Reset() {
 	*x = ListReply_Map{}
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4047,7 +4092,7 @@ func (x *ListReply_Map) String() string {
 func (*ListReply_Map) ProtoMessage() {}
 
 func (x *ListReply_Map) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4087,7 +4132,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4144,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4139,7 +4184,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4151,7 +4196,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4192,7 +4237,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4204,7 +4249,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4258,7 +4303,7 @@ type LocateReply_Use struct {
 
 func (x *LocateReply_Use) Reset() {
 	*x = LocateReply_Use{}
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4270,7 +4315,7 @@ func (x *LocateReply_Use) String() string {
 func (*LocateReply_Use) ProtoMessage() {}
 
 func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4283,7 +4328,7 @@ func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply_Use.ProtoReflect.Descriptor instead.
 func (*LocateReply_Use) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{49, 0}
+	return file_shard_proto_rawDescGZIP(), []int{50, 0}
 }
 
 func (x *LocateReply_Use) GetSnapshot() uint64 {
@@ -4353,7 +4398,7 @@ type CrossingsReply_Crossing struct {
 
 func (x *CrossingsReply_Crossing) Reset() {
 	*x = CrossingsReply_Crossing{}
-	mi := &file_shard_proto_msgTypes[57]
+	mi := &file_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4365,7 +4410,7 @@ func (x *CrossingsReply_Crossing) String() string {
 func (*CrossingsReply_Crossing) ProtoMessage() {}
 
 func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[57]
+	mi := &file_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4378,7 +4423,7 @@ func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply_Crossing.ProtoReflect.Descriptor instead.
 func (*CrossingsReply_Crossing) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{51, 0}
+	return file_shard_proto_rawDescGZIP(), []int{52, 0}
 }
 
 func (x *CrossingsReply_Crossing) GetDir() uint64 {
@@ -4728,7 +4773,9 @@ const file_shard_proto_rawDesc = "" +
 	"\bgiven_up\x18\x96\x01 \x01(\x04R\agivenUp\"d\n" +
 	"\vLossRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
-	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"|\n" +
+	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\"(\n" +
+	"\vLossesReply\x12\x19\n" +
+	"\bgiven_up\x18\x01 \x01(\bR\agivenUp\"|\n" +
 	"\rLocateRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12,\n" +
 	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x14\n" +
@@ -4770,7 +4817,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
@@ -4822,74 +4869,75 @@ var file_shard_proto_goTypes = []any{
 	(*AuditRequest)(nil),            // 47: realmfs.AuditRequest
 	(*AuditReply)(nil),              // 48: realmfs.AuditReply
 	(*LossRequest)(nil),             // 49: realmfs.LossRequest
-	(*LocateRequest)(nil),           // 50: realmfs.LocateRequest
-	(*LocateReply)(nil),             // 51: realmfs.LocateReply
-	(*CrossingsRequest)(nil),        // 52: realmfs.CrossingsRequest
-	(*CrossingsReply)(nil),          // 53: realmfs.CrossingsReply
-	(*ListReply_Map)(nil),           // 54: realmfs.ListReply.Map
-	(*AttendReply_NewContext)(nil),  // 55: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),      // 56: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),           // 57: realmfs.Staged.Holder
-	(*LocateReply_Use)(nil),         // 58: realmfs.LocateReply.Use
-	(*CrossingsReply_Crossing)(nil), // 59: realmfs.CrossingsReply.Crossing
-	(*LogPoint)(nil),                // 60: realmfs.LogPoint
-	(*Place)(nil),                   // 61: realmfs.Place
-	(*Entry)(nil),                   // 62: realmfs.Entry
-	(*Inode)(nil),                   // 63: realmfs.Inode
-	(*Object)(nil),                  // 64: realmfs.Object
-	(*Holder)(nil),                  // 65: realmfs.Holder
-	(*Snapshot)(nil),                // 66: realmfs.Snapshot
-	(*Context)(nil),                 // 67: realmfs.Context
-	(*Quota)(nil),                   // 68: realmfs.Quota
-	(*Xattr)(nil),                   // 69: realmfs.Xattr
-	(*Version)(nil),                 // 70: realmfs.Version
+	(*LossesReply)(nil),             // 50: realmfs.LossesReply
+	(*LocateRequest)(nil),           // 51: realmfs.LocateRequest
+	(*LocateReply)(nil),             // 52: realmfs.LocateReply
+	(*CrossingsRequest)(nil),        // 53: realmfs.CrossingsRequest
+	(*CrossingsReply)(nil),          // 54: realmfs.CrossingsReply
+	(*ListReply_Map)(nil),           // 55: realmfs.ListReply.Map
+	(*AttendReply_NewContext)(nil),  // 56: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),      // 57: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),           // 58: realmfs.Staged.Holder
+	(*LocateReply_Use)(nil),         // 59: realmfs.LocateReply.Use
+	(*CrossingsReply_Crossing)(nil), // 60: realmfs.CrossingsReply.Crossing
+	(*LogPoint)(nil),                // 61: realmfs.LogPoint
+	(*Place)(nil),                   // 62: realmfs.Place
+	(*Entry)(nil),                   // 63: realmfs.Entry
+	(*Inode)(nil),                   // 64: realmfs.Inode
+	(*Object)(nil),                  // 65: realmfs.Object
+	(*Holder)(nil),                  // 66: realmfs.Holder
+	(*Snapshot)(nil),                // 67: realmfs.Snapshot
+	(*Context)(nil),                 // 68: realmfs.Context
+	(*Quota)(nil),                   // 69: realmfs.Quota
+	(*Xattr)(nil),                   // 70: realmfs.Xattr
+	(*Version)(nil),                 // 71: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	3,  // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
-	60, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
+	61, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
 	2,  // 2: realmfs.RenewRequest.header:type_name -> realmfs.Header
 	4,  // 3: realmfs.RenewReply.leases:type_name -> realmfs.Leases
 	2,  // 4: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	61, // 5: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	62, // 6: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	63, // 7: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	64, // 8: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	62, // 5: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	63, // 6: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	64, // 7: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	65, // 8: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	4,  // 9: realmfs.LookupReply.leases:type_name -> realmfs.Leases
-	63, // 10: realmfs.LookupReply.dir:type_name -> realmfs.Inode
+	64, // 10: realmfs.LookupReply.dir:type_name -> realmfs.Inode
 	12, // 11: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
-	60, // 12: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
+	61, // 12: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
 	2,  // 13: realmfs.StatRequest.header:type_name -> realmfs.Header
-	63, // 14: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	64, // 15: realmfs.StatReply.objects:type_name -> realmfs.Object
+	64, // 14: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	65, // 15: realmfs.StatReply.objects:type_name -> realmfs.Object
 	4,  // 16: realmfs.StatReply.leases:type_name -> realmfs.Leases
 	12, // 17: realmfs.StatReply.listings:type_name -> realmfs.ListReply
-	60, // 18: realmfs.StatReply.point:type_name -> realmfs.LogPoint
+	61, // 18: realmfs.StatReply.point:type_name -> realmfs.LogPoint
 	2,  // 19: realmfs.ListRequest.header:type_name -> realmfs.Header
-	62, // 20: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	63, // 21: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	63, // 22: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	63, // 20: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	64, // 21: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	64, // 22: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	4,  // 23: realmfs.ListReply.leases:type_name -> realmfs.Leases
-	54, // 24: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
-	60, // 25: realmfs.ListReply.point:type_name -> realmfs.LogPoint
+	55, // 24: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
+	61, // 25: realmfs.ListReply.point:type_name -> realmfs.LogPoint
 	2,  // 26: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	65, // 27: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	66, // 28: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	66, // 27: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	67, // 28: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,  // 29: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	63, // 30: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	64, // 31: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	67, // 32: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	68, // 33: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	60, // 34: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
+	64, // 30: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	65, // 31: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	68, // 32: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	69, // 33: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	61, // 34: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
 	2,  // 35: realmfs.AttendRequest.header:type_name -> realmfs.Header
 	2,  // 36: realmfs.FinishedRequest.header:type_name -> realmfs.Header
 	19, // 37: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
 	4,  // 38: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	55, // 39: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	56, // 39: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
 	2,  // 40: realmfs.CommitRequest.header:type_name -> realmfs.Header
 	24, // 41: realmfs.CommitRequest.steps:type_name -> realmfs.Step
 	25, // 42: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	56, // 43: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	60, // 44: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
+	57, // 43: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	61, // 44: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
 	26, // 45: realmfs.Step.changes:type_name -> realmfs.Changes
 	30, // 46: realmfs.Step.make:type_name -> realmfs.Make
 	31, // 47: realmfs.Step.link:type_name -> realmfs.Link
@@ -4898,46 +4946,46 @@ var file_shard_proto_depIdxs = []int32{
 	35, // 50: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
 	36, // 51: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
 	38, // 52: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	63, // 53: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	64, // 53: realmfs.Outcome.inodes:type_name -> realmfs.Inode
 	37, // 54: realmfs.Outcome.conflict:type_name -> realmfs.Lock
 	27, // 55: realmfs.Changes.files:type_name -> realmfs.FileChange
 	16, // 56: realmfs.Changes.claims:type_name -> realmfs.Claims
 	29, // 57: realmfs.FileChange.objects:type_name -> realmfs.Staged
 	28, // 58: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	64, // 59: realmfs.Staged.object:type_name -> realmfs.Object
-	57, // 60: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	61, // 61: realmfs.Make.place:type_name -> realmfs.Place
-	61, // 62: realmfs.Link.place:type_name -> realmfs.Place
-	61, // 63: realmfs.Remove.place:type_name -> realmfs.Place
+	65, // 59: realmfs.Staged.object:type_name -> realmfs.Object
+	58, // 60: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	62, // 61: realmfs.Make.place:type_name -> realmfs.Place
+	62, // 62: realmfs.Link.place:type_name -> realmfs.Place
+	62, // 63: realmfs.Remove.place:type_name -> realmfs.Place
 	32, // 64: realmfs.Remove.remover:type_name -> realmfs.Remover
-	61, // 65: realmfs.Rename.from:type_name -> realmfs.Place
-	61, // 66: realmfs.Rename.to:type_name -> realmfs.Place
+	62, // 65: realmfs.Rename.from:type_name -> realmfs.Place
+	62, // 66: realmfs.Rename.to:type_name -> realmfs.Place
 	32, // 67: realmfs.Rename.remover:type_name -> realmfs.Remover
 	28, // 68: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	69, // 69: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	70, // 69: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
 	0,  // 70: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
 	37, // 71: realmfs.SetLock.lock:type_name -> realmfs.Lock
 	2,  // 72: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	70, // 73: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	71, // 73: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
 	1,  // 74: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	60, // 75: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
+	61, // 75: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
 	2,  // 76: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	70, // 77: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	70, // 78: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	71, // 77: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	71, // 78: realmfs.NamedReply.versions:type_name -> realmfs.Version
 	2,  // 79: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
 	2,  // 80: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
 	2,  // 81: realmfs.AuditRequest.header:type_name -> realmfs.Header
 	2,  // 82: realmfs.LossRequest.header:type_name -> realmfs.Header
-	70, // 83: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	71, // 83: realmfs.LossRequest.versions:type_name -> realmfs.Version
 	2,  // 84: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	70, // 85: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	58, // 86: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	71, // 85: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	59, // 86: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
 	2,  // 87: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	59, // 88: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	64, // 89: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	67, // 90: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	68, // 91: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	62, // 92: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	60, // 88: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	65, // 89: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	68, // 90: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	69, // 91: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	63, // 92: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
 	93, // [93:93] is the sub-list for method output_type
 	93, // [93:93] is the sub-list for method input_type
 	93, // [93:93] is the sub-list for extension type_name
@@ -4969,7 +5017,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
