@@ -17,6 +17,9 @@ All waiting for room is done before the log, so deleting works beside it. A job 
 Grants from the timeline alone were rejected: its figures are a second old, and only a store knows its own room. Reservations alone would make every first write wait for the stores.
 At first a write that had begun also waited for others' reservations. Each kept its own log from being cut, so they waited for each other for 90 s. Such a write now waits only for garbage.
 
+Since a write now waits for garbage, a cluster fills to the brim, and 3 of 36 runs of `TestNearlyFullStores` then ended with a store over 5% from its share: repair had filled its margin, and
+groups moved only to stores that were not full. A full store that is over its share may now pass a group into half of another's room. With that, 80 seeds of 80 pass.
+
 Room is not certain in these cases, of which none loses a write. Another program takes the disk. A store restarts, and has forgotten a reservation until the next heartbeat. Repair uses the margin. A truncation or a restaging sends
 an object again. Many cut-off clients hold allowances from a time with fewer sessions. If the margin and the slack do not cover that, the mount's later changes wait too, deletions included, since none may overtake
 a write (B3) and the write may not be lost (B14). Those two win over S25's "deleting still works", which then holds for the other mounts only.

@@ -326,7 +326,7 @@ func (p *planner) widen() {
 
 // rebalance changes at most one member of each group, to bring a store nearer to its share.
 func (p *planner) rebalance() {
-	if len(p.open) == 0 || len(p.groups) == 0 {
+	if len(p.working) == 0 || len(p.groups) == 0 {
 		return
 	}
 	var load, capacity float64
@@ -337,7 +337,7 @@ func (p *planner) rebalance() {
 	// Moving groups that are nearly empty would even out little, and could gather
 	// them all, with their coming writes, on a few stores.
 	slight := load / float64(Replicas*len(p.groups)) / 4
-	least := slices.MinFunc(p.open, func(a, b *store) int { return cmp.Compare(a.burden(0), b.burden(0)) }).burden(0)
+	least := slices.MinFunc(p.working, func(a, b *store) int { return cmp.Compare(a.burden(0), b.burden(0)) }).burden(0)
 	for g := range p.paced {
 		if len(g.Former) > 0 || !p.whole(g) {
 			continue
@@ -355,6 +355,10 @@ func (p *planner) rebalance() {
 				continue
 			}
 			newcomer := p.choose(g, member, p.open, (*store).freeBytes)
+			if newcomer == nil && leaver.Full && leaver.burden(0) > high {
+				// Repair has filled its margin, and on a full cluster only the others' margins can relieve it.
+				newcomer = p.choose(g, member, p.working, func(s *store) uint64 { return s.roomBytes() / 2 })
+			}
 			if newcomer != nil && p.neighbours(newcomer, rest) <= p.neighbours(leaver, rest) && evens(newcomer.burden(0), newcomer.burden(weight)) {
 				p.move(g, member, newcomer)
 				break
