@@ -85,7 +85,8 @@ func (c *Client) tendReservationLocked(s *session) {
 type roomWait struct {
 	backoff   wire.Backoff
 	committed bool          // The log has had its chance to free some.
-	hoped     time.Duration // For how long room has been said to be coming.
+	hoped     time.Duration // For how long room has been said to be coming,
+	patience  time.Duration // and for how long it may be.
 }
 
 // placeWithRoomLocked is placeLocked, and also waits until the stores are sure to have room. It returns
@@ -97,10 +98,14 @@ func (f *File) placeWithRoomLocked(ctx context.Context, w *Write) (s *session, f
 			return nil, 0, err
 		}
 		need := pb.ReserveRequest_NEW
+		wait.patience = roomPatience
 		if w.WriteBack {
 			need = pb.ReserveRequest_ACCEPTED // The program made its stores long ago.
 		} else if s.log.InSplitWrite(f) {
-			need = pb.ReserveRequest_BEGUN
+			// It keeps its lease while it waits, and must not cost the session a fence (R14).
+			if need, wait.patience = pb.ReserveRequest_BEGUN, wire.FenceAfter/2; n.lease.yield {
+				wait.patience = 0
+			}
 		}
 		if footprint = w.footprint(n); w.WriteBack && n.fenced > 0 || c.coversLocked(s, need, footprint) {
 			return s, footprint, nil
@@ -132,7 +137,7 @@ func (c *Client) seekRoomLocked(ctx context.Context, s *session, need pb.Reserve
 	if s.credit.asking {
 		return c.await(ctx, c.changed.next())
 	}
-	began, last := time.Now(), wait.committed || s.log.DirtyBytes() == 0 || need == pb.ReserveRequest_BEGUN
+	began, last := time.Now(), wait.committed || s.log.DirtyBytes() == 0
 	coming, err := c.reserveLocked(ctx, s, need, footprint, last && need != pb.ReserveRequest_ACCEPTED)
 	refused := errors.Is(err, stores.ErrRefused)
 	switch {
@@ -141,7 +146,7 @@ func (c *Client) seekRoomLocked(ctx context.Context, s *session, need pb.Reserve
 	case refused && !last:
 		wait.committed = true
 		return c.commitBrieflyLocked(ctx, s)
-	case refused && need != pb.ReserveRequest_ACCEPTED && (!coming || wait.hoped >= roomPatience) && ctx.Err() == nil:
+	case refused && need != pb.ReserveRequest_ACCEPTED && (!coming || wait.hoped >= wait.patience) && ctx.Err() == nil:
 		return syscall.ENOSPC
 	}
 	c.mu.Unlock()

@@ -17,5 +17,6 @@
 **Test** `TestStoresThroughAMappingAreSavedOnAFullCluster` in `internal/e2e/full_test.go`, and `TestAWriteBackIsNeverRefusedForLackOfRoom` in `client/room_test.go`. They failed without the fix. The original reproducer passes.
 
 **Cost** A program that stores more than the margin on a full cluster waits in `msync`, `munmap`, `close` or its exit until room is made or the mount is fenced. The kernel does not let a signal end that.
+The changes that those stores precede wait too, so room may have to be made through another mount.
 
 **Attack** None yet.

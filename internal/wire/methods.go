@@ -45,8 +45,8 @@ const (
 	KnockFor = 3 * time.Second
 )
 
-// MaxReservation is the most that a store keeps for one session. It is twice what a step of small patches can need.
-const MaxReservation = 2 << 30
+// MaxReservation is the most that a store keeps for one session. It has room for the longest write beside a step of small patches.
+const MaxReservation = 4 << 30
 
 // What some calls cost a client's budget, beyond what their size suggests.
 const (
@@ -70,6 +70,9 @@ var (
 	CallBack = Method[pb.CallBackRequest, pb.CallBackReply]{ID: 154, Who: Servers}
 	// Method 3 passes another call on: see Router.ServeRelay.
 )
+
+// ClockMethod is answered by a transport with TLS itself. The reply is Unix time in milliseconds, as 8 big-endian bytes.
+const ClockMethod = 0xffff
 
 // Served by the timeline's leader.
 var (

@@ -116,8 +116,8 @@ func (s *space) pressed() bool {
 }
 
 // CouldReserve reports whether a session may get some room without any garbage being freed. A new write can
-// wait to see how much the others use of theirs. One that has begun cannot: it keeps its client from
-// staging what is left of its log, so two such would wait for each other.
+// wait to see how much the others use of theirs. One that has begun cannot: its last piece keeps room
+// reserved until it is over, so two such would wait for each other.
 func (e *Engine) CouldReserve(session uint64, need Need, bytes int64) bool {
 	s := &e.space
 	s.mu.Lock()
