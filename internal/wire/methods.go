@@ -41,6 +41,8 @@ const (
 	ReservationTerm = FenceAfter * 3 / 2
 	// LongPoll is the longest that a server holds a call while it waits for news.
 	LongPoll = 2 * time.Second
+	// ForwardLimit is how long a store goes on asking a forwarder for a write that has not come.
+	ForwardLimit = 30 * time.Second
 	// KnockFor is how long a meta node tries to get an answer at a store's address.
 	KnockFor = 3 * time.Second
 )
@@ -160,6 +162,7 @@ var (
 	Edits   = Method[pb.EditsRequest, pb.EditsReply]{ID: 75, Who: Servers}
 	Discard = Method[pb.DiscardRequest, pb.DiscardReply]{ID: 121, Who: Servers}
 	// RecallAhead applies nothing. It recalls the read leases that the edits will break.
+	// Given no edits, it waits until nobody uses those.
 	RecallAhead = Method[pb.EditsRequest, pb.Empty]{ID: 190, Who: Servers}
 
 	// The timeline makes these in a recovery.

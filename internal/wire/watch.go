@@ -11,6 +11,7 @@ import (
 // a long poll. So while calls wait, the router looks at them now and then, probes
 // the nodes that have been silent, and asks around if a probe goes unanswered. It
 // waits for none of that, or the paused node would hold up its own replacement.
+// A call that moves up in line raises no suspicion: probes would join the same line.
 
 const (
 	watchEvery = 100 * time.Millisecond
@@ -19,7 +20,7 @@ const (
 	// one for which only patient calls wait.
 	suspectAfter = 2 * watchEvery
 	doubtAfter   = HeartbeatEvery + suspectAfter
-	// attemptLimit ends a call whose request or reply was lost.
+	// attemptLimit ends a call whose request or reply was lost. Time in line does not count.
 	attemptLimit = 2*LongPoll + time.Second
 )
 
@@ -28,6 +29,8 @@ type attempt struct {
 	number  uint64
 	ctx     context.Context
 	cancel  context.CancelFunc
+	call    context.Context // For the call itself, whose probes must not count as its progress.
+	line    *Line
 	route   *route
 	began   time.Time
 	patient bool
@@ -44,6 +47,7 @@ type contact struct {
 func (r *Router) begin(ctx context.Context, group realm.Shard, patient bool) *attempt {
 	a := &attempt{began: time.Now(), patient: patient}
 	a.ctx, a.cancel = context.WithCancel(ctx)
+	a.call, a.line = WithLine(a.ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.begun++
@@ -74,8 +78,17 @@ func (r *Router) confirm(route *route) {
 	r.troubles[route.group] = trouble{next: r.troubles[route.group].next}
 }
 
-func (a *attempt) suspects(now time.Time, node contact, rush time.Duration) bool {
-	waited, silent := now.Sub(a.began), now.Sub(node.heard)
+// waited returns for how long the call has not moved.
+func (a *attempt) waited(now time.Time) time.Duration {
+	waited := now.Sub(a.began)
+	if waited < suspectAfter {
+		return waited
+	}
+	return min(waited, now.Sub(a.line.look()))
+}
+
+func (a *attempt) suspects(now time.Time, waited time.Duration, node contact, rush time.Duration) bool {
+	silent := now.Sub(node.heard)
 	if a.patient {
 		return min(waited, silent) >= doubtAfter+rush
 	}
@@ -88,12 +101,12 @@ func (r *Router) watch() {
 	defer r.mu.Unlock()
 	now, allowed, probed := time.Now(), map[*route]bool{}, map[string]bool{}
 	for _, a := range r.attempts {
-		route, node := a.route, r.contacts[a.route.hop()]
-		if now.Sub(a.began) >= attemptLimit {
+		route, node, waited := a.route, r.contacts[a.route.hop()], a.waited(now)
+		if waited >= attemptLimit {
 			a.cancel()
 			continue
 		}
-		probe := !probed[route.hop()] && a.suspects(now, node, r.rush())
+		probe := !probed[route.hop()] && a.suspects(now, waited, node, r.rush())
 		if !node.probed && !probe || !allowed[route] && !r.mayProbe(route.group) {
 			continue
 		}
