@@ -45,21 +45,23 @@ type Config struct {
 type fileSystem struct {
 	fuse.RawFileSystem
 
-	ctx    context.Context // Ends with the mount.
-	dir    string          // Where it is mounted.
-	client *client.Client
-	kernel *device.Device
-	log    *slog.Logger
-	table  *table
-	desk   control.Desk
-	proofs proofs
-	files  handles[client.File]
-	dirs   handles[listing]
-	copies allowance // For originals.
+	ctx     context.Context // Ends with the mount.
+	dir     string          // Where it is mounted.
+	client  *client.Client
+	kernel  *device.Device
+	log     *slog.Logger
+	table   *table
+	secrets *secrets
+	desk    control.Desk
+	proofs  proofs
+	files   handles[client.File]
+	dirs    handles[listing]
+	copies  allowance // For originals.
 
 	mappings mappings
 	symlinks symlinks
 
+	lingering sync.Map // Has the result of Linger for the number of each file that is open for writing.
 	audiences sync.Map // Has an *audience for the number of each open file (reports.go).
 }
 
@@ -82,6 +84,7 @@ func Run(ctx context.Context, config Config) error {
 		log:           config.Log,
 		table:         newTable(),
 	}
+	f.secrets = f.table.newSecrets(dir)
 	f.copies.Store(maxOriginals)
 	entrance := &lobby{f, make(chan struct{})}
 	if len(config.Client) > 0 {
