@@ -3390,6 +3390,103 @@ func (x *NamedReply) GetMore() bool {
 	return false
 }
 
+// Releasing asks whether the shard is about to release versions that a store may hold.
+type ReleasingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Store         uint32                 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleasingRequest) Reset() {
+	*x = ReleasingRequest{}
+	mi := &file_shard_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleasingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleasingRequest) ProtoMessage() {}
+
+func (x *ReleasingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleasingRequest.ProtoReflect.Descriptor instead.
+func (*ReleasingRequest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *ReleasingRequest) GetHeader() *Header {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *ReleasingRequest) GetStore() uint32 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+type ReleasingReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Soon          bool                   `protobuf:"varint,1,opt,name=soon,proto3" json:"soon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleasingReply) Reset() {
+	*x = ReleasingReply{}
+	mi := &file_shard_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleasingReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleasingReply) ProtoMessage() {}
+
+func (x *ReleasingReply) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleasingReply.ProtoReflect.Descriptor instead.
+func (*ReleasingReply) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ReleasingReply) GetSoon() bool {
+	if x != nil {
+		return x.Soon
+	}
+	return false
+}
+
 type ShardStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -3399,7 +3496,7 @@ type ShardStatusRequest struct {
 
 func (x *ShardStatusRequest) Reset() {
 	*x = ShardStatusRequest{}
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3508,7 @@ func (x *ShardStatusRequest) String() string {
 func (*ShardStatusRequest) ProtoMessage() {}
 
 func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[41]
+	mi := &file_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3521,7 @@ func (x *ShardStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatusRequest.ProtoReflect.Descriptor instead.
 func (*ShardStatusRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{41}
+	return file_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ShardStatusRequest) GetHeader() *Header {
@@ -3458,7 +3555,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3567,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[42]
+	mi := &file_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3580,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{42}
+	return file_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ShardStatus) GetPosition() uint64 {
@@ -3582,7 +3679,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3691,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[43]
+	mi := &file_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3704,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{43}
+	return file_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AuditRequest) GetHeader() *Header {
@@ -3629,7 +3726,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3738,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[44]
+	mi := &file_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3751,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{44}
+	return file_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AuditReply) GetPosition() uint64 {
@@ -3698,7 +3795,7 @@ type LossRequest struct {
 
 func (x *LossRequest) Reset() {
 	*x = LossRequest{}
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3807,7 @@ func (x *LossRequest) String() string {
 func (*LossRequest) ProtoMessage() {}
 
 func (x *LossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[45]
+	mi := &file_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3820,7 @@ func (x *LossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRequest.ProtoReflect.Descriptor instead.
 func (*LossRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{45}
+	return file_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LossRequest) GetHeader() *Header {
@@ -3754,7 +3851,7 @@ type LossesRequest struct {
 
 func (x *LossesRequest) Reset() {
 	*x = LossesRequest{}
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3766,7 +3863,7 @@ func (x *LossesRequest) String() string {
 func (*LossesRequest) ProtoMessage() {}
 
 func (x *LossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[46]
+	mi := &file_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3779,7 +3876,7 @@ func (x *LossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossesRequest.ProtoReflect.Descriptor instead.
 func (*LossesRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{46}
+	return file_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LossesRequest) GetHeader() *Header {
@@ -3827,7 +3924,7 @@ type LossesReply struct {
 
 func (x *LossesReply) Reset() {
 	*x = LossesReply{}
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +3936,7 @@ func (x *LossesReply) String() string {
 func (*LossesReply) ProtoMessage() {}
 
 func (x *LossesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[47]
+	mi := &file_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +3949,7 @@ func (x *LossesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossesReply.ProtoReflect.Descriptor instead.
 func (*LossesReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{47}
+	return file_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LossesReply) GetGivenUp() bool {
@@ -3882,7 +3979,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3894,7 +3991,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[48]
+	mi := &file_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3907,7 +4004,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{48}
+	return file_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *LocateRequest) GetHeader() *Header {
@@ -3941,7 +4038,7 @@ type LocateReply struct {
 
 func (x *LocateReply) Reset() {
 	*x = LocateReply{}
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4050,7 @@ func (x *LocateReply) String() string {
 func (*LocateReply) ProtoMessage() {}
 
 func (x *LocateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[49]
+	mi := &file_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4063,7 @@ func (x *LocateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply.ProtoReflect.Descriptor instead.
 func (*LocateReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{49}
+	return file_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *LocateReply) GetUses() []*LocateReply_Use {
@@ -3995,7 +4092,7 @@ type CrossingsRequest struct {
 
 func (x *CrossingsRequest) Reset() {
 	*x = CrossingsRequest{}
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4007,7 +4104,7 @@ func (x *CrossingsRequest) String() string {
 func (*CrossingsRequest) ProtoMessage() {}
 
 func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[50]
+	mi := &file_shard_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4020,7 +4117,7 @@ func (x *CrossingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsRequest.ProtoReflect.Descriptor instead.
 func (*CrossingsRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{50}
+	return file_shard_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CrossingsRequest) GetHeader() *Header {
@@ -4048,7 +4145,7 @@ type CrossingsReply struct {
 
 func (x *CrossingsReply) Reset() {
 	*x = CrossingsReply{}
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4060,7 +4157,7 @@ func (x *CrossingsReply) String() string {
 func (*CrossingsReply) ProtoMessage() {}
 
 func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[51]
+	mi := &file_shard_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4073,7 +4170,7 @@ func (x *CrossingsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply.ProtoReflect.Descriptor instead.
 func (*CrossingsReply) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{51}
+	return file_shard_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CrossingsReply) GetPosition() uint64 {
@@ -4108,7 +4205,7 @@ type ListReply_Map struct {
 
 func (x *ListReply_Map) Reset() {
 	*x = ListReply_Map{}
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4120,7 +4217,7 @@ func (x *ListReply_Map) String() string {
 func (*ListReply_Map) ProtoMessage() {}
 
 func (x *ListReply_Map) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[52]
+	mi := &file_shard_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4160,7 +4257,7 @@ type AttendReply_NewContext struct {
 
 func (x *AttendReply_NewContext) Reset() {
 	*x = AttendReply_NewContext{}
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4172,7 +4269,7 @@ func (x *AttendReply_NewContext) String() string {
 func (*AttendReply_NewContext) ProtoMessage() {}
 
 func (x *AttendReply_NewContext) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[53]
+	mi := &file_shard_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4309,7 @@ type CommitReply_Limits struct {
 
 func (x *CommitReply_Limits) Reset() {
 	*x = CommitReply_Limits{}
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4224,7 +4321,7 @@ func (x *CommitReply_Limits) String() string {
 func (*CommitReply_Limits) ProtoMessage() {}
 
 func (x *CommitReply_Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[54]
+	mi := &file_shard_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4362,7 @@ type Staged_Holder struct {
 
 func (x *Staged_Holder) Reset() {
 	*x = Staged_Holder{}
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4277,7 +4374,7 @@ func (x *Staged_Holder) String() string {
 func (*Staged_Holder) ProtoMessage() {}
 
 func (x *Staged_Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[55]
+	mi := &file_shard_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4331,7 +4428,7 @@ type LocateReply_Use struct {
 
 func (x *LocateReply_Use) Reset() {
 	*x = LocateReply_Use{}
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4343,7 +4440,7 @@ func (x *LocateReply_Use) String() string {
 func (*LocateReply_Use) ProtoMessage() {}
 
 func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[56]
+	mi := &file_shard_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4356,7 +4453,7 @@ func (x *LocateReply_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateReply_Use.ProtoReflect.Descriptor instead.
 func (*LocateReply_Use) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{49, 0}
+	return file_shard_proto_rawDescGZIP(), []int{51, 0}
 }
 
 func (x *LocateReply_Use) GetSnapshot() uint64 {
@@ -4426,7 +4523,7 @@ type CrossingsReply_Crossing struct {
 
 func (x *CrossingsReply_Crossing) Reset() {
 	*x = CrossingsReply_Crossing{}
-	mi := &file_shard_proto_msgTypes[57]
+	mi := &file_shard_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4438,7 +4535,7 @@ func (x *CrossingsReply_Crossing) String() string {
 func (*CrossingsReply_Crossing) ProtoMessage() {}
 
 func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[57]
+	mi := &file_shard_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4451,7 +4548,7 @@ func (x *CrossingsReply_Crossing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CrossingsReply_Crossing.ProtoReflect.Descriptor instead.
 func (*CrossingsReply_Crossing) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{51, 0}
+	return file_shard_proto_rawDescGZIP(), []int{53, 0}
 }
 
 func (x *CrossingsReply_Crossing) GetDir() uint64 {
@@ -4770,7 +4867,12 @@ const file_shard_proto_rawDesc = "" +
 	"NamedReply\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12,\n" +
 	"\bversions\x18\x02 \x03(\v2\x10.realmfs.VersionR\bversions\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"=\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"Q\n" +
+	"\x10ReleasingRequest\x12'\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12\x14\n" +
+	"\x05store\x18\x02 \x01(\rR\x05store\"$\n" +
+	"\x0eReleasingReply\x12\x12\n" +
+	"\x04soon\x18\x01 \x01(\bR\x04soon\"=\n" +
 	"\x12ShardStatusRequest\x12'\n" +
 	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\x96\x03\n" +
 	"\vShardStatus\x12\x1a\n" +
@@ -4853,7 +4955,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_shard_proto_goTypes = []any{
 	(Lock_Kind)(0),                  // 0: realmfs.Lock.Kind
 	(JudgeReply_Verdict)(0),         // 1: realmfs.JudgeReply.Verdict
@@ -4898,81 +5000,83 @@ var file_shard_proto_goTypes = []any{
 	(*JudgeReply)(nil),              // 40: realmfs.JudgeReply
 	(*NamedRequest)(nil),            // 41: realmfs.NamedRequest
 	(*NamedReply)(nil),              // 42: realmfs.NamedReply
-	(*ShardStatusRequest)(nil),      // 43: realmfs.ShardStatusRequest
-	(*ShardStatus)(nil),             // 44: realmfs.ShardStatus
-	(*AuditRequest)(nil),            // 45: realmfs.AuditRequest
-	(*AuditReply)(nil),              // 46: realmfs.AuditReply
-	(*LossRequest)(nil),             // 47: realmfs.LossRequest
-	(*LossesRequest)(nil),           // 48: realmfs.LossesRequest
-	(*LossesReply)(nil),             // 49: realmfs.LossesReply
-	(*LocateRequest)(nil),           // 50: realmfs.LocateRequest
-	(*LocateReply)(nil),             // 51: realmfs.LocateReply
-	(*CrossingsRequest)(nil),        // 52: realmfs.CrossingsRequest
-	(*CrossingsReply)(nil),          // 53: realmfs.CrossingsReply
-	(*ListReply_Map)(nil),           // 54: realmfs.ListReply.Map
-	(*AttendReply_NewContext)(nil),  // 55: realmfs.AttendReply.NewContext
-	(*CommitReply_Limits)(nil),      // 56: realmfs.CommitReply.Limits
-	(*Staged_Holder)(nil),           // 57: realmfs.Staged.Holder
-	(*LocateReply_Use)(nil),         // 58: realmfs.LocateReply.Use
-	(*CrossingsReply_Crossing)(nil), // 59: realmfs.CrossingsReply.Crossing
-	(*LogPoint)(nil),                // 60: realmfs.LogPoint
-	(*Place)(nil),                   // 61: realmfs.Place
-	(*Entry)(nil),                   // 62: realmfs.Entry
-	(*Inode)(nil),                   // 63: realmfs.Inode
-	(*Object)(nil),                  // 64: realmfs.Object
-	(*Holder)(nil),                  // 65: realmfs.Holder
-	(*Snapshot)(nil),                // 66: realmfs.Snapshot
-	(*Context)(nil),                 // 67: realmfs.Context
-	(*Quota)(nil),                   // 68: realmfs.Quota
-	(*Xattr)(nil),                   // 69: realmfs.Xattr
-	(*Version)(nil),                 // 70: realmfs.Version
+	(*ReleasingRequest)(nil),        // 43: realmfs.ReleasingRequest
+	(*ReleasingReply)(nil),          // 44: realmfs.ReleasingReply
+	(*ShardStatusRequest)(nil),      // 45: realmfs.ShardStatusRequest
+	(*ShardStatus)(nil),             // 46: realmfs.ShardStatus
+	(*AuditRequest)(nil),            // 47: realmfs.AuditRequest
+	(*AuditReply)(nil),              // 48: realmfs.AuditReply
+	(*LossRequest)(nil),             // 49: realmfs.LossRequest
+	(*LossesRequest)(nil),           // 50: realmfs.LossesRequest
+	(*LossesReply)(nil),             // 51: realmfs.LossesReply
+	(*LocateRequest)(nil),           // 52: realmfs.LocateRequest
+	(*LocateReply)(nil),             // 53: realmfs.LocateReply
+	(*CrossingsRequest)(nil),        // 54: realmfs.CrossingsRequest
+	(*CrossingsReply)(nil),          // 55: realmfs.CrossingsReply
+	(*ListReply_Map)(nil),           // 56: realmfs.ListReply.Map
+	(*AttendReply_NewContext)(nil),  // 57: realmfs.AttendReply.NewContext
+	(*CommitReply_Limits)(nil),      // 58: realmfs.CommitReply.Limits
+	(*Staged_Holder)(nil),           // 59: realmfs.Staged.Holder
+	(*LocateReply_Use)(nil),         // 60: realmfs.LocateReply.Use
+	(*CrossingsReply_Crossing)(nil), // 61: realmfs.CrossingsReply.Crossing
+	(*LogPoint)(nil),                // 62: realmfs.LogPoint
+	(*Place)(nil),                   // 63: realmfs.Place
+	(*Entry)(nil),                   // 64: realmfs.Entry
+	(*Inode)(nil),                   // 65: realmfs.Inode
+	(*Object)(nil),                  // 66: realmfs.Object
+	(*Holder)(nil),                  // 67: realmfs.Holder
+	(*Snapshot)(nil),                // 68: realmfs.Snapshot
+	(*Context)(nil),                 // 69: realmfs.Context
+	(*Quota)(nil),                   // 70: realmfs.Quota
+	(*Xattr)(nil),                   // 71: realmfs.Xattr
+	(*Version)(nil),                 // 72: realmfs.Version
 }
 var file_shard_proto_depIdxs = []int32{
 	3,  // 0: realmfs.Header.leases:type_name -> realmfs.LeaseClaim
-	60, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
+	62, // 1: realmfs.Header.seen:type_name -> realmfs.LogPoint
 	2,  // 2: realmfs.RenewRequest.header:type_name -> realmfs.Header
 	4,  // 3: realmfs.RenewReply.leases:type_name -> realmfs.Leases
 	2,  // 4: realmfs.LookupRequest.header:type_name -> realmfs.Header
-	61, // 5: realmfs.LookupRequest.place:type_name -> realmfs.Place
-	62, // 6: realmfs.LookupReply.entry:type_name -> realmfs.Entry
-	63, // 7: realmfs.LookupReply.inode:type_name -> realmfs.Inode
-	64, // 8: realmfs.LookupReply.objects:type_name -> realmfs.Object
+	63, // 5: realmfs.LookupRequest.place:type_name -> realmfs.Place
+	64, // 6: realmfs.LookupReply.entry:type_name -> realmfs.Entry
+	65, // 7: realmfs.LookupReply.inode:type_name -> realmfs.Inode
+	66, // 8: realmfs.LookupReply.objects:type_name -> realmfs.Object
 	4,  // 9: realmfs.LookupReply.leases:type_name -> realmfs.Leases
-	63, // 10: realmfs.LookupReply.dir:type_name -> realmfs.Inode
+	65, // 10: realmfs.LookupReply.dir:type_name -> realmfs.Inode
 	12, // 11: realmfs.LookupReply.listings:type_name -> realmfs.ListReply
-	60, // 12: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
+	62, // 12: realmfs.LookupReply.point:type_name -> realmfs.LogPoint
 	2,  // 13: realmfs.StatRequest.header:type_name -> realmfs.Header
-	63, // 14: realmfs.StatReply.inode:type_name -> realmfs.Inode
-	64, // 15: realmfs.StatReply.objects:type_name -> realmfs.Object
+	65, // 14: realmfs.StatReply.inode:type_name -> realmfs.Inode
+	66, // 15: realmfs.StatReply.objects:type_name -> realmfs.Object
 	4,  // 16: realmfs.StatReply.leases:type_name -> realmfs.Leases
 	12, // 17: realmfs.StatReply.listings:type_name -> realmfs.ListReply
-	60, // 18: realmfs.StatReply.point:type_name -> realmfs.LogPoint
+	62, // 18: realmfs.StatReply.point:type_name -> realmfs.LogPoint
 	2,  // 19: realmfs.ListRequest.header:type_name -> realmfs.Header
-	62, // 20: realmfs.ListReply.entries:type_name -> realmfs.Entry
-	63, // 21: realmfs.ListReply.inodes:type_name -> realmfs.Inode
-	63, // 22: realmfs.ListReply.dir:type_name -> realmfs.Inode
+	64, // 20: realmfs.ListReply.entries:type_name -> realmfs.Entry
+	65, // 21: realmfs.ListReply.inodes:type_name -> realmfs.Inode
+	65, // 22: realmfs.ListReply.dir:type_name -> realmfs.Inode
 	4,  // 23: realmfs.ListReply.leases:type_name -> realmfs.Leases
-	54, // 24: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
-	60, // 25: realmfs.ListReply.point:type_name -> realmfs.LogPoint
+	56, // 24: realmfs.ListReply.maps:type_name -> realmfs.ListReply.Map
+	62, // 25: realmfs.ListReply.point:type_name -> realmfs.LogPoint
 	2,  // 26: realmfs.SnapshotsRequest.header:type_name -> realmfs.Header
-	65, // 27: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
-	66, // 28: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
+	67, // 27: realmfs.SnapshotsRequest.for:type_name -> realmfs.Holder
+	68, // 28: realmfs.SnapshotsReply.snapshots:type_name -> realmfs.Snapshot
 	2,  // 29: realmfs.AcquireRequest.header:type_name -> realmfs.Header
-	63, // 30: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
-	64, // 31: realmfs.AcquireReply.objects:type_name -> realmfs.Object
-	67, // 32: realmfs.AcquireReply.context:type_name -> realmfs.Context
-	68, // 33: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
-	60, // 34: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
+	65, // 30: realmfs.AcquireReply.inode:type_name -> realmfs.Inode
+	66, // 31: realmfs.AcquireReply.objects:type_name -> realmfs.Object
+	69, // 32: realmfs.AcquireReply.context:type_name -> realmfs.Context
+	70, // 33: realmfs.AcquireReply.quotas:type_name -> realmfs.Quota
+	62, // 34: realmfs.AcquireReply.point:type_name -> realmfs.LogPoint
 	2,  // 35: realmfs.AttendRequest.header:type_name -> realmfs.Header
 	2,  // 36: realmfs.FinishedRequest.header:type_name -> realmfs.Header
 	19, // 37: realmfs.FinishedRequest.marks:type_name -> realmfs.Mark
 	4,  // 38: realmfs.AttendReply.leases:type_name -> realmfs.Leases
-	55, // 39: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
+	57, // 39: realmfs.AttendReply.contexts:type_name -> realmfs.AttendReply.NewContext
 	2,  // 40: realmfs.CommitRequest.header:type_name -> realmfs.Header
 	24, // 41: realmfs.CommitRequest.steps:type_name -> realmfs.Step
 	25, // 42: realmfs.CommitReply.outcomes:type_name -> realmfs.Outcome
-	56, // 43: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
-	60, // 44: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
+	58, // 43: realmfs.CommitReply.limits:type_name -> realmfs.CommitReply.Limits
+	62, // 44: realmfs.CommitReply.point:type_name -> realmfs.LogPoint
 	26, // 45: realmfs.Step.changes:type_name -> realmfs.Changes
 	30, // 46: realmfs.Step.make:type_name -> realmfs.Make
 	31, // 47: realmfs.Step.link:type_name -> realmfs.Link
@@ -4981,52 +5085,53 @@ var file_shard_proto_depIdxs = []int32{
 	35, // 50: realmfs.Step.set_attr:type_name -> realmfs.SetAttr
 	36, // 51: realmfs.Step.set_xattr:type_name -> realmfs.SetXattr
 	38, // 52: realmfs.Step.set_lock:type_name -> realmfs.SetLock
-	63, // 53: realmfs.Outcome.inodes:type_name -> realmfs.Inode
+	65, // 53: realmfs.Outcome.inodes:type_name -> realmfs.Inode
 	37, // 54: realmfs.Outcome.conflict:type_name -> realmfs.Lock
 	27, // 55: realmfs.Changes.files:type_name -> realmfs.FileChange
 	16, // 56: realmfs.Changes.claims:type_name -> realmfs.Claims
 	29, // 57: realmfs.FileChange.objects:type_name -> realmfs.Staged
 	28, // 58: realmfs.FileChange.drop:type_name -> realmfs.DropPrivileges
-	64, // 59: realmfs.Staged.object:type_name -> realmfs.Object
-	57, // 60: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
-	61, // 61: realmfs.Make.place:type_name -> realmfs.Place
-	61, // 62: realmfs.Link.place:type_name -> realmfs.Place
-	61, // 63: realmfs.Remove.place:type_name -> realmfs.Place
+	66, // 59: realmfs.Staged.object:type_name -> realmfs.Object
+	59, // 60: realmfs.Staged.holders:type_name -> realmfs.Staged.Holder
+	63, // 61: realmfs.Make.place:type_name -> realmfs.Place
+	63, // 62: realmfs.Link.place:type_name -> realmfs.Place
+	63, // 63: realmfs.Remove.place:type_name -> realmfs.Place
 	32, // 64: realmfs.Remove.remover:type_name -> realmfs.Remover
-	61, // 65: realmfs.Rename.from:type_name -> realmfs.Place
-	61, // 66: realmfs.Rename.to:type_name -> realmfs.Place
+	63, // 65: realmfs.Rename.from:type_name -> realmfs.Place
+	63, // 66: realmfs.Rename.to:type_name -> realmfs.Place
 	32, // 67: realmfs.Rename.remover:type_name -> realmfs.Remover
 	28, // 68: realmfs.SetAttr.drop:type_name -> realmfs.DropPrivileges
-	69, // 69: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
+	71, // 69: realmfs.SetXattr.xattr:type_name -> realmfs.Xattr
 	0,  // 70: realmfs.Lock.kind:type_name -> realmfs.Lock.Kind
 	37, // 71: realmfs.SetLock.lock:type_name -> realmfs.Lock
 	2,  // 72: realmfs.JudgeRequest.header:type_name -> realmfs.Header
-	70, // 73: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
+	72, // 73: realmfs.JudgeRequest.versions:type_name -> realmfs.Version
 	1,  // 74: realmfs.JudgeReply.verdicts:type_name -> realmfs.JudgeReply.Verdict
-	60, // 75: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
+	62, // 75: realmfs.JudgeReply.point:type_name -> realmfs.LogPoint
 	2,  // 76: realmfs.NamedRequest.header:type_name -> realmfs.Header
-	70, // 77: realmfs.NamedRequest.after:type_name -> realmfs.Version
-	70, // 78: realmfs.NamedReply.versions:type_name -> realmfs.Version
-	2,  // 79: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
-	2,  // 80: realmfs.AuditRequest.header:type_name -> realmfs.Header
-	2,  // 81: realmfs.LossRequest.header:type_name -> realmfs.Header
-	70, // 82: realmfs.LossRequest.versions:type_name -> realmfs.Version
-	2,  // 83: realmfs.LossesRequest.header:type_name -> realmfs.Header
-	70, // 84: realmfs.LossesRequest.versions:type_name -> realmfs.Version
-	2,  // 85: realmfs.LocateRequest.header:type_name -> realmfs.Header
-	70, // 86: realmfs.LocateRequest.versions:type_name -> realmfs.Version
-	58, // 87: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
-	2,  // 88: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
-	59, // 89: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
-	64, // 90: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
-	67, // 91: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
-	68, // 92: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
-	62, // 93: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	72, // 77: realmfs.NamedRequest.after:type_name -> realmfs.Version
+	72, // 78: realmfs.NamedReply.versions:type_name -> realmfs.Version
+	2,  // 79: realmfs.ReleasingRequest.header:type_name -> realmfs.Header
+	2,  // 80: realmfs.ShardStatusRequest.header:type_name -> realmfs.Header
+	2,  // 81: realmfs.AuditRequest.header:type_name -> realmfs.Header
+	2,  // 82: realmfs.LossRequest.header:type_name -> realmfs.Header
+	72, // 83: realmfs.LossRequest.versions:type_name -> realmfs.Version
+	2,  // 84: realmfs.LossesRequest.header:type_name -> realmfs.Header
+	72, // 85: realmfs.LossesRequest.versions:type_name -> realmfs.Version
+	2,  // 86: realmfs.LocateRequest.header:type_name -> realmfs.Header
+	72, // 87: realmfs.LocateRequest.versions:type_name -> realmfs.Version
+	60, // 88: realmfs.LocateReply.uses:type_name -> realmfs.LocateReply.Use
+	2,  // 89: realmfs.CrossingsRequest.header:type_name -> realmfs.Header
+	61, // 90: realmfs.CrossingsReply.crossings:type_name -> realmfs.CrossingsReply.Crossing
+	66, // 91: realmfs.ListReply.Map.objects:type_name -> realmfs.Object
+	69, // 92: realmfs.AttendReply.NewContext.context:type_name -> realmfs.Context
+	70, // 93: realmfs.CommitReply.Limits.quotas:type_name -> realmfs.Quota
+	64, // 94: realmfs.CrossingsReply.Crossing.entry:type_name -> realmfs.Entry
+	95, // [95:95] is the sub-list for method output_type
+	95, // [95:95] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -5053,7 +5158,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   58,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
