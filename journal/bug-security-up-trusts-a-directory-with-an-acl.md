@@ -18,4 +18,5 @@
 
 **Cost** A directory of mode 775 is now refused if its group is root's, or comes from a directory service. `chmod g-w` cures that.
 
-**Attack** A second reader saw the first test fail without the look at the ACL. By the code any failure to read the ACL, the users or the groups counts as shared, and a default ACL shows on each directory as it is made.
+**Attack** A second reader found that, run by root, the first test passes without the look at the ACL, since root's group is refused anyway. `TestAnACLCountsThoughTheGroupIsTheOwners` fails without it.
+By the code any failure to read the ACL, the users or the groups counts as shared, and a default ACL shows on each directory as it is made.

@@ -42,6 +42,20 @@ func TestADirectoryIsSharedIfItsACLLetsAnotherUserWrite(t *testing.T) {
 	}
 }
 
+// Root's group is never excused, so root gives the directory to daemon, who has a group of its own.
+func TestAnACLCountsThoughTheGroupIsTheOwners(t *testing.T) {
+	dir := t.TempDir()
+	allow(t, dir, 7)
+	if os.Geteuid() == 0 {
+		if err := os.Chown(dir, 1, 1); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if info, err := os.Stat(dir); err != nil || !othersMayWrite(dir, info) {
+		t.Errorf("the directory counts as private, or Stat gives %v", err)
+	}
+}
+
 func TestAGroupIsTheOwnersOnlyIfNobodyElseIsInIt(t *testing.T) {
 	ann := &user.User{Username: "ann", Uid: "1000", Gid: "1000"}
 	const alone = "root:x:0:0::/root:/bin/sh\nann:x:1000:1000::/home/ann:/bin/sh\n"
