@@ -45,7 +45,9 @@ func TestAGivenUpFrameCountsAsDamaged(t *testing.T) {
 		shard, header := realm.Shard(1), &pb.Header{Shard: 1}
 		file, err := wire.Stat.Ask(ctx, cluster.Router, shard, &pb.StatRequest{Header: header, Ino: node.Ino, Objects: 1})
 		check(err)
-		cluster.Net.SetHook(func(call simnet.Call) simnet.Fate { return simnet.Fate{DropRequest: call.Request.Method == wire.Found.ID} })
+		cluster.Net.SetHook(func(call simnet.Call) simnet.Fate {
+			return simnet.Fate{DropRequest: call.Request.Method == wire.Found.ID}
+		})
 		_, err = wire.GiveUp.Ask(ctx, cluster.Router, shard, &pb.LossRequest{Header: header, Versions: []*pb.Version{file.Objects[0].Version}})
 		check(err)
 		if len(damaged()) == 0 {
