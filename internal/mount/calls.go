@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -104,40 +103,6 @@ func (c *writeCall) isOver() bool {
 		return unix.Kill(int(c.thread), 0) == unix.ESRCH
 	}
 	return count != c.count
-}
-
-// continues reports whether another piece of a pwritev2 is sure to follow the present one, which ends at
-// the given offset. That takes one more byte in the caller's buffers, which the kernel can read and may write.
-func (r *request) continues(c *writeCall, end uint64) bool {
-	call, done := r.systemCall(), c.bytes.Load()
-	var limit unix.Rlimit
-	if call.number != unix.SYS_PWRITEV2 || call.count == 0 || call.count > maxBuffers || done >= client.MaxWholeWrite ||
-		unix.Prlimit(int(c.thread), unix.RLIMIT_FSIZE, nil, &limit) != nil || end >= limit.Cur {
-		return false
-	}
-	_, found := within(countLimit, func() (struct{}, bool) {
-		buffers := make([]unix.RemoteIovec, call.count)
-		size := len(buffers) * int(unsafe.Sizeof(buffers[0]))
-		if !c.peek(uintptr(call.address), unsafe.Slice((*byte)(unsafe.Pointer(&buffers[0])), size)) {
-			return struct{}{}, false
-		}
-		for _, buffer := range buffers {
-			if done < uint64(buffer.Len) {
-				return struct{}{}, c.peek(buffer.Base+uintptr(done), make([]byte, 1))
-			}
-			done -= uint64(buffer.Len)
-		}
-		return struct{}{}, false
-	})
-	return found
-}
-
-// peek reads the caller's memory.
-func (c *writeCall) peek(address uintptr, into []byte) bool {
-	local := []unix.Iovec{{Base: &into[0]}}
-	local[0].SetLen(len(into))
-	n, err := unix.ProcessVMReadv(int(c.thread), local, []unix.RemoteIovec{{Base: address, Len: len(into)}}, 0)
-	return err == nil && n == len(into)
 }
 
 func procPath(thread uint32, name string) string {

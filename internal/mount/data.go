@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"cmp"
 	"syscall"
 	"time"
 
@@ -20,13 +19,9 @@ const (
 	afterShortPiece = 100 * time.Millisecond
 )
 
-const (
-	// minScattered is the shortest piece of a direct write that can have a successor. It has a
-	// byte from each of the pages that a request can refer to.
-	minScattered = 256
-	// maxBuffers is the most that a writev has.
-	maxBuffers = 1024
-)
+// minScattered is the shortest piece of a direct write that can have a successor. It has a
+// byte from each of the pages that a request can refer to.
+const minScattered = 256
 
 func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	r := f.begin(interrupt, &in.InHeader)
@@ -93,16 +88,16 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 	}
 	piece.Appends = func() bool { return r.appends(piece.Append) }
 	synchronous, direct := in.Flags&syscall.O_DSYNC != 0, r.node.pages.isDirect(in.Fh)
+	if synchronous && direct {
+		// No fsync follows, and if a later piece fails, the kernel gives its caller
+		// the count of the earlier ones. So each is confirmed as if it were the last.
+		return piece
+	}
 	var call *writeCall
 	if len(data) >= minScattered || !direct {
 		call = r.callOf(len(data))
 	}
 	switch size := uint64(len(data)); {
-	case synchronous && direct: // No fsync follows, so any piece that may be the last must be confirmed.
-		if call == nil || !r.continues(call, in.Offset+size) {
-			return piece
-		}
-		piece.More, piece.Patience = true, afterFullPiece
 	case size == device.MaxWrite:
 		piece.More, piece.Patience = true, afterFullPiece
 	case synchronous: // The kernel marks the end with an fsync.
@@ -142,11 +137,6 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 		}
 		n.pages.order.Unlock()
 	}
-	// This is pwritev2's RWF_DSYNC.
-	confirms := in.Flags&syscall.O_DSYNC != 0 && r.node.pages.isDirect(in.Fh)
-	if err != nil && confirms && client.Errno(err) != syscall.EIO {
-		err = cmp.Or(file.Sync(r.ctx), err) // The kernel will give its caller the count of the earlier pieces.
-	}
 	if err != nil {
 		return err
 	}
@@ -158,7 +148,7 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 	if written.start > in.Offset && in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 {
 		r.catchUp(r.node, client.Recent) // Or the offsets after all later appends would be too small as well.
 	}
-	if confirms && !piece.More {
+	if in.Flags&syscall.O_DSYNC != 0 && r.node.pages.isDirect(in.Fh) { // This is pwritev2's RWF_DSYNC.
 		return file.Sync(r.ctx)
 	}
 	return nil

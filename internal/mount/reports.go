@@ -176,9 +176,10 @@ func inOneProcess(thread, other uint32) bool {
 
 // systemCall is what a thread waits in. Its arguments are named as for pwritev2.
 type systemCall struct {
-	number                     int
-	descriptor, address, count uint64 // The first three.
-	flags                      uint64 // The sixth.
+	number     int
+	descriptor uint64 // The first.
+	count      uint64 // The third.
+	flags      uint64 // The sixth.
 }
 
 var (
@@ -233,5 +234,5 @@ func parseSystemCall(text string) systemCall {
 	if err != nil {
 		return unknownCall
 	}
-	return systemCall{number, arguments[0], arguments[1], arguments[2], arguments[5]}
+	return systemCall{number, arguments[0], arguments[2], arguments[5]}
 }
