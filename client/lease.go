@@ -26,12 +26,13 @@ const (
 
 // lease is this client's claim to write a file (R13).
 type lease struct {
-	state   leaseState
-	yield   bool      // It has been recalled, or its file closed.
-	used    bool      // An operation has entered the log since the grant.
-	waiters int       // Operations that wait for it.
-	asked   time.Time // When the latest request for it began.
-	failure *error    // Where the latest request for it leaves its error.
+	state    leaseState
+	yield    bool      // It has been recalled, or its file closed.
+	recalled bool      // Another client waits for it.
+	used     bool      // An operation has entered the log since the grant.
+	waiters  int       // Operations that wait for it.
+	asked    time.Time // When the latest request for it began.
+	failure  *error    // Where the latest request for it leaves its error.
 }
 
 // awaitLeaseLocked waits until the lease has moved on. The caller
@@ -130,6 +131,7 @@ func (c *Client) acquire(s *session, n *inode, failure *error) {
 		n.learnContext(reply.Context)
 		c.learnRoom(s, n, reply.Quotas)
 		n.lease.state, n.lease.yield = held, n.lease.yield || reply.Wanted
+		n.lease.recalled = n.lease.recalled || reply.Wanted
 		c.reviewLocked(n)
 	}
 	n.changed.raise()
@@ -142,7 +144,7 @@ func (c *Client) reviewLocked(n *inode) {
 	if l.state != held || !l.used && l.waiters > 0 || !l.yield && !n.record.LeaseVoid && n.writers > 0 {
 		return
 	}
-	if !c.session.log.KeepsLease(n) {
+	if !c.session.log.KeepsLease(n, l.recalled) {
 		c.releaseLocked(n)
 	}
 }
@@ -160,6 +162,6 @@ func (c *Client) recallLocked(n *inode) {
 		c.releaseLocked(n)
 		return
 	}
-	n.lease.yield = true
+	n.lease.yield, n.lease.recalled = true, true
 	c.reviewLocked(n)
 }

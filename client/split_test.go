@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -119,6 +120,141 @@ func TestASlowWriterGetsNobodyFenced(t *testing.T) {
 				w.ok(log.Close(w.ctx))
 				w.ok(f.Close(w.ctx))
 				w.holds(w.b, "log", []byte("line"))
+			})
+		})
+	}
+}
+
+// Each piece spends a second in the client, as it would waiting for slow stores, and the caller is never late.
+func TestALongWriteToSlowStoresGetsNobodyFenced(t *testing.T) {
+	run(t, func(w *world) {
+		f, call := w.open(w.a, "f", create), &watched{}
+		w.ok(f.Truncate(w.ctx, 64*mib))
+		piece := client.Write{Data: make([]byte, 32*mib), More: true, Call: call}
+		w.ok(second(f.Write(w.ctx, piece)))
+		long := background(func() (err error) {
+			defer call.returned.Store(true)
+			piece.Data, piece.Appends = []byte("x"), func() bool { time.Sleep(time.Second); return false }
+			for piece.Offset = 32 * mib; piece.Offset < 32*mib+60 && err == nil; piece.Offset++ {
+				_, err = f.Write(w.ctx, piece)
+			}
+			return err
+		})
+		rival := w.open(w.b, "f", os.O_WRONLY)
+		w.within(20*time.Second, func() { w.write(rival, 0, []byte("rival")) })
+		w.ok(rival.Close(w.ctx))
+		w.ok(long())
+		w.ok(f.Close(w.ctx))
+	})
+}
+
+// counted is a write() that stalls for ever, and counts the looks at it.
+type counted struct{ looks *atomic.Int64 }
+
+func (c *counted) Progress() client.Progress {
+	c.looks.Add(1)
+	return client.UnderWay
+}
+
+// A look takes a real mount tens of microseconds, with the client's lock held.
+func TestHundredsOfStalledWritesDoNotKeepTheClientBusy(t *testing.T) {
+	run(t, func(w *world) {
+		const writers = 200
+		var files []*client.File
+		for i := range writers {
+			files = append(files, w.open(w.a, strconv.Itoa(i), create))
+			w.write(files[i], 0, []byte("earlier"))
+		}
+		var looks atomic.Int64
+		for _, f := range files {
+			w.ok(second(f.Write(w.ctx, client.Write{Data: []byte("piece"), More: true, Call: &counted{&looks}})))
+		}
+		w.within(5*time.Second, func() { w.save(w.a, "other", []byte("saved")) })
+		if looks.Load() > 200*writers {
+			t.Errorf("one save took %d looks", looks.Load())
+		}
+	})
+}
+
+// modelFile is what a test expects of a file.
+type modelFile struct {
+	name       string
+	handle     *client.File
+	whole, now []byte   // Without the write that is under way, and with it.
+	call       *watched // That write, if there is one,
+	next       int      // and where it goes on.
+}
+
+func (f *modelFile) endWrite() {
+	if f.call != nil {
+		f.call.returned.Store(true)
+	}
+	f.call, f.whole = nil, f.now
+}
+
+// step does one thing at random. Its places and lengths often meet the ends of objects.
+func (f *modelFile) step(w *world, random *rand.Rand) {
+	place := func(most int) int { return random.IntN(most)/(mib/2)*(mib/2) + random.IntN(2)*random.IntN(3000) }
+	data := noise(random.Uint64(), max(1, place(2*mib)))
+	switch choice := random.IntN(10); {
+	case choice < 6:
+		if f.call == nil {
+			f.call, f.next = &watched{}, []int{len(f.now), place(3 * mib)}[random.IntN(2)]
+		}
+		appends := f.next == len(f.now)
+		w.ok(second(f.handle.Write(w.ctx, client.Write{Data: data, Offset: int64(f.next), Append: appends, More: true, Call: f.call})))
+		f.now, f.next = overlay(f.now, f.next, data), f.next+len(data)
+		if f.next < 5*mib {
+			return
+		}
+	case choice == 6:
+		f.endWrite()
+		size := place(3 * mib)
+		w.ok(f.handle.Truncate(w.ctx, uint64(size)))
+		f.now = overlay(f.now, size, nil)[:size]
+	case choice == 7:
+		f.endWrite()
+		offset := place(3 * mib)
+		w.write(f.handle, offset, data)
+		f.now = overlay(f.now, offset, data)
+	case choice == 8:
+		w.ok(f.handle.Flush(w.ctx))
+		return
+	}
+	f.endWrite()
+}
+
+// Staging takes time, so that cuts meet jobs in flight.
+func TestSnapshotsHoldJustTheWritesThatHaveReturned(t *testing.T) {
+	for seed := range uint64(9) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runWith(t, sim.Options{DirtyBytes: 32 * mib}, func(w *world) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				w.slowStaging(time.Duration(seed%3) * 10 * time.Millisecond)
+				x, y := w.twoShards()
+				files := []*modelFile{{name: x + "/f"}, {name: y + "/f"}}
+				for _, f := range files {
+					f.handle = w.open(w.a, f.name, create)
+				}
+				for i := range 60 {
+					files[random.IntN(len(files))].step(w, random)
+					time.Sleep(time.Duration(random.IntN(3)*random.IntN(8)) * time.Millisecond)
+					if random.IntN(8) > 0 {
+						continue
+					}
+					snapshot := fmt.Sprint(".snap/", i)
+					w.mkdir(w.a, snapshot)
+					for _, f := range files {
+						w.holds(w.b, snapshot+"/"+f.name, f.whole)
+						w.shows(f.handle, f.now)
+					}
+				}
+				for _, f := range files {
+					f.endWrite()
+					w.ok(f.handle.Close(w.ctx))
+					w.holds(w.b, f.name, f.now)
+				}
+				w.tidy()
 			})
 		})
 	}

@@ -1,11 +1,10 @@
 package mount
 
 import (
-	"bytes"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -17,12 +16,14 @@ import (
 // FUSE does not say where a write() ends, but procfs does. It counts each thread's writes as they
 // return. So pieces with the same count belong to one call, and a greater count shows that the call is over.
 // The same count shows that it is not, provided that it is a call of a kind that is counted.
+// That is seen while the first piece waits for its answer. Later, the thread may be in its next call.
 
 const (
 	// Reading procfs waits while the process is in execve, which may be waiting for this mount.
 	// The client's lock is held during a glance, which can be repeated.
 	glanceLimit = 20 * time.Millisecond
-	countLimit  = time.Second
+	// sleepLimit is how long a caller may take to begin waiting for its answer. An asynchronous one never need.
+	sleepLimit = time.Second
 )
 
 // countedCalls are those that write to their first argument, and are counted once all is written.
@@ -31,33 +32,43 @@ var countedCalls = []int{unix.SYS_WRITE, unix.SYS_PWRITE64, unix.SYS_WRITEV, uni
 // writeCall is one write() of a thread that procfs shows.
 type writeCall struct {
 	thread uint32
-	count  uint64 // Of the thread's writes before this one.
-	ino    uint64 // As stat gives it.
+	count  uint64     // Of the thread's writes before this one.
+	ino    uint64     // As stat gives it.
+	seen   systemCall // At the first piece. It is unknownCall if the mount may not see that.
 
 	bytes    atomic.Uint64 // Of its pieces so far.
-	likely   atomic.Bool   // By its size, the latest piece is not the last.
-	counted  atomic.Bool   // The thread has been seen in one of countedCalls.
 	glancing atomic.Bool
 }
 
-// callOf returns the call that a piece belongs to, or nil if that cannot be seen.
+// callOf returns the call that a piece belongs to, or nil if its end cannot be seen.
 func (r *request) callOf(bytes int) *writeCall {
-	thread := r.caller.Pid
+	thread, n, kernel := r.caller.Pid, r.node, r.kernel
 	if !isVisible(thread) {
 		return nil
 	}
-	count, found := within(countLimit, func() (uint64, bool) { return procNumber(thread, "io", "syscw:") })
+	call, found := within(2*sleepLimit, func() (*writeCall, bool) {
+		count, found := countOf(thread)
+		if latest := n.writing.Load(); !found || latest != nil && latest.thread == thread && latest.count == count {
+			return latest, found
+		}
+		seen, err := awaitSystemCall(thread, sleepLimit, kernel.Relieve)
+		call := &writeCall{thread: thread, count: count, ino: inodeNumber(n.id), seen: seen}
+		return call, err != nil || seen == stillRunning || call.isCounted()
+	})
 	if !found {
 		return nil
 	}
-	call := r.node.writing.Load()
-	if call == nil || call.thread != thread || call.count != count {
-		call = &writeCall{thread: thread, count: count, ino: inodeNumber(r.node.id)}
-		r.node.writing.Store(call)
+	n.writing.Store(call)
+	if call.seen == stillRunning { // It is remembered, so that its next pieces need not wait too.
+		return nil
 	}
 	call.bytes.Add(uint64(bytes))
 	return call
 }
+
+func (c *writeCall) isCounted() bool { return slices.Contains(countedCalls, c.seen.number) }
+
+func countOf(thread uint32) (uint64, bool) { return procNumber(thread, "io", "syscw:") }
 
 // Progress implements client.Call.
 func (c *writeCall) Progress() client.Progress {
@@ -75,52 +86,37 @@ func (c *writeCall) Progress() client.Progress {
 }
 
 func (c *writeCall) glance() client.Progress {
-	if c.isOver() {
+	switch count, found := countOf(c.thread); {
+	case found && count != c.count, !found && unix.Kill(int(c.thread), 0) == unix.ESRCH:
 		return client.Returned
-	} else if c.counted.Load() {
-		return client.UnderWay
-	}
-	text, err := os.ReadFile(procPath(c.thread, "syscall"))
-	call := parseSystemCall(string(text))
-	ino, known := procNumber(c.thread, fmt.Sprint("fdinfo/", call.descriptor), "ino:")
-	switch counted := slices.Contains(countedCalls, call.number); {
-	case c.isOver(): // What has just been read may be of a later call.
-		return client.Returned
-	case string(text) == "running\n":
-		return client.Unclear
-	case counted && known && ino == c.ino:
-		c.counted.Store(true)
-		return client.UnderWay
-	case err != nil || counted && !known || c.likely.Load():
+	case !found || !c.isCounted():
 		return client.Hidden
 	}
-	return client.Returned // It is a splice or is asynchronous, and the piece looks like its last.
-}
-
-func (c *writeCall) isOver() bool {
-	count, found := procNumber(c.thread, "io", "syscw:")
-	if !found {
-		return unix.Kill(int(c.thread), 0) == unix.ESRCH
+	// If the pieces were asynchronous, the thread may have gone on to write elsewhere.
+	if ino, known := procNumber(c.thread, fmt.Sprint("fdinfo/", c.seen.descriptor), "ino:"); !known || ino != c.ino {
+		return client.Hidden
 	}
-	return count != c.count
+	return client.UnderWay
 }
 
-func procPath(thread uint32, name string) string {
-	return fmt.Sprintf("/proc/%d/task/%[1]d/%s", thread, name)
-}
-
-// procNumber returns the number that follows a label in one of a thread's short files.
-func procNumber(thread uint32, name, label string) (uint64, bool) {
-	fd, err := unix.Open(procPath(thread, name), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+// procText reads one of a thread's short files, with fewer system calls than package os takes.
+func procText(thread uint32, name string) (string, error) {
+	fd, err := unix.Open(fmt.Sprintf("/proc/%d/task/%[1]d/%s", thread, name), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return 0, false
+		return "", err
 	}
 	defer unix.Close(fd)
 	var text [256]byte
-	size, _ := unix.Read(fd, text[:])
-	_, rest, _ := bytes.Cut(text[:max(size, 0)], []byte("\n"+label))
-	line, _, whole := bytes.Cut(rest, []byte("\n"))
-	number, err := strconv.ParseUint(string(bytes.TrimSpace(line)), 10, 64)
+	size, err := unix.Read(fd, text[:])
+	return string(text[:max(size, 0)]), err
+}
+
+// procNumber returns the number that follows a label in such a file.
+func procNumber(thread uint32, name, label string) (uint64, bool) {
+	text, _ := procText(thread, name)
+	_, rest, _ := strings.Cut(text, "\n"+label)
+	line, _, whole := strings.Cut(rest, "\n")
+	number, err := strconv.ParseUint(strings.TrimSpace(line), 10, 64)
 	return number, whole && err == nil
 }
 

@@ -93,10 +93,6 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 		// the count of the earlier ones. So each is confirmed as if it were the last.
 		return piece
 	}
-	var call *writeCall
-	if len(data) >= minScattered || !direct {
-		call = r.callOf(len(data))
-	}
 	switch size := uint64(len(data)); {
 	case size == device.MaxWrite:
 		piece.More, piece.Patience = true, afterFullPiece
@@ -106,9 +102,10 @@ func (r *request) pieceOf(in *fuse.WriteIn, data []byte) client.Write {
 		// The kernel also ends a piece at a page that it has filled only in part.
 		piece.More, piece.Patience = true, afterShortPiece
 	}
-	if call != nil {
-		call.likely.Store(piece.More)
-		piece.More, piece.Call = true, call
+	if len(data) >= minScattered || !direct {
+		if call := r.callOf(len(data)); call != nil {
+			piece.More, piece.Call = true, call
+		}
 	}
 	return piece
 }
@@ -159,6 +156,7 @@ func (r *request) write(in *fuse.WriteIn, data []byte) error {
 // and are returned unless an fsync will follow.
 func (r *request) noteCachedWrite(in *fuse.WriteIn, data []byte, basis client.Basis, written span, err error) spans {
 	p, copied := r.node.pages, span{in.Offset, in.Offset + uint64(len(data))}
+	r.noteMapper()
 	doubtful := p.patch(extent{in.Offset, data}, basis)
 	switch {
 	case err != nil:

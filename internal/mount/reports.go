@@ -183,8 +183,9 @@ type systemCall struct {
 }
 
 var (
-	pageFault   = systemCall{number: -1} // The thread waits in the kernel, and has made no call.
-	unknownCall = systemCall{number: -2}
+	pageFault    = systemCall{number: -1} // The thread waits in the kernel, and has made no call.
+	unknownCall  = systemCall{number: -2}
+	stillRunning = systemCall{number: -3}
 )
 
 // splices reports whether the kernel may try the rest again after an error, and still return a count.
@@ -199,23 +200,25 @@ func (r *request) systemCall() systemCall {
 		return unknownCall
 	}
 	r.kernel.Relieve()
-	found, deadline := make(chan systemCall, 1), time.Now().Add(lookLimit)
-	go func() { // It ends at the latest when the request has been answered.
-		for {
-			text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/syscall", thread))
-			if string(text) != "running\n" || time.Now().After(deadline) { // It has yet to fall asleep.
-				found <- parseSystemCall(string(text))
-				return
-			}
-			time.Sleep(50 * time.Microsecond)
-		}
-	}()
-	select {
-	case call := <-found:
-		return call
-	case <-time.After(lookLimit):
+	call, found := within(lookLimit, func() (systemCall, bool) { // It ends at the latest when the request has been answered.
+		call, _ := awaitSystemCall(thread, lookLimit, func() {})
+		return call, call != stillRunning
+	})
+	if !found {
 		return unknownCall
 	}
+	return call
+}
+
+// awaitSystemCall gives a thread time to fall asleep. It calls beforePause each time that it has not.
+func awaitSystemCall(thread uint32, limit time.Duration, beforePause func()) (systemCall, error) {
+	for deadline := time.Now().Add(limit); time.Now().Before(deadline); time.Sleep(50 * time.Microsecond) {
+		if text, err := procText(thread, "syscall"); text != "running\n" {
+			return parseSystemCall(text), err
+		}
+		beforePause()
+	}
+	return stillRunning, nil
 }
 
 // parseSystemCall reads the format of proc_pid_syscall(5).
@@ -223,7 +226,8 @@ func parseSystemCall(text string) systemCall {
 	fields := strings.Fields(text)
 	if len(fields) == 3 && fields[0] == "-1" {
 		return pageFault
-	} else if len(fields) < 7 {
+	} else if len(fields) < 7 || fields[len(fields)-1] == "0x0" {
+		// A worker of io_uring has no program counter, and shows the call during which it was made.
 		return unknownCall
 	}
 	number, err := strconv.Atoi(fields[0])

@@ -47,11 +47,14 @@ type mappings struct {
 	files map[*node]*mapping
 }
 
-// mapping is who may have a file mapped. mappings.mu guards it.
+// mapping is who may have a file mapped. mappings.mu guards that.
 type mapping struct {
 	users  map[uint32]uint32 // By process.
-	thread uint32            // The last to read a page.
-	link   string            // The name in procfs that has last led to the file.
+	thread uint32            // The last to fill a page.
+
+	// Each of these has room for one. Both steps can block a thread, and Go ends a process that has 10,000.
+	searching, saving chan struct{}
+	link              string // The name in procfs that has last led to the file. It belongs to whoever is searching.
 }
 
 // deviceOf returns the device of a new mount, without asking it.
@@ -63,7 +66,7 @@ func deviceOf(dir string) uint64 {
 	return unix.Mkdev(stat.Dev_major, stat.Dev_minor)
 }
 
-// noteMapper follows a read of pages, without which nothing can be stored to them.
+// noteMapper follows a read of pages or a cached write, without which there are none to store to.
 func (r *request) noteMapper() {
 	all, thread := &r.mappings, r.caller.Pid
 	if all.device == 0 || !isVisible(thread) || !r.node.isMappable() {
@@ -73,7 +76,7 @@ func (r *request) noteMapper() {
 	defer all.mu.Unlock()
 	m := all.files[r.node]
 	if m == nil {
-		m = &mapping{users: map[uint32]uint32{}}
+		m = &mapping{users: map[uint32]uint32{}, searching: make(chan struct{}, 1), saving: make(chan struct{}, 1)}
 		all.files[r.node] = m
 	}
 	if m.thread != thread {
@@ -122,14 +125,19 @@ func (r *request) awaitStores() error {
 // awaitStoresTo gives up on a file whose lease another client does not hand over. The request
 // may have a directory locked, and a paused client must not delay the snapshots of that (P5).
 func (r *request) awaitStoresTo(n *node, processes []uint32) {
-	if r.client.AwaitsOtherWriter(r.ctx, n.id) {
+	all := &r.mappings
+	all.mu.Lock()
+	m := all.files[n]
+	all.mu.Unlock()
+	if m == nil || r.client.AwaitsOtherWriter(r.ctx, n.id) {
 		return
 	}
-	done, all := make(chan struct{}), &r.mappings
+	done, abandoned := make(chan struct{}), make(chan struct{})
+	defer close(abandoned)
 	go func() {
 		defer close(done)
-		if path, found := all.find(n, processes); found {
-			all.writeBack(path)
+		if path, found := all.find(m, inodeNumber(n.id), processes); found {
+			inTurn(m.saving, abandoned, func() { all.writeBack(path) })
 			unix.Close(path)
 		}
 	}()
@@ -147,6 +155,16 @@ func (r *request) awaitStoresTo(n *node, processes []uint32) {
 	}
 }
 
+// inTurn calls do once it has the place, unless it is abandoned first.
+func inTurn(place, abandoned chan struct{}, do func()) {
+	select {
+	case place <- struct{}{}:
+		do()
+		<-place
+	case <-abandoned:
+	}
+}
+
 // awaitStoresBefore is awaitStores for a piece of a direct write, unless an earlier piece has done that.
 func (r *request) awaitStoresBefore(in *fuse.WriteIn, piece client.Write) error {
 	if in.WriteFlags&fuse.WRITE_LOCKOWNER == 0 || len(r.mappedBy(r.caller.Uid)) == 0 {
@@ -160,28 +178,18 @@ func (r *request) awaitStoresBefore(in *fuse.WriteIn, piece client.Write) error 
 
 // find returns an O_PATH descriptor of a file, if one of some processes has it mapped. A process
 // can keep its list of mappings locked, so it gives up after a while.
-func (all *mappings) find(n *node, processes []uint32) (path int, found bool) {
-	all.mu.Lock()
-	m := all.files[n]
-	if m == nil {
-		all.mu.Unlock()
-		return 0, false
-	}
-	latest := m.link
-	all.mu.Unlock()
-	ino, result, abandoned := inodeNumber(n.id), make(chan int), make(chan struct{})
+func (all *mappings) find(m *mapping, ino uint64, processes []uint32) (path int, found bool) {
+	result, abandoned := make(chan int), make(chan struct{})
 	defer close(abandoned)
-	go func() {
-		link, path := all.search(latest, ino, processes)
-		all.mu.Lock()
-		m.link = link
-		all.mu.Unlock()
+	go inTurn(m.searching, abandoned, func() {
+		var path int
+		m.link, path = all.search(m.link, ino, processes)
 		select {
 		case result <- path:
 		case <-abandoned:
 			unix.Close(path)
 		}
-	}()
+	})
 	select {
 	case path = <-result:
 		return path, path >= 0

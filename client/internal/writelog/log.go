@@ -102,6 +102,7 @@ type stretch struct {
 	followers []*Entry
 	// cutWanted says that a split write has put off a cut. The other two lists are empty without it.
 	cutWanted bool
+	obstacle  *splitWrite // One that has, and whose timer tries again.
 
 	writes        uint64    // How many it has taken, which numbers them.
 	cost          int64     // Its share of backlog.dirty.
@@ -149,9 +150,13 @@ func (l *Log) Cut() {
 	if l.ended {
 		return
 	}
-	ended, settled := l.settleSplitWrites()
-	if settled {
+	ended, obstacle := l.settleSplitWrites()
+	if l.open.obstacle = obstacle; obstacle == nil {
 		l.cut()
+	} else {
+		for _, w := range l.splitWrites {
+			w.hurry()
+		}
 	}
 	for _, inode := range ended {
 		l.host.SplitWriteEnded(inode)

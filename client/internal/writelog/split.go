@@ -81,6 +81,8 @@ type splitWrite struct {
 	busy   bool // The next piece has come, so silence means nothing.
 	queued bool // That piece waits for a longer write to end.
 	wanted bool // Somebody waits for its file's lease, or for its memory.
+	// recalled is since when another client has waited for that lease, or zero.
+	recalled time.Time
 
 	patience time.Duration
 	// These count only the time that the timer was set for, which leaves out a pause of this process.
@@ -169,7 +171,7 @@ func (l *Log) review(handle Handle, w *splitWrite) {
 		w.cutDelay += w.pause
 	}
 	silent := progress == Hidden && !w.busy && w.silence >= w.patience
-	if progress == Returned || silent || w.cutDelay >= max(maxCutDelay, w.patience) || w.delay >= maxDelay {
+	if progress == Returned || silent || w.isOverdue() {
 		l.EndSplitWrite(handle)
 		return
 	}
@@ -181,9 +183,16 @@ func (l *Log) review(handle Handle, w *splitWrite) {
 		pause = min(pause, rest)
 	}
 	w.reviewAfter(pause)
-	if l.open.cutWanted {
+	if l.open.obstacle == w {
 		l.Cut()
 	}
+}
+
+// isOverdue reports whether others have waited too long for the write. As a rule only time in which
+// its caller was awaited counts. But the stores alone can make a long one outlast a recall.
+func (w *splitWrite) isOverdue() bool {
+	return w.cutDelay >= max(maxCutDelay, w.patience) || w.delay >= maxDelay ||
+		w.next-w.start >= longWrite && !w.recalled.IsZero() && time.Since(w.recalled) >= maxDelay
 }
 
 func (w *splitWrite) reviewAfter(pause time.Duration) {
@@ -204,29 +213,20 @@ func (w *splitWrite) want() {
 	w.hurry()
 }
 
-// settleSplitWrites forgets those that have returned, and gives their files. It reports whether
-// all the others can move behind a cut.
-func (l *Log) settleSplitWrites() (ended []Inode, settled bool) {
-	settled = true
+// settleSplitWrites forgets those that have returned, and gives their files. It stops at the first
+// that cannot move behind a cut, and gives that too, since there may be hundreds and a look takes time.
+func (l *Log) settleSplitWrites() (ended []Inode, obstacle *splitWrite) {
 	for handle, w := range l.splitWrites {
 		if w.last {
-			settled = false
+			return ended, w
 		} else if progress := w.progress(); progress == Returned {
 			l.forgetSplitWrite(handle)
 			ended = append(ended, w.inode)
-		} else if progress != UnderWay {
-			settled = false
+		} else if progress != UnderWay || !l.mayCarry(w) {
+			return ended, w
 		}
 	}
-	for _, w := range l.splitWrites {
-		settled = settled && l.mayCarry(w)
-	}
-	if !settled {
-		for _, w := range l.splitWrites {
-			w.hurry()
-		}
-	}
-	return ended, settled
+	return ended, nil
 }
 
 func (l *Log) forgetSplitWrite(handle Handle) {
@@ -278,11 +278,13 @@ func (l *Log) SplitWrites() int { return len(l.splitWrites) }
 func (l *Log) InSplitWrite(handle Handle) bool { return l.splitWrites[handle] != nil }
 
 // KeepsLease reports whether a write to a file may continue, so that its lease must stay.
-// If so, Host.SplitWriteEnded follows as soon as it can.
-func (l *Log) KeepsLease(inode Inode) (keeps bool) {
+// If so, Host.SplitWriteEnded follows as soon as it can. The argument recalled says that another client waits.
+func (l *Log) KeepsLease(inode Inode, recalled bool) (keeps bool) {
 	for _, w := range l.splitWrites {
 		if w.inode == inode {
-			w.want()
+			if w.want(); recalled && w.recalled.IsZero() {
+				w.recalled = time.Now()
+			}
 			keeps = true
 		}
 	}

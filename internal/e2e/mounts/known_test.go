@@ -37,6 +37,17 @@ func TestAReadIntoAMappingStaysBesideAnotherMmap(t *testing.T) {
 	})
 }
 
+// Without userfaultfd it cannot be set up, so it is marked as racy.
+func TestAWriteWithRWFDSYNCIsWhole(t *testing.T) {
+	known.RacyBug(t, "mount-write-cut-in-half", func(t *testing.T) {
+		playAll(t, scenario{"stalled", func(t *testing.T, d dirs) {
+			if size := sizeDuringSynchronousWrite(t, d); size != 0 {
+				t.Fatalf("a snapshot holds %d bytes of a write that is under way", size)
+			}
+		}})
+	})
+}
+
 func TestTheOffsetAfterAnAppendIsTheEnd(t *testing.T) {
 	known.Bug(t, "mount-append-goes-to-wrong-place", func(t *testing.T) {
 		playAll(t, scenario{"offset", func(t *testing.T, d dirs) {
