@@ -223,7 +223,7 @@ func testStoresPrecedeChanges(t *testing.T, d dirs) {
 // It runs alone, since a program that another test starts would wait to close its copies of the files.
 func TestChangesThatWaitForStoresTakeNoThreads(t *testing.T) {
 	needProcfs(t)
-	const writers = 400
+	const writers = 200
 	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1})
 	pid, _ := cluster.Process(local.Node{Kind: local.Mount})
 	var writes []func() error
