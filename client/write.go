@@ -163,6 +163,9 @@ func (f *File) write(ctx context.Context, w Write) (offset uint64, err error) {
 	case w.Basis != 0 && w.Basis != f.basisLocked():
 		err = ErrOtherBasis
 	default:
+		if w.WriteBack {
+			f.noteWriteBackLocked()
+		}
 		was := n.size()
 		var ch *writelog.Change
 		if w.WriteBack {
@@ -256,7 +259,7 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 		s.log.CutIfLong()
 	}
 	c.reviewLocked(f.inode)
-	if err == nil && f.synchronous {
+	if err == nil && (f.synchronous || s.tookMuchRoom(f.inode)) {
 		err = f.confirmLocked(ctx, false)
 	}
 	return f.reportLocked(err)

@@ -433,10 +433,44 @@ A second reader found it as strict.
 That reader also saw that `TestAKilledReaderCostsAMappingNothing` holds a changed file open while its meta is paused for two seconds. A program that another test starts then must wait, which could
 spoil the timing of `TestPausedWriters`, and may have made [the late pipe](bug-script-fails-on-a-late-pipe.md). As they proposed, it now runs alone, and is otherwise unchanged.
 
+## The rules for a short page
+
+`TestPagesEndShortOnlyWhereTheKernelWillKnow` tested guesses that [are gone](bug-check-read-beside-overwrite-gives-zeros.md). `TestPagesEndShortOnlyWhereTheKernelsSizeHasBeenMeasured` replaces it.
+The old one allowed a short answer without a measurement in four cases, and the new one allows it in none. The tests of a shrunk file's last page now end with a `sendfile`, and no longer need root.
+
+`TestAnAsynchronousReadSeesAFileGrowInAContainer` has lost its mark, and waits up to 30 s as its sibling does. Its demand of 2 s has moved to a marked test with many files.
+`TestAnUnmountRightAfterACloseLeavesTheFileFinished` has lost its mark, and runs alone, so that no other test's fork keeps the mount busy.
+## Slow links
+
+| Change | Why | Why it is as strict |
+|---|---|---|
+| `simnet` gains `Throttle`. | Tests need a slow link in simulated time. | It does nothing, and draws no random number, unless a test calls it. No old test does. |
+| The scripts for reads and repair on a slow link and for a silent name server, and `TestRepeatedCallNumbersLeaveNothingBehind`, give way to tests beside the code. | Their bugs are fixed. | The new tests allow 2 and 1.5 times the link's time, where the scripts allowed over 5. They use a simulated link and a stand-in for the resolver, so no test runs `tc` or a real resolver now. The test of call numbers demands the hang-up, and does not weigh the heap. |
+| `TestAPacedClientsCallsAreAnsweredInTurn` loses its mark, and `FuzzConnection` builds its waiting call with the new type. | | Neither demands anything else. |
+
+No second reader has seen these yet.
 ## Whole and ordered writes
 
 The reproducer of [mapped stores](bug-mount-mapped-store-missing-before-done.md) makes its marker by a truncation, since its first case is fixed and is now an ordinary test.
 `TestASplitWritePutsOffTheCutUntilItEnds` logs its piece with `WritePiece`, which replaces two calls. Its checks are unchanged.
+## What a recovery leaves half done is renamed
+
+`TestRecoveryStopsAndNamesARollbackThatCannotBeFinished` and `TestRecoveryNamesARollbackThatOnlySomeCrewsRemember` follow the advice of `status`. That now includes renaming the shot back, if
+[the recovery has set it aside](bug-raft-half-done-rollback-is-served.md). They demand the same as before. `TestNoRecoveryLeavesHalfOfARollbackToALostSnapshot` allowed any error, and now demands ENOENT, the line in `status` and the
+surviving frame. The control package's stand-in for a mount now returns one full page of snapshots, since the shard does the paging.
+## Killed callers in a container
+
+`TestCallersCanBeKilledDuringAnOutage` also demanded that a caller of `fsync` or `flock` can be killed on a mount in its own pid namespace. That passed only because [living callers got EINTR too](bug-mount-container-fsync-eintr.md), and a mount
+[cannot tell them apart](bug-mount-container-killed-caller-hangs.md). That half is now `TestCallersCanBeKilledDuringAnOutageInAContainer`, with the same steps and limit, and is expected to fail. The other half is unchanged.
+`TestWhatEndsTheWaitOfARequest` lost its case "its limit", with the code that it tested.
+## fsck checks the metas, and tests of their faults
+
+The `fsck` by which the fault tests judge [now also checks every seated meta](bug-leads-fsck-skips-the-followers.md). That only adds demands. The scene in `internal/admin` answers `Scrub` for it.
+While `rig.cleanse` waits for a clean `fsck`, it now restarts any node that a corrupt disk has stopped, and not only the store in question, since fsck now needs the metas too. What excuses a stop is unchanged.
+
+The marked tests of a hung meta disk and of a dead spare are ordinary ones under new names. A failed set-up now fails them, and both demand more afterwards. The first has a spare and a third victim, with its limits unchanged.
+The six cases of a restart beside a lost meta are unchanged, in three tests: only the power cut with the meta gone keeps its mark.
+`TestRandomFaults` makes the same faults from the same seeds, by functions that a second test now shares.
 ## The tests of stores, and two lists of methods
 
 `depot.setUp`, which was `farm.setUp`, in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.

@@ -1,7 +1,9 @@
 package mount
 
 import (
+	"maps"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -36,12 +38,38 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
 	at := place{r.node, name}
-	r.node = f.table.node(in.Oldnodeid) // ESTALE is about the file.
+	r.node = f.table.node(in.Oldnodeid)
 	attr, err := f.client.Link(r.ctx, r.node.id, at.byID())
-	if err == nil {
+	// A file that has lost its last name may have been replaced, so the kernel must walk again. It
+	// does that once, and a caller who has named the file by a descriptor then comes back with it.
+	switch walkAgain := f.table.endLink(linkCall{in.Pid, name}, isGone(err)); {
+	case walkAgain:
+		return fuse.Status(syscall.ESTALE)
+	case isGone(err):
+		return fuse.ENOENT
+	case err == nil:
 		f.table.enter(at, attr, linkState{}, out)
 	}
 	return r.status(err)
+}
+
+// linkCall has the new name too, since all callers in another pid namespace are thread 0.
+type linkCall struct {
+	thread uint32
+	name   string
+}
+
+// endLink reports whether a link that has found something gone is still to have its second try.
+func (t *table) endLink(call linkCall, gone bool) (walkAgain bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, second := t.linksSentBack[call]; second || !gone {
+		delete(t.linksSentBack, call)
+		return false
+	}
+	maps.DeleteFunc(t.linksSentBack, func(_ linkCall, at time.Time) bool { return time.Since(at) > walkPatience })
+	t.linksSentBack[call] = time.Now()
+	return true
 }
 
 func (f *fileSystem) Unlink(interrupt <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {

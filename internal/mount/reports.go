@@ -177,15 +177,15 @@ func inOneProcess(thread, other uint32) bool {
 // systemCall is what a thread waits in. Its arguments are named as for pwritev2.
 type systemCall struct {
 	number     int
-	descriptor uint64 // The first.
-	count      uint64 // The third.
-	flags      uint64 // The sixth.
+	descriptor uint64    // The first.
+	count      uint64    // The third.
+	flags      uint64    // The sixth.
+	paths      [4]uint64 // The first four, among which are the addresses of any paths.
 }
 
 var (
-	pageFault    = systemCall{number: -1} // The thread waits in the kernel, and has made no call.
-	unknownCall  = systemCall{number: -2}
-	stillRunning = systemCall{number: -3}
+	unknownCall  = systemCall{number: -1}
+	stillRunning = systemCall{number: -2}
 )
 
 // splices reports whether the kernel may try the rest again after an error, and still return a count.
@@ -224,10 +224,8 @@ func awaitSystemCall(thread uint32, limit time.Duration, beforePause func()) (sy
 // parseSystemCall reads the format of proc_pid_syscall(5).
 func parseSystemCall(text string) systemCall {
 	fields := strings.Fields(text)
-	if len(fields) == 3 && fields[0] == "-1" {
-		return pageFault
-	} else if len(fields) < 7 || fields[len(fields)-1] == "0x0" {
-		// A worker of io_uring has no program counter, and shows the call during which it was made.
+	// A worker of io_uring has no program counter, and shows the call during which it was made.
+	if len(fields) < 7 || fields[len(fields)-1] == "0x0" {
 		return unknownCall
 	}
 	number, err := strconv.Atoi(fields[0])
@@ -238,5 +236,5 @@ func parseSystemCall(text string) systemCall {
 	if err != nil {
 		return unknownCall
 	}
-	return systemCall{number, arguments[0], arguments[2], arguments[5]}
+	return systemCall{number, arguments[0], arguments[2], arguments[5], [4]uint64(arguments[:])}
 }

@@ -3,13 +3,17 @@
 package mounts
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
-	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
@@ -62,35 +66,149 @@ func TestTheOffsetAfterAnAppendIsTheEnd(t *testing.T) {
 	})
 }
 
-// This mount cannot see which processes read asynchronously. Older kernels do not show it.
-func TestAnAsynchronousReadSeesAFileGrowInAContainer(t *testing.T) {
+// This mount cannot see which processes read asynchronously, so the files take turns. Older kernels do not show it.
+func TestAnAsynchronousReadSeesManyFilesGrowInAContainer(t *testing.T) {
 	known.RacyBug(t, "mount-asynchronous-read-ends-early", func(t *testing.T) {
 		cluster := startInContainers(t)
 		context := setUpAIO(t)
-		write(t, cluster.MountPath(0)+"/log", "first ")
-		file := open(t, cluster.MountPath(1)+"/log", os.O_RDONLY)
-		write(t, cluster.MountPath(0)+"/log", "first second")
+		var files []*os.File
+		for i := range 100 {
+			write(t, fmt.Sprint(cluster.MountPath(0), "/", i), "first ")
+			files = append(files, open(t, fmt.Sprint(cluster.MountPath(1), "/", i), os.O_RDONLY))
+		}
+		for i := range files {
+			write(t, fmt.Sprint(cluster.MountPath(0), "/", i), "first second")
+		}
 		time.Sleep(2 * time.Second) // This is longer than an open descriptor may lag.
-		if got := readAsynchronously(t, context, file, 6); got != "second" {
-			t.Fatalf("read %q at the old end", got)
+		for _, file := range files {
+			if got := readAsynchronously(t, context, file, 6); got != "second" {
+				t.Fatalf("read %q at the old end", got)
+			}
 		}
 	})
 }
 
-func TestAShrunkFilesLastPageBesideWritesInAContainer(t *testing.T) {
-	known.RacyBug(t, "mount-last-page-of-a-shrunk-file-hangs", func(t *testing.T) {
-		cluster := startInContainers(t)
-		testLastPageOfAShrunkFile(t, dirs{cluster.MountPath(0), cluster.MountPath(1)}, writeFirstByte)
+// The kernel does this on a local disk too. One that splices a direct handle by copying does not show it.
+func TestSplicedBytesOutlastATruncation(t *testing.T) {
+	known.RacyBug(t, "check-read-beside-truncate-gives-zeros", func(t *testing.T) {
+		playAll(t, scenario{"splice", func(t *testing.T, d dirs) {
+			write(t, d.a+"/log", "first second")
+			from, to, err := os.Pipe()
+			check(t, err)
+			defer from.Close()
+			_, err = unix.Splice(int(open(t, d.a+"/log", os.O_RDONLY).Fd()), nil, int(to.Fd()), nil, page, 0)
+			check(t, errors.Join(err, to.Close(), os.Truncate(d.a+"/log", 5)))
+			if got, err := io.ReadAll(from); err != nil || bytes.IndexByte(got, 0) >= 0 {
+				t.Fatalf("the pipe has %q, and %v", got, err)
+			}
+		}})
 	})
 }
 
-// startInContainers gives each mount a pid namespace, if root runs it.
-func startInContainers(t *testing.T) *local.Cluster {
-	return labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2, Prepare: func(node local.Node, cmd *exec.Cmd) {
-		if node.Kind == local.Mount && os.Geteuid() == 0 {
-			cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWPID
+func TestCallersCanBeKilledDuringAnOutageInAContainer(t *testing.T) {
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can make a pid namespace")
+	}
+	t.Parallel()
+	known.RacyBug(t, "mount-container-killed-caller-hangs", func(t *testing.T) {
+		cluster := labtest.Start(t, local.Options{Metas: 1, Shards: 1, Stores: 3, Mounts: 1})
+		testKillingCallers(t, cluster, mountInPidNamespace(t, cluster))
+	})
+}
+
+// The kernel names no working directory to the mount, until a path leads through it.
+func TestGetcwdSeesAnotherMountsMove(t *testing.T) {
+	known.Bug(t, "mount-dotdot-acts-in-old-parent", func(t *testing.T) {
+		playAll(t, scenario{"getcwd", func(t *testing.T, d dirs) {
+			shot := holdShot(t, d)
+			check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
+			if got := pathOf(t, shot); got != d.b+"/sq2/shot" {
+				t.Fatalf("the directory is said to be %s", got)
+			}
+		}})
+	})
+}
+
+func TestANewOwnerCanChmodThroughAnOldDescriptor(t *testing.T) {
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can act as several users")
+	}
+	known.Bug(t, "former-owner-can-chmod", func(t *testing.T) {
+		playAll(t, scenario{"fchmod", func(t *testing.T, d dirs) {
+			write(t, d.a+"/file", "")
+			fd := giveAway(t, d, "/file")
+			time.Sleep(2 * time.Second) // This is longer than an open descriptor may lag.
+			var err error
+			inBriefThread(func() { err = errors.Join(syscall.Setfsuid(newOwner), syscall.Fchmod(fd, 0o600)) })
+			check(t, err)
+		}})
+	})
+}
+
+func TestALinkFindsASourceThatIsReplacedAllTheTime(t *testing.T) {
+	known.RacyBug(t, "mount-link-misses-a-replaced-source", func(t *testing.T) {
+		playAll(t, scenario{"link", func(t *testing.T, d dirs) {
+			write(t, d.a+"/source", "")
+			together(t, repeat(3*time.Second, func(int) error {
+				return errors.Join(os.WriteFile(d.a+"/next", nil, 0o644), os.Rename(d.a+"/next", d.a+"/source"))
+			}), repeat(3*time.Second, func(step int) error {
+				return os.Link(d.a+"/source", fmt.Sprint(d.a, "/", step))
+			}))
+		}})
+	})
+}
+
+func TestACallThatFailsAsItsMountDiesHasNoEffect(t *testing.T) {
+	known.RacyBug(t, "mount-death-leaves-a-call-in-doubt", func(t *testing.T) {
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+		a, b := cluster.MountPath(0), cluster.MountPath(1)
+		write(t, a+"/source", "")
+		// The change waits at the shard, for the read lease of a mount that is paused.
+		time.Sleep(2 * time.Second)
+		wantFile(t, b+"/source", "")
+		reader := local.Node{Kind: local.Mount, Index: 1}
+		check(t, cluster.Pause(reader))
+		made := make(chan error)
+		go func() { made <- os.Mkdir(a+"/made", 0o755) }()
+		time.Sleep(10 * time.Millisecond)
+		pid, _ := cluster.Process(local.Node{Kind: local.Mount})
+		check(t, errors.Join(syscall.Kill(pid, syscall.SIGKILL), cluster.Resume(reader)))
+		err := <-made
+		time.Sleep(time.Second)
+		if _, statErr := os.Stat(b + "/made"); err != nil && statErr == nil {
+			t.Fatalf("the directory was made, and yet: %v", err)
 		}
-	}})
+	})
+}
+
+// Only older kernels show it. See scripts/old-kernel.
+func TestAMountThatDiesWithItsGuardFreesItsCallers(t *testing.T) {
+	known.RacyBug(t, "mount-callers-hang-without-the-guard", func(t *testing.T) {
+		cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2})
+		pid, _ := cluster.Process(local.Node{Kind: local.Mount, Index: 1})
+		lists, err := filepath.Glob(fmt.Sprint("/proc/", pid, "/task/*/children"))
+		check(t, err)
+		for _, list := range lists {
+			var guard int
+			if _, err := fmt.Sscan(read(t, list), &guard); err == nil {
+				check(t, syscall.Kill(guard, syscall.SIGKILL))
+			}
+		}
+		testKillDuringNotify(t, cluster)
+	})
+}
+
+// A mount that has left its directory cannot keep its connection, any more than one that is not root's.
+func TestAnUnmountRightAfterACloseOnAMountThatHasMoved(t *testing.T) {
+	known.RacyBug(t, "mount-unmount-leaves-closed-file-unfinished", func(t *testing.T) {
+		cluster, top := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 2}), labtest.Dir(t)
+		if err := unix.Mount(cluster.MountPath(1), top, "", unix.MS_BIND, ""); err != nil {
+			t.Skip("this user cannot bind a mount: ", err)
+		}
+		t.Cleanup(func() { _ = unix.Unmount(top, unix.MNT_DETACH) })
+		check(t, unix.Unmount(cluster.MountPath(1), 0))
+		testUnmountRightAfterAClose(t, cluster, top)
+	})
 }
 
 // sendAll reads a file through the kernel's pages.
