@@ -14,10 +14,11 @@
 
 **Fix** The mount now [sees that each `write` has returned](bug-mount-write-cut-in-half.md), so the run is no split write at all. A write that truly is under way holds back nothing: a cut takes its pieces out of the file's change, puts back what they had overwritten,
 and moves them to the next stretch (`client/internal/writelog/carry.go`). Reads still see them, and whole objects are not staged twice. The longest such write does not count against the backlog of the others.
-A caller that cannot be watched may keep a cut waiting for 3 s in all, and any caller may keep a wanted lease for 15 s. Only time in which the mount waits for the caller counts, so an outage cuts no write.
+A caller that cannot be watched may keep a cut waiting for 3 s in all, and any caller may keep a wanted lease for 15 s. Only time in which the mount waits for the caller counts, so an outage cuts no write of up to 32 MiB.
 
 **Test** `TestASlowWriterGetsNobodyFenced`, `TestASnapshotPassesAWriteThatIsUnderWayAndHoldsAllBeforeIt`, `TestAWriteLargerThanTheBacklogStopsNoOther`, and "a stalled write holds up nothing" in `TestMounts`. The original reproducer passes unchanged.
 
 **Cost** Beside a slow writer that cannot be watched, each commit can still take 3 s. A cut in the middle of a write stages up to two of its objects again, and whatever it had overwritten in the same stretch.
 
-**Attack** Not yet. Try hundreds of stalled writers, and a slow writer in another pid namespace while other mounts want several of this mount's files.
+**Attack** A second reader found [two new ways to a fence](bug-mount-long-write-gets-mount-fenced.md), both fixed: one long write to slow stores, and hundreds of stalled writers.
+The original reproducer passes. A slow writer in another pid namespace was not tried on a real mount.

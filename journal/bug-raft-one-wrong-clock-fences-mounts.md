@@ -23,4 +23,5 @@ If none answers, it gives no verdict, and the client tries again. A clock that i
 
 **Cost** One new call, which older servers do not answer. A connection with a credential that seems expired waits for one round trip, or for 1 s if a meta is paused. The answer is kept for 1 s.
 
-**Attack** Not yet. Try a store with a wrong clock, a clock that jumps while connections are open, and servers whose own credentials can expire.
+**Attack** A second reader ran the original reproducer, and a copy in which two stores of three had the wrong clock instead. The mount carried on in both.
+A clock that jumps, and servers whose own credentials expire, were only read: the first closes no connection for good, and the second is no final verdict.

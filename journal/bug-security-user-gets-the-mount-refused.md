@@ -20,4 +20,5 @@ To keep such a step short, files with several links share one climb of the tree 
 **Cost** The heaviest step is heavier: 256 inodes with 32,000 links each weigh about 300 MiB, where 64 MiB was the limit. That takes 8 million links to set up, and was not measured. The checks of subtrees and quotas still climb once for each file.
 Accepted writes go before that bound. The count of work for files with several links has changed, and it decides where a very heavy command ends, so all metas of a crew must run the same release.
 
-**Attack** Not yet. Try the same links under a quota or a limited credential, and with directories that keep moving between snapshots.
+**Attack** A second reader compared the shared search with a file's own on 3,000 random trees, with moves, new and deleted snapshots and new links between the searches (`TestTheSharedSearchFindsWhatAFilesOwnSearchDoes`).
+They always agreed. The original reproducer passes. The same links under a quota or a limited credential were not tried.
