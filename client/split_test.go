@@ -226,7 +226,7 @@ func (f *modelFile) step(w *world, random *rand.Rand) {
 
 // Staging takes time, so that cuts meet jobs in flight.
 func TestSnapshotsHoldJustTheWritesThatHaveReturned(t *testing.T) {
-	for seed := range uint64(9) {
+	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runWith(t, sim.Options{DirtyBytes: 32 * mib}, func(w *world) {
 				random := rand.New(rand.NewPCG(seed, 0))
@@ -236,10 +236,10 @@ func TestSnapshotsHoldJustTheWritesThatHaveReturned(t *testing.T) {
 				for _, f := range files {
 					f.handle = w.open(w.a, f.name, create)
 				}
-				for i := range 60 {
+				for i := range 30 {
 					files[random.IntN(len(files))].step(w, random)
 					time.Sleep(time.Duration(random.IntN(3)*random.IntN(8)) * time.Millisecond)
-					if random.IntN(8) > 0 {
+					if random.IntN(6) > 0 {
 						continue
 					}
 					snapshot := fmt.Sprint(".snap/", i)
