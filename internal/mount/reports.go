@@ -176,13 +176,17 @@ func inOneProcess(thread, other uint32) bool {
 
 // systemCall is what a thread waits in. Its arguments are named as for pwritev2.
 type systemCall struct {
-	number                     int
-	descriptor, address, count uint64    // The first three.
-	flags                      uint64    // The sixth.
-	paths                      [4]uint64 // The first four, among which are the addresses of any paths.
+	number     int
+	descriptor uint64    // The first.
+	count      uint64    // The third.
+	flags      uint64    // The sixth.
+	paths      [4]uint64 // The first four, among which are the addresses of any paths.
 }
 
-var unknownCall = systemCall{number: -1}
+var (
+	unknownCall  = systemCall{number: -1}
+	stillRunning = systemCall{number: -2}
+)
 
 // splices reports whether the kernel may try the rest again after an error, and still return a count.
 func (c systemCall) splices() bool {
@@ -196,29 +200,32 @@ func (r *request) systemCall() systemCall {
 		return unknownCall
 	}
 	r.kernel.Relieve()
-	found, deadline := make(chan systemCall, 1), time.Now().Add(lookLimit)
-	go func() { // It ends at the latest when the request has been answered.
-		for {
-			text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/syscall", thread))
-			if string(text) != "running\n" || time.Now().After(deadline) { // It has yet to fall asleep.
-				found <- parseSystemCall(string(text))
-				return
-			}
-			time.Sleep(50 * time.Microsecond)
-		}
-	}()
-	select {
-	case call := <-found:
-		return call
-	case <-time.After(lookLimit):
+	call, found := within(lookLimit, func() (systemCall, bool) { // It ends at the latest when the request has been answered.
+		call, _ := awaitSystemCall(thread, lookLimit, func() {})
+		return call, call != stillRunning
+	})
+	if !found {
 		return unknownCall
 	}
+	return call
+}
+
+// awaitSystemCall gives a thread time to fall asleep. It calls beforePause each time that it has not.
+func awaitSystemCall(thread uint32, limit time.Duration, beforePause func()) (systemCall, error) {
+	for deadline := time.Now().Add(limit); time.Now().Before(deadline); time.Sleep(50 * time.Microsecond) {
+		if text, err := procText(thread, "syscall"); text != "running\n" {
+			return parseSystemCall(text), err
+		}
+		beforePause()
+	}
+	return stillRunning, nil
 }
 
 // parseSystemCall reads the format of proc_pid_syscall(5).
 func parseSystemCall(text string) systemCall {
 	fields := strings.Fields(text)
-	if len(fields) < 7 {
+	// A worker of io_uring has no program counter, and shows the call during which it was made.
+	if len(fields) < 7 || fields[len(fields)-1] == "0x0" {
 		return unknownCall
 	}
 	number, err := strconv.Atoi(fields[0])
@@ -229,5 +236,5 @@ func parseSystemCall(text string) systemCall {
 	if err != nil {
 		return unknownCall
 	}
-	return systemCall{number, arguments[0], arguments[1], arguments[2], arguments[5], [4]uint64(arguments[:])}
+	return systemCall{number, arguments[0], arguments[2], arguments[5], [4]uint64(arguments[:])}
 }
