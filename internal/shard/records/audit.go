@@ -75,27 +75,3 @@ func (a audit) checkFiling() {
 		a.problem("there are %d old records, but the snapshots count %d, or not those filed under them", old, filed)
 	}
 }
-
-// checkVersions returns how many versions have been given up.
-func (a audit) checkVersions() (lost uint64) {
-	names := map[string]uint64{}
-	for _, keys := range []kv.Key{a.liveKey(objectKind, nil), a.oldKeys(objectKind, nil)} {
-		for _, v := range kv.Under(a.state, keys) {
-			names[string(a.versionKey(decode[pb.Object](v).Version))]++
-		}
-	}
-	for key, count := range kv.Under(a.state, a.prefix.Byte(versionKeys)) {
-		a.AuditReply.Records++
-		if kv.Key(count).UintAt(0)&givenUp != 0 {
-			lost++
-		}
-		if counted := kv.Key(count).UintAt(0) &^ givenUp; counted != names[string(key)] {
-			a.problem("version %x is counted %d times, but named %d times", key, counted, names[string(key)])
-		}
-		delete(names, string(key))
-	}
-	for key := range names {
-		a.problem("version %x is named, but not counted", key)
-	}
-	return lost
-}
