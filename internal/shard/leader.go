@@ -44,7 +44,7 @@ type leader struct {
 	tries      atomic.Uint64
 	drivers    turns[realm.Session]
 	writers    turns[realm.Ino]
-	readers    turns[uint64] // By inode.
+	readers    *crowds
 	listers    turns[uint64] // By directory.
 	briefMaps  *cache.Cache[mapKey, *pb.ListReply_Map]
 	guests     *guests
@@ -64,7 +64,7 @@ type leader struct {
 
 func (s *Service) lead(ctx context.Context, term uint64) {
 	l := &leader{
-		Service: s, ctx: ctx, term: term, firstOrphan: s.machine.keys.orphans, readers: turns[uint64]{width: maxReaders},
+		Service: s, ctx: ctx, term: term, firstOrphan: s.machine.keys.orphans, readers: newCrowds(),
 		listers: turns[uint64]{width: maxListers}, briefMaps: cache.New[mapKey, *pb.ListReply_Map](briefMapBytes),
 		courier: courier{sent: map[queueID]uint64{}, removed: map[queueID]uint64{}, busy: map[queueID]bool{}},
 	}
@@ -273,10 +273,12 @@ func (t *turns[K]) enter(ctx context.Context, key K) (leave func(), err error) {
 	}
 }
 
-// crowded reports whether callers wait in line.
-func (t *turns[K]) crowded(key K) bool {
+// waiting returns how many callers wait in line.
+func (t *turns[K]) waiting(key K) int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	l := t.lines[key]
-	return l != nil && l.callers > cap(l.turn)
+	if l := t.lines[key]; l != nil {
+		return max(l.callers-cap(l.turn), 0)
+	}
+	return 0
 }

@@ -41,7 +41,7 @@ func (l *leader) acquire(ctx context.Context, request *pb.AcquireRequest) (*pb.A
 		}) != nil {
 			return nil, errLeased(ino)
 		}
-		wanted = l.writers.crowded(ino)
+		wanted = l.writers.waiting(ino) > 0
 	}
 	command := &pb.ShardCommand_Acquire{Session: uint64(session), Ino: request.Ino, Claim: request.Claim, Position: request.Header.Position}
 	_, err := proposeChange[pb.Empty](ctx, l, readlease.ChangerOf(uint64(session), request.Header),

@@ -30,15 +30,17 @@ const (
 // one of a snapshot once it has been applied: a snapshot never changes, so any
 // node that has it may answer. It returns the shard's position.
 func (l *leader) read(ctx context.Context, snapshot uint64, use func(records.Reader) error) (position uint64, err error) {
-	if realm.Position(snapshot) == realm.Live {
-		err = l.barrier(ctx)
-	} else {
-		err = l.catchUp(ctx, snapshot)
-	}
-	if err != nil {
+	if err := l.awaitReadable(ctx, snapshot); err != nil {
 		return 0, err
 	}
 	return l.view(snapshot, use)
+}
+
+func (l *leader) awaitReadable(ctx context.Context, snapshot uint64) error {
+	if realm.Position(snapshot) == realm.Live {
+		return l.barrier(ctx)
+	}
+	return l.catchUp(ctx, snapshot)
 }
 
 // barrier returns once this node's state has all that was committed before the call. It also makes
@@ -48,6 +50,10 @@ func (l *leader) barrier(ctx context.Context) error {
 	if err := l.group.Barrier(ctx); err != nil {
 		return err
 	}
+	return l.checkReign()
+}
+
+func (l *leader) checkReign() error {
 	if l.ctx.Err() != nil {
 		return wire.Unavailable("the leader of shard %d has changed", l.machine.id)
 	}
@@ -73,20 +79,27 @@ func (m *Machine) checkSnapshot(at realm.Position) error {
 	return nil
 }
 
-// maxReaders is how many may read one directory or file at once. In a job launch all
-// clients want the same. The rest then wait in line, where they cost nothing, and not
-// in the queues of the scheduler and the network, ahead of every save.
-const maxReaders = 256
-
-// readInTurn is read, for a caller that asks about an inode, or about the names in it that pass a test.
-func (l *leader) readInTurn(
-	ctx context.Context, ino, snapshot uint64, asksFor func(name []byte) bool, use func(records.Reader) error,
-) (position uint64, err error) {
+// readInLine is read, with a wait among the other readers of an inode. The barrier comes
+// before that, so that they share one, and nobody spends a turn on a round trip.
+func (l *leader) readInLine(ctx context.Context, ino, snapshot uint64, use func(records.Reader) error) (position uint64, err error) {
+	if err := l.awaitReadable(ctx, snapshot); err != nil {
+		return 0, err
+	}
 	leave, err := l.readers.enter(ctx, ino)
 	if err != nil {
 		return 0, err
 	}
 	defer leave()
+	if err := l.checkReign(); err != nil { // It may have ended during the wait.
+		return 0, err
+	}
+	return l.view(snapshot, use)
+}
+
+// readInTurn is readInLine, for a caller that asks about an inode, or about the names in it that pass a test.
+func (l *leader) readInTurn(
+	ctx context.Context, ino, snapshot uint64, asksFor func(name []byte) bool, use func(records.Reader) error,
+) (position uint64, err error) {
 	var undecided []*pb.Prepared
 	look := func(r records.Reader) error {
 		if err := l.machine.checkSettled(r, ino, realm.Position(snapshot)); err != nil {
@@ -94,7 +107,7 @@ func (l *leader) readInTurn(
 		}
 		return use(r)
 	}
-	position, err = l.read(ctx, snapshot, func(r records.Reader) error {
+	position, err = l.readInLine(ctx, ino, snapshot, func(r records.Reader) error {
 		if snapshot == 0 && asksFor != nil {
 			undecided = l.machine.preparedIn(ino, asksFor)
 		}
@@ -112,7 +125,7 @@ func (l *leader) readInTurn(
 	if l.group.Await(poll, func(pebble.Reader) bool { return !slices.ContainsFunc(undecided, l.machine.isUndecided) }) != nil {
 		return 0, wire.Unavailable("a change to a name in directory %d is undecided", ino)
 	}
-	return l.read(ctx, snapshot, look)
+	return l.readInLine(ctx, ino, snapshot, look)
 }
 
 // preparedIn returns the undecided operations that change some of a directory's names.
@@ -181,7 +194,7 @@ func (l *leader) lookup(ctx context.Context, request *pb.LookupRequest) (reply *
 	var g grants
 	reply.Position, err = l.readInTurn(ctx, dir, request.Snapshot, asksFor, func(r records.Reader) (err error) {
 		s := scopeOf(ctx, r)
-		reply.Crowded = l.readers.crowded(dir)
+		reply.Crowded = l.readers.isLarge(dir)
 		if reply.Entry, err = s.lookup(request.Place, at); err != nil {
 			return err
 		}
@@ -220,7 +233,7 @@ func (l *leader) stat(ctx context.Context, request *pb.StatRequest) (reply *pb.S
 	var g grants
 	reply.Position, err = l.readInTurn(ctx, request.Ino, request.Snapshot, nil, func(r records.Reader) (err error) {
 		s := scopeOf(ctx, r)
-		reply.Crowded = l.readers.crowded(request.Ino)
+		reply.Crowded = l.readers.isLarge(request.Ino)
 		reply.Inode, err = s.stat(request.Header.Session, ino, at)
 		if err != nil && at != realm.Live {
 			reply.Inode = s.guardOf(ino, at)
