@@ -40,6 +40,8 @@ Each bug was first shown in the code of 34e1abb, except the last two, which are 
 | [Overloaded stores never recovered](bug-overloaded-stores-never-recover.md) | The client's part, and its test. |
 | [The scrub started over at each restart](bug-leads-scrub-starts-over-at-each-restart.md) | The saved place, and its test. |
 | [The load cut sequences to 32 bits](bug-load-cuts-sequences.md) | The fix. |
+| [A launch stalled saves](bug-launch-stalls-saves.md) | The lines for readers, and their test. |
+| [`fsck` filled a meta](bug-fsck-fills-a-meta.md) | The sums of hashes. |
 | The test of rot raced with the first scrub | [The change](test-changes.md#the-test-of-rot-raced-with-the-first-scrub). |
 
 Four more have files of their own: the rebuilt index that lacked patched versions, [the final reading](bug-slow-final-reading.md) of `torture`, [its removal of a tree](bug-slow-removal-of-a-tree.md), and [the failure in CI](bug-too-few-rollbacks.md).
@@ -51,6 +53,6 @@ Four more have files of their own: the rebuilt index that lacked patched version
 | Races in `TestANewLeaderEvensNothingOutJustAfterAMaintenance`, `TestReviewingFrames` and `TestBackups` | 34e1abb has none of these tests. |
 | A replay of the archived log could fall behind for ever | 34e1abb has no archived log. |
 | Short terms for late holders of read leases, in place of a ban | The ban keeps what the documents promise, so this is speed. |
-| Fewer proxies for small reads, slower routine reviews, and a queue for the reads of a launch | They are tuning for hundreds of stores and thousands of mounts, which we could not measure again. Other nodes' saves still stall at a launch. |
-| `fsck` on followers, in bounded memory | It is a large change that rests on the stored usage of quotas. It does not cure [the followers that `fsck` skips](bug-leads-fsck-skips-the-followers.md): that reproducer fails there too. |
+| Fewer proxies for small reads, and slower routine reviews | They are tuning for hundreds of stores and thousands of mounts, which we could not measure again. |
+| `fsck` on followers | It is a large change that rests on the stored usage of quotas. It does not cure [the followers that `fsck` skips](bug-leads-fsck-skips-the-followers.md): that reproducer fails there too. |
 | Lanes | They change the protocol of every commit across shards, for speed. |

@@ -489,3 +489,7 @@ The six cases of a restart beside a lost meta are unchanged, in three tests: onl
 `TestAReadOfAGivenUpVersionFails` now waits for health before the loss, and also demands that a read waits until the version is given up. `TestEachRoleMayCallTheseMethodsOnly` admits
 [the new method `Losses`](bug-leads-given-up-frame-is-safe-to-review.md) for every role, and the test of bad input sends it nonsense too.
 A second reader found these as strict or stricter, and `TestFullStoresKeepALastCopyThatOneMisread` unchanged but for its mark. `Losses` is rightly open to all: it changes nothing, and refuses a hidden file.
+
+## A seeded bug follows the read that it breaks
+
+`prepared-names-are-read.patch` has one other line of context, since [reads now wait in line](bug-launch-stalls-saves.md). The bug that it plants, and the test that must catch it, are the same.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/realmfs/realmfs/internal/lab/known"
 	"github.com/realmfs/realmfs/internal/lab/sim/simnet"
 	"github.com/realmfs/realmfs/internal/realm"
 	"github.com/realmfs/realmfs/internal/replica"
@@ -157,5 +158,25 @@ func TestAReaderInLineIsNotAnsweredByADeposedLeader(t *testing.T) {
 			leave()
 		}
 		reader.Wait()
+	})
+}
+
+func TestALaunchOverManyDirectoriesKeepsFewReadersAheadOfACommit(t *testing.T) {
+	known.Bug(t, "launch-stalls-saves", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const clients, few = 4000, 256
+			c := newCrowds()
+			var inside atomic.Int32
+			for ino := range uint64(clients) {
+				go func() {
+					if _, err := c.enter(t.Context(), ino); err == nil {
+						inside.Add(1)
+					}
+				}()
+			}
+			if synctest.Wait(); inside.Load() > few {
+				t.Errorf("%d clients may read at once, each in a directory of its own", inside.Load())
+			}
+		})
 	})
 }

@@ -1,0 +1,36 @@
+# When thousands of mounts start a job, other nodes' saves stall
+
+**State** Partly fixed.
+
+**Kind** Hangs and crashes.
+
+**Seen** Beside [a launch of 4,000 mounts](job-launch.md), the p99 of other nodes' saves rose from 58 ms to 4.1 s. It also shows on one machine: 3,000 clients with read leases, in one process,
+each look up a file in ten of 50 directories, while another process saves. The three metas and three stores share two cores, and there is one shard.
+
+**Cause** A leader let 256 clients read *each* inode at once, so thousands of reads were runnable together, each holding or wanting the read lock of the shard's state.
+A commit is applied only when those have let go, and each other step of a save queues for the processors behind them. We did not trace the lock itself: the evidence is the effect of the fix.
+
+**Fix** The lines of [the refused work](refused-work.md) (`shard/crowds.go`). Two may read an inode at once, and a reader with others behind it also needs the shard's one shared turn. A read that nobody else is making goes straight on.
+The barrier now comes before the wait, so that no turn is spent on a round trip. A later state is as good an answer, and a leader that has been deposed meanwhile gives none.
+
+| In the launch's first 8 s | Before, three runs | After, two runs |
+|---|--:|--:|
+| Saves done, one at a time and 20 ms apart | 14, 12, 16 | 89, 144 |
+| The median, which was 3 to 5 ms just before | 578, 586, 453 ms | 51, 19 ms |
+| The slowest | 1.6, 1.5, 1.0 s | 0.25, 0.20 s |
+| The launch itself | 11.0, 9.3, 8.0 s | 11.0, 6.9 s |
+
+Snapshots were not timed, and the run on separate machines was not repeated. The renewals of read leases, 25,000 a second there, are as many as before.
+
+Clients that each read a *different* inode are still all let in. One line for them would also hold a save's own lookup, which the leader cannot tell from theirs, and [that was tried](the-whole-farm.md).
+We tried to show the stall with 3,000 directories in one parent. The slowest save took 0.21 s, and 1.7 s before the fix, in one run each. But those clients also share the parent, so the run does not settle it.
+
+**Test** `TestALaunchKeepsFewReadersAheadOfACommit` in `internal/shard` counts the readers who hold the state at once. `TestAReaderInLineIsNotAnsweredByADeposedLeader` and `TestALaunchRunsFewReadsAtOnceAndOthersGoPastIt` are beside it.
+`TestALaunchOverManyDirectoriesKeepsFewReadersAheadOfACommit` shows what is left, and is expected to fail.
+
+**Cost** A shard's crowded reads use one core, and one that misses the cache delays the others. 256 clients without leases that stat one path made 11,500 and 19,200 calls of `Stat` a second, against 15,200 and 14,900 before, with the servers on four cores.
+With many more cores the old code may well be faster. No format changes.
+
+**Known issue** If thousands of mounts each read a different directory at the same instant, other nodes' saves on that shard may wait for them. Stagger the start of such a job.
+
+**Attack**
