@@ -66,6 +66,8 @@ var mayImport = map[string][]string{
 	},
 	"cmd":   {"internal/cli"},
 	"tools": nil,
+
+	"internal/e2e": nil, // Programs that tests build.
 }
 
 // foundations may import only those before them. Everything else may import all.

@@ -214,6 +214,11 @@ func (s *store) join(ctx context.Context, config Config, dir *directory) error {
 	if err != nil {
 		return fmt.Errorf("joining the cluster: %w", err)
 	}
+	if dir.stamp.Store != 0 && dir.stamp.Store != reply.Id {
+		if err := s.engine.ForgetMap(); err != nil {
+			return err
+		}
+	}
 	if err := dir.setStore(reply.Id); err != nil {
 		return err
 	}

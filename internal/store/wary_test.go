@@ -58,6 +58,26 @@ func TestAStoreThatHasLeftAGroupKeepsALastCopyThatItMisread(t *testing.T) {
 	}
 }
 
+// The new id is in none of the disk's groups, and those have not changed.
+func TestADiskThatIsGivenANewIdKeepsALastCopyThatItMisread(t *testing.T) {
+	inRig(t, func(r *rig) {
+		time.Sleep(time.Minute) // So that the index has the map's position.
+		last := r.commit(1, 1)
+		r.cutPower(1)
+		r.notify(&pb.Notices{Keep: last}, 2, 3)
+		time.Sleep(time.Minute) // They find that they cannot get it.
+		r.stop(4)
+		r.disks[4] = r.disks[1]
+		r.replayMisreading(4)
+		r.wantWary(4, true)
+		r.cutPower(4)
+		r.replayMisreading(4) // This start sees no change of id.
+		r.wantWary(4, true)
+		r.release(last, 2, 3)
+		r.wantWary(4, false)
+	})
+}
+
 func TestALossBeforeACrashHoldsNoSpaceBack(t *testing.T) {
 	inRig(t, func(r *rig) {
 		r.setGroup(2, []uint32{2, 3, 4})

@@ -116,6 +116,14 @@ func (e *Engine) NoteMap(position uint64) error {
 	return e.update(func(c *change) { c.set([]byte(mapKey), appendVarints(nil, position)) })
 }
 
+// ForgetMap is for an owner that is about to take another id. The map then says nothing of its former groups.
+func (e *Engine) ForgetMap() error {
+	if err := e.update(func(c *change) { c.set([]byte(mapKey), appendVarints(nil, 0)) }); err != nil {
+		return err
+	}
+	return e.checkpoint(e.stopped)
+}
+
 // NotedMap returns the position of a map that the owner had before any record that was missed, or 0.
 func (e *Engine) NotedMap() (uint64, error) {
 	return get(e, e.db, []byte(mapKey), func(value []byte) (uint64, error) {
