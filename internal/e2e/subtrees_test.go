@@ -8,7 +8,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 )
@@ -49,5 +51,33 @@ func TestWhatHasLeftAMountsSubtreeIsNotTakenForAbsent(t *testing.T) {
 	check(t, os.Rename(whole+"/sq12", whole+"/heron/sq12"))
 	if _, err := review.Lstat("2"); err != nil {
 		t.Errorf("the shot is back, and its snapshot lacks a frame: %v", err)
+	}
+}
+
+// Such a mount cannot tell a removed directory from one that has left its subtrees.
+func TestARemovedDirectoryOnALimitedMountIsStaleOnlyForCallsThatClimb(t *testing.T) {
+	t.Parallel()
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: 1, TLS: true})
+	whole, limited, file := cluster.MountPath(0), labtest.Dir(t), filepath.Join(t.TempDir(), "vendor.pem")
+	check(t, errors.Join(os.MkdirAll(whole+"/heron/removed", 0o755), os.Mkdir(whole+"/heron/moved", 0o755)))
+	succeeds(t, "credential", "issue", "vendor", "--role", "render", "--subtree", "/heron", "--out", file, "--dir", cluster.Dir)
+	background(t, "mount", limited, "--metas", strings.Join(cluster.MetaAddresses(), ","), "--credential", file, "--no-read-leases")
+	awaitText(t, "/proc/self/mounts", limited)
+	removed, err := os.Open(limited + "/heron/removed")
+	check(t, err)
+	defer removed.Close()
+	moved, err := os.Open(limited + "/heron/moved")
+	check(t, err)
+	defer moved.Close()
+
+	check(t, errors.Join(os.Remove(whole+"/heron/removed"), os.Rename(whole+"/heron/moved", whole+"/moved")))
+	if err := syscall.Mkdirat(int(moved.Fd()), "../beside", 0o755); !errors.Is(err, syscall.ESTALE) {
+		t.Errorf("a call in the former parent gave %v", err)
+	}
+	time.Sleep(client.MaxAge) // The mount's attributes are old by now.
+	_, err = removed.Stat()
+	check(t, err)
+	if err := syscall.Mkdirat(int(removed.Fd()), "inside", 0o755); !errors.Is(err, syscall.ENOENT) {
+		t.Errorf("a call in the removed directory gave %v", err)
 	}
 }

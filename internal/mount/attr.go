@@ -79,7 +79,7 @@ func (t *table) tellLocked(n *node, attr client.Attr, out *fuse.Attr) time.Durat
 	switch {
 	case n.id.Snapshot != 0:
 		return forever
-	case n.canMove():
+	case n.canMove(), n.id == client.Root && time.Since(t.lastStray) <= walkPatience:
 		return 0
 	case n.id.IsDir():
 		return max(tickSlack, time.Until(attr.Expires)) - tickSlack
@@ -159,7 +159,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 }
 
 func (r *request) stat() (client.Attr, error) {
-	if r.node.canMove() {
+	if r.table.hasClimbedAstray(r.caller.Pid, r.node) {
+		return client.Attr{}, errWalkAgain
+	} else if r.node.canMove() {
 		return r.statInPlace()
 	}
 	return r.client.Stat(r.ctx, r.node.id, client.Recent)
@@ -170,6 +172,9 @@ func (r *request) stat() (client.Attr, error) {
 func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	r := f.begin(interrupt, &in.InHeader)
 	defer r.end()
+	if f.table.hasClimbedAstray(in.Pid, r.node) {
+		return fuse.Status(syscall.ESTALE)
+	}
 	_, resizes := in.GetSize()
 	if !resizes {
 		if err := r.awaitStores(); err != nil {

@@ -19,7 +19,8 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 	r := f.begin(interrupt, in)
 	defer r.end()
 	at := place{r.node, name}
-	if g := f.table.beginGuided(in.Pid); g != nil {
+	g := f.table.beginGuided(in.Pid)
+	if g != nil {
 		defer f.table.endGuided(g)
 		if r.lookupForGuide(g, at, out) {
 			return fuse.OK
@@ -31,13 +32,17 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name s
 		return fuse.OK
 	}
 	attr, err := f.client.Lookup(r.ctx, at.byID())
+	isSymlink := attr.Mode&syscall.S_IFMT == syscall.S_IFLNK
+	if g != nil && isSymlink { // It has replaced a directory, and could lead root's shell anywhere.
+		return fuse.ENOTDIR
+	}
 	if err == nil {
 		err = r.checkInherited(name)
 	}
 	if err == nil {
 		err = r.found(at, attr, out)
 		r.noteTold(at, attr)
-		if attr.Mode&syscall.S_IFMT == syscall.S_IFLNK {
+		if isSymlink {
 			f.symlinks.meet(in.Pid)
 		}
 	}

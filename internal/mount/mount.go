@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -59,6 +60,8 @@ type fileSystem struct {
 
 	mappings mappings
 	symlinks symlinks
+	peeks    atomic.Int32  // Those under way (climb.go).
+	shells   chan struct{} // Has an element for each guide that runs (moved.go).
 
 	audiences sync.Map // Has an *audience for the number of each open file (reports.go).
 }
@@ -81,6 +84,7 @@ func Run(ctx context.Context, config Config) error {
 		dir:           dir,
 		log:           config.Log,
 		table:         newTable(),
+		shells:        make(chan struct{}, guidesAtOnce),
 	}
 	f.copies.Store(maxOriginals)
 	entrance := &lobby{f, make(chan struct{})}

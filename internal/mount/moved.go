@@ -1,21 +1,19 @@
 package mount
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"os/exec"
 	"path"
 	"slices"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/realm"
@@ -31,9 +29,8 @@ import (
 // another process: a thread that waits for its own mount cannot be killed.
 //
 // The kernel only tries for the locks that the move takes. Renames can keep them busy, and the
-// caller itself may hold them. If the move keeps failing, the caller gets ESTALE, and the kernel starts
-// a call by path once more. But the request does not say whether ".." is to follow, and other calls
-// must not fail. So a caller in whose paths procfs shows no ".." goes on after one try.
+// caller itself may hold them. Or the mount may have been covered or detached. climb.go says what
+// becomes of a caller if the move keeps failing.
 
 // guideScript waits until its process is known, and gets the name, the alias and the way to the parent.
 // A lookup that follows the move takes the alias away again.
@@ -42,8 +39,11 @@ for step; do cd -P "$step" || exit; done
 test -e "./$name/."; test -e "./$alias/."; test -e "./$alias"`
 
 const (
-	maxGuides  = 100 // For one request.
-	guidePause = 10 * time.Millisecond
+	maxGuides    = 100 // For one request.
+	guidesAtOnce = 32  // Any user can have root's mount start them.
+	guidePause   = 10 * time.Millisecond
+	// guideRest is how long callers who can do without a move don't try it, once it has failed.
+	guideRest = 5 * time.Second
 	// guidePatience is how long a guide may wait for something other than this mount's answers.
 	guidePatience = 2 * time.Second
 	briefPatience = 100 * time.Millisecond // For a caller that can do without it.
@@ -76,74 +76,57 @@ func (r *request) statInPlace() (client.Attr, error) {
 		r.table.noteArrival(g, r.node)
 		return r.client.Stat(r.ctx, r.node.id, client.Recent)
 	}
-	mayClimb := sync.OnceValue(r.mayClimb)
+	course := sync.OnceValue(r.course)
 	// Only a call that climbs needs the latest parent, and procfs costs less than a shard's answer.
-	if !r.client.HasPlaceLease(r.node.id) && !mayClimb() {
+	if !r.client.HasPlaceLease(r.node.id) && course() == descends {
 		if attr, at, err := r.client.StatDir(r.ctx, r.node.id, client.Recent); err == nil && r.table.isIn(r.node, at.Dir) {
 			return attr, nil
 		}
 	}
-	for tries := 0; ; tries++ {
+	for tries, isStuck := 0, false; ; tries++ {
 		attr, at, err := r.client.StatDir(r.ctx, r.node.id, client.Latest)
 		switch {
 		case isGone(err) && r.client.HasSubtrees() && r.table.hasName(r.node):
-			return attr, errWalkAgain // It may have been moved out of the subtrees.
+			return attr, cmp.Or(r.stray(course()), err) // It may have been moved out of the subtrees.
 		case err != nil || at == (client.Place{}) || r.table.isIn(r.node, at.Dir):
 			return attr, err
-		case tries == maxGuides:
+		case isStuck || tries == maxGuides:
 			r.log.Warn("the kernel would not follow a directory that another client has moved", "inode", r.node.id.Ino)
-			return attr, errWalkAgain
+			r.table.rest(r.node)
+			return attr, r.stray(course())
+		case course() != climbs && r.table.isResting(r.node):
+			return attr, r.stray(course())
 		}
-		if !mayClimb() {
-			_, _ = r.follow(at, briefPatience) // The next request tries again.
-			return attr, nil
-		}
-		if arrived, err := r.follow(at, guidePatience); arrived || err != nil {
+		arrived := false
+		if course() == descends {
+			arrived, isStuck = r.followBriefly(at), true
+		} else if arrived, err = r.follow(r.ctx, at, guidePatience); errors.Is(err, errGuideStuck) {
+			isStuck = true
+		} else if err != nil {
 			return attr, err
 		}
-		if wire.Sleep(r.ctx, guidePause) != nil {
+		if arrived {
+			return attr, nil
+		} else if wire.Sleep(r.ctx, guidePause) != nil {
 			return attr, syscall.EINTR
 		}
 	}
 }
 
-// mayClimb is false if the caller's system call is seen to have no ".." in a path. Only root
-// looks, as in append.go. Whatever could be the address of a path is taken for one.
-func (r *request) mayClimb() bool {
-	if os.Geteuid() != 0 || r.symlinks.metLately(r.caller.Pid) {
-		return true
-	}
-	call := r.systemCall()
-	if call.number < 0 || call.number == unix.SYS_IO_URING_ENTER {
-		return true
-	}
-	text := make([]byte, unix.PathMax)
-	local := []unix.Iovec{{Base: &text[0]}}
-	local[0].SetLen(len(text))
-	return slices.ContainsFunc(call.paths[:], func(address uint64) bool {
-		clear(text)
-		_, err := unix.ProcessVMReadv(int(r.caller.Pid), local, []unix.RemoteIovec{{Base: uintptr(address), Len: len(text)}}, 0)
-		isUnknown := err != nil && !errors.Is(err, unix.EFAULT) // That is a number, and no address.
-		return isUnknown || slices.Contains(strings.Split(unix.ByteSliceToString(text), "/"), "..")
-	})
+// followBriefly does not wait for the shards of the new ancestors, which the caller may not need.
+func (r *request) followBriefly(to client.Place) (arrived bool) {
+	ctx, cancel := context.WithTimeout(r.ctx, guidePatience)
+	defer cancel()
+	arrived, _ = r.follow(ctx, to, briefPatience)
+	return arrived
 }
 
-// symlinks knows when threads last looked up a symbolic link, whose target may have a ".." that
-// their arguments lack. A thread that shares a slot with such a one is taken to climb too.
-type symlinks [256]atomic.Pointer[time.Time]
-
-func (s *symlinks) meet(thread uint32) { s[thread%uint32(len(s))].Store(new(time.Now())) }
-
-// metLately need look no further back: a recent answer is then newer than the start of that call.
-func (s *symlinks) metLately(thread uint32) bool {
-	met := s[thread%uint32(len(s))].Load()
-	return met != nil && time.Since(*met) <= client.MaxAge
-}
+var errGuideStuck = errors.New("the guide is getting nowhere")
 
 // follow sends a guide, or waits for the one that is under way. That one may have
 // set out before this request began, so its arrival does not count.
-func (r *request) follow(to client.Place, patience time.Duration) (arrived bool, err error) {
-	way, err := r.wayTo(to.Dir)
+func (r *request) follow(ctx context.Context, to client.Place, patience time.Duration) (arrived bool, err error) {
+	way, err := r.wayTo(ctx, to.Dir)
 	if isGone(err) {
 		return false, nil // It has moved again.
 	} else if err != nil {
@@ -156,12 +139,12 @@ func (r *request) follow(to client.Place, patience time.Duration) (arrived bool,
 	for before := -1; ; {
 		answered, asking := r.table.progressOf(g)
 		if answered == before && !asking {
-			return false, errWalkAgain
+			return false, errGuideStuck
 		}
 		select {
 		case <-g.done:
 			return isNew && g.arrived, nil
-		case <-r.ctx.Done():
+		case <-ctx.Done():
 			return false, syscall.EINTR
 		case <-time.After(patience):
 			before = answered
@@ -170,10 +153,10 @@ func (r *request) follow(to client.Place, patience time.Duration) (arrived bool,
 }
 
 // wayTo returns relative paths that lead, one after another, from the top to a directory.
-func (r *request) wayTo(dir client.Node) (steps []string, _ error) {
+func (r *request) wayTo(ctx context.Context, dir client.Node) (steps []string, _ error) {
 	var names []string
 	for dir != client.Root {
-		_, at, err := r.client.StatDir(r.ctx, dir, client.Latest)
+		_, at, err := r.client.StatDir(ctx, dir, client.Latest)
 		if err != nil {
 			return nil, err
 		} else if at == (client.Place{}) || len(names) == realm.MaxDepth { // Moves can make it seem a loop.
@@ -190,6 +173,8 @@ func (r *request) wayTo(dir client.Node) (steps []string, _ error) {
 
 func (f *fileSystem) runGuide(g *guide, arguments []string) {
 	defer f.table.dismiss(g)
+	f.shells <- struct{}{}
+	defer func() { <-f.shells }()
 	command := exec.CommandContext(f.ctx, "/bin/sh", append([]string{"-c", guideScript, "guide"}, arguments...)...)
 	command.Dir, command.Env = "/", []string{}
 	start, err := command.StdinPipe()
@@ -252,7 +237,7 @@ func (t *table) noteArrival(g *guide, n *node) {
 	if n != g.node || at.dir == nil || g.arrived {
 		return
 	}
-	g.arrived, n.adrift, n.names = true, false, nil
+	g.arrived, n.adrift, n.names, n.restsUntil = true, false, nil, time.Time{}
 	if t.knownLocked(at, client.Attr{Node: n.id}) == nil && at.name != g.alias() {
 		n.name(at)
 	} else {
@@ -272,6 +257,18 @@ func (t *table) hasName(n *node) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return len(n.names) > 0
+}
+
+func (t *table) rest(n *node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n.restsUntil = time.Now().Add(guideRest)
+}
+
+func (t *table) isResting(n *node) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return time.Now().Before(n.restsUntil)
 }
 
 func (t *table) guideFor(n *node) (g *guide, isNew bool) {

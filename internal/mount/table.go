@@ -43,8 +43,9 @@ type node struct {
 	pages      *pages             // Set for good when a file is first opened.
 	used       time.Time          // When it was last looked up, or picked (prune.go).
 	picked     bool
-	guide      *guide // Of a directory: whoever is moving its dentry (moved.go).
-	adrift     bool   // The kernel may or may not have moved it.
+	guide      *guide    // Of a directory: whoever is moving its dentry (moved.go).
+	adrift     bool      // The kernel may or may not have moved it.
+	restsUntil time.Time // Set when that has failed.
 
 	length  length
 	writing atomic.Pointer[writeCall] // The latest.
@@ -89,6 +90,8 @@ type table struct {
 	sentBack      map[uint32]time.Time
 	linksSentBack map[linkCall]time.Time // The same for links (names.go).
 	guides        map[uint32]*guide      // By their processes.
+	strays        map[uint32]stray       // By their threads (climb.go).
+	lastStray     time.Time
 }
 
 func newTable() *table {
@@ -103,6 +106,7 @@ func newTable() *table {
 		sentBack:      map[uint32]time.Time{},
 		linksSentBack: map[linkCall]time.Time{},
 		guides:        map[uint32]*guide{},
+		strays:        map[uint32]stray{},
 	}
 }
 

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -169,4 +172,101 @@ func TestAParentThatCannotBeReachedGivesAnError(t *testing.T) {
 	wantErrno(t, err, syscall.ESTALE)
 	wantFile(t, d.a+"/sq1/notes", "sq1")
 	wantFile(t, from(shot, "/../notes"), "sq2")
+}
+
+// strand moves the held shot while its mount is covered by a directory, so that no shell can follow.
+func strand(t *testing.T, d dirs, cover string) (uncover func()) {
+	check(t, os.Rename(d.a+"/sq1/shot", d.a+"/sq2/shot"))
+	check(t, unix.Mount(cover, d.b, "", unix.MS_BIND, ""))
+	uncover = sync.OnceFunc(func() { check(t, unix.Unmount(d.b, unix.MNT_DETACH)) })
+	t.Cleanup(uncover)
+	return uncover
+}
+
+func startAsRoot(t *testing.T, mounts int) (*local.Cluster, dirs) {
+	if os.Geteuid() != 0 {
+		labtest.Skip(t, "only root can cover a mount, or look at its callers")
+	}
+	cluster := labtest.Start(t, local.Options{Metas: 1, Stores: 3, Mounts: mounts, Prepare: func(_ local.Node, cmd *exec.Cmd) {
+		cmd.Env = append(cmd.Environ(), client.ReadLeasesVariable+"=false")
+	}})
+	return cluster, dirs{cluster.MountPath(0), cluster.MountPath(1)}
+}
+
+// Once a thread has met a symbolic link, the mount knows no more of its paths than a user's mount does.
+func TestOnlyCallsThatClimbFailInADirectoryThatCannotBeFollowed(t *testing.T) {
+	t.Parallel()
+	_, d := startAsRoot(t, 2)
+	shot := holdShot(t, d)
+	write(t, d.a+"/sq1/shot/texture", "wood")
+	check(t, errors.Join(os.Mkdir(d.a+"/top", 0o755), os.Symlink("..", d.a+"/top/up")))
+	check(t, errors.Join(os.Symlink("texture", d.a+"/sq1/shot/link"), os.Symlink("..", d.a+"/sq1/shot/up")))
+	bound := labtest.Dir(t) // Its top stays uncovered.
+	check(t, unix.Mount(d.b, bound, "", unix.MS_BIND, ""))
+	defer unix.Unmount(bound, unix.MNT_DETACH)
+	check(t, unix.Mount("", bound, "", unix.MS_PRIVATE, ""))
+	top := open(t, bound+"/top", unix.O_PATH)
+	check(t, os.Rename(d.a+"/top", d.a+"/sq2/top"))
+	uncover := strand(t, d, t.TempDir())
+
+	wantFile(t, from(shot, "/link"), "wood")
+	write(t, from(shot, "/frame"), "pixels")
+	wantErrno(t, syscall.Unlink(from(shot, "/up/notes")), syscall.ESTALE)
+	wantErrno(t, syscall.Chmod(from(shot, "/up"), 0o700), syscall.ESTALE)
+	wantErrno(t, syscall.Stat(from(top, "/up"), new(syscall.Stat_t)), syscall.ESTALE)
+	uncover()
+	wantFile(t, d.a+"/sq1/notes", "sq1")
+	wantFile(t, from(shot, "/up/notes"), "sq2")
+}
+
+func TestFewShellsFollowDirectoriesAtOnce(t *testing.T) {
+	t.Parallel()
+	cluster, d := startAsRoot(t, 3)
+	holdShot(t, d)
+	var calls []func() error
+	for i := range 48 {
+		check(t, os.Mkdir(fmt.Sprint(d.a, "/sq1/", i), 0o755))
+		held := open(t, fmt.Sprint(d.b, "/sq1/", i), unix.O_PATH)
+		check(t, os.Rename(fmt.Sprint(d.a, "/sq1/", i), fmt.Sprint(d.a, "/sq2/", i)))
+		calls = append(calls, func() error { return os.Mkdir(from(held, "/made"), 0o755) })
+	}
+	time.Sleep(client.MaxAge) // Now even a call that does not climb finds the move.
+	strand(t, d, cluster.MountPath(2))
+	cover := local.Node{Kind: local.Mount, Index: 2}
+	check(t, cluster.Pause(cover)) // Every shell waits for it.
+	defer cluster.Resume(cover)
+	together(t, calls...)
+
+	pid, _ := cluster.Process(local.Node{Kind: local.Mount, Index: 1})
+	lists, err := filepath.Glob(fmt.Sprint("/proc/", pid, "/task/*/children"))
+	check(t, err)
+	shells := 0
+	for _, list := range lists {
+		children, _ := os.ReadFile(list) // The thread may have ended.
+		shells += len(strings.Fields(string(children)))
+	}
+	if shells > 40 {
+		t.Fatalf("the mount runs %d shells", shells)
+	}
+}
+
+// The mount looks for paths wherever the first arguments point, and unused ones can hold anything.
+func TestACallWaitsForNoMemoryThatItDoesNotUse(t *testing.T) {
+	t.Parallel()
+	cluster, d := startAsRoot(t, 3)
+	shot := holdShot(t, d)
+	write(t, d.a+"/texture", "wood")
+	mapped, err := unix.Mmap(int(open(t, cluster.MountPath(2)+"/texture", os.O_RDONLY).Fd()), 0, 4, unix.PROT_READ, unix.MAP_PRIVATE)
+	check(t, err)
+	defer unix.Munmap(mapped)
+	eachStore(t, cluster, cluster.Pause)
+	defer eachStore(t, cluster, cluster.Resume)
+	within(t, 30*time.Second, "a call that needs no store", func() error {
+		name := []byte("render\x00")
+		_, _, errno := unix.Syscall6(unix.SYS_FACCESSAT, shot.Fd(), uintptr(unsafe.Pointer(&name[0])), unix.F_OK, uintptr(unsafe.Pointer(&mapped[0])), 0, 0)
+		if errno != 0 {
+			return errno
+		}
+		return nil
+	})
 }
