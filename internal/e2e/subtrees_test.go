@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/realmfs/realmfs/client"
 	"github.com/realmfs/realmfs/internal/lab/labtest"
 	"github.com/realmfs/realmfs/internal/local"
 )
@@ -74,7 +73,7 @@ func TestARemovedDirectoryOnALimitedMountIsStaleOnlyForCallsThatClimb(t *testing
 	if err := syscall.Mkdirat(int(moved.Fd()), "../beside", 0o755); !errors.Is(err, syscall.ESTALE) {
 		t.Errorf("a call in the former parent gave %v", err)
 	}
-	time.Sleep(client.MaxAge) // The mount's attributes are old by now.
+	time.Sleep(5 * time.Second) // The shard has forgotten the removed one by then.
 	_, err = removed.Stat()
 	check(t, err)
 	if err := syscall.Mkdirat(int(removed.Fd()), "inside", 0o755); !errors.Is(err, syscall.ENOENT) {
