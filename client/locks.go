@@ -50,8 +50,8 @@ func (l *fileLocks) isAsking(owner lockOwner) bool {
 
 // lockOperation returns the operation for a request. It calls answered under Client.mu, with
 // the conflict if there is one.
-func (f *File) lockOperation(lock Lock, test bool, answered func(granted bool, conflict Lock)) *operation {
-	request := &pb.SetLock{Ino: f.Node().Ino, Test: test, Lock: &pb.Lock{
+func lockOperation(ino uint64, lock Lock, test bool, answered func(granted bool, conflict Lock)) *operation {
+	request := &pb.SetLock{Ino: ino, Test: test, Lock: &pb.Lock{
 		Kind: pb.Lock_Kind(lock.Kind), Start: lock.Start, End: lock.End, Flock: lock.Flock, Owner: lock.Owner, Pid: lock.PID,
 	}}
 	step := &pb.Step{Op: &pb.Step_SetLock{SetLock: request}}
@@ -97,7 +97,7 @@ func (f *File) SetLock(ctx context.Context, lock Lock) error {
 func (f *File) askLocked(lock Lock, send func(*operation) error) error {
 	c, n, asked := f.client, f.inode, f.rangeOf(lock)
 	var op *operation
-	op = f.lockOperation(lock, false, func(granted bool, _ Lock) {
+	op = lockOperation(f.Node().Ino, lock, false, func(granted bool, _ Lock) {
 		delete(n.locks.asked, op)
 		switch {
 		case granted && lock.Kind == Unlocked:
@@ -165,7 +165,7 @@ func (f *File) TestLock(ctx context.Context, lock Lock) (Lock, error) {
 		return Lock{}, err
 	}
 	var conflict Lock
-	op := f.lockOperation(lock, true, func(_ bool, found Lock) { conflict = found })
+	op := lockOperation(f.Node().Ino, lock, true, func(_ bool, found Lock) { conflict = found })
 	if err := f.client.submit(ctx, op); err != nil && !errors.Is(err, syscall.EAGAIN) {
 		return Lock{}, err
 	}
@@ -204,7 +204,7 @@ func (c *Client) endClosedLocksLocked(n *inode) {
 		n.locks.held = slices.DeleteFunc(n.locks.held, func(r lockRange) bool { return r.file == f && r.owner == owner })
 		var entries []*writelog.Entry
 		for _, unlock := range n.locks.held.gaps(owner) {
-			e := f.lockOperation(unlock, false, func(bool, Lock) {}).newEntry()
+			e := lockOperation(f.Node().Ino, unlock, false, func(bool, Lock) {}).newEntry()
 			e.Orphan()
 			entries = append(entries, e)
 		}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"syscall"
@@ -212,6 +213,56 @@ func (f *File) prepareToGrowLocked(ctx context.Context, splits bool, size func(n
 		if err := c.askRoomLocked(ctx, s, n, true); err != nil {
 			return nil, err
 		}
+	}
+}
+
+// turnPatience is how long one client's turn at a quota may hold up the others.
+const turnPatience = 2 * time.Second
+
+// awaitTurnLocked keeps truncations that add more than maxUnasked from each taking the same room.
+// They lock the directories of their quotas, which no program can do. The end of the turn follows
+// the truncation in the log, so whoever is next is told of the room that is left after it.
+func (f *File) awaitTurnLocked(ctx context.Context, size uint64) (end func(), err error) {
+	c, n := f.client, f.inode
+	var dirs []uint64
+	if size > maxUnasked {
+		if _, err = f.prepareLocked(ctx, false); err == nil && size > n.size()+maxUnasked {
+			dirs = slices.Sorted(slices.Values(n.quotas))
+		}
+	}
+	for i := 0; i < len(dirs) && err == nil; i++ {
+		err = f.lockQuotaLocked(ctx, dirs[i])
+	}
+	return func() {
+		for i := 0; i < len(dirs) && !c.session.ended; i++ {
+			e := lockOperation(dirs[i], Lock{Kind: Unlocked, Owner: n.node.Ino}, false, func(bool, Lock) {}).newEntry()
+			e.Orphan()
+			c.session.log.Append(e)
+		}
+	}, err
+}
+
+// lockQuotaLocked does without the lock if its holder seems to be paused, since an absent client
+// must hold up nobody (P5). So it does if the shard refuses, as for a directory above the client's subtrees.
+func (f *File) lockQuotaLocked(ctx context.Context, dir uint64) error {
+	c, holder, since := f.client, uint64(0), time.Now()
+	for backoff := (wire.Backoff{}); ; {
+		var conflict Lock
+		answered := false
+		op := lockOperation(dir, Lock{Kind: Exclusive, Owner: f.Node().Ino}, false, func(_ bool, found Lock) { answered, conflict = true, found })
+		if err := c.submitLocked(ctx, op, f.checkLocked); !answered {
+			return err
+		} else if !errors.Is(err, syscall.EAGAIN) {
+			return nil
+		}
+		if conflict.Owner != holder {
+			holder, since = conflict.Owner, time.Now()
+		} else if time.Since(since) > turnPatience {
+			return nil
+		}
+		c.mu.Unlock()
+		_ = backoff.Wait(ctx) // The next request notices that ctx has ended.
+		c.mu.Lock()
 	}
 }
 

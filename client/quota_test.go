@@ -79,19 +79,63 @@ func TestHolesDoNotTakeRoomThatAnotherClientHasUsed(t *testing.T) {
 
 func TestSimultaneousHolesStayWithinAQuota(t *testing.T) {
 	const limit = 1024 * mib
+	growTogether(t, limit, func(w *world, f *client.File) error { return f.Truncate(w.ctx, limit) })
+}
+
+func TestSimultaneousWritesFarBeyondTheEndStayWithinAQuota(t *testing.T) {
+	const limit = 1024 * mib
 	known.Bug(t, "quota-overshot-through-holes", func(t *testing.T) {
-		run(t, func(w *world) {
-			w.mkdir(w.a, "show")
-			w.limit("show", limit, 0)
-			files, errs, hold := []*client.File{w.open(w.a, "show/a", create), w.open(w.b, "show/b", create)}, make(chan error), make(chan struct{})
-			intercept(w, wire.Commit, func(*pb.CommitRequest, simnet.Call) simnet.Fate { return simnet.Fate{HoldRequest: hold} })
-			for _, f := range files {
-				go func() { errs <- f.Truncate(w.ctx, limit) }()
-				time.Sleep(time.Second) // The first is accepted by then, and its commit is held.
-			}
-			close(hold)
-			w.fails(errors.Join(<-errs, <-errs), syscall.EDQUOT)
+		growTogether(t, limit, func(w *world, f *client.File) error {
+			_, err := f.WriteAt(w.ctx, []byte("x"), limit-1)
+			return err
 		})
+	})
+}
+
+// growTogether has two clients try for all the room, before either can commit.
+func growTogether(t *testing.T, limit int, grow func(*world, *client.File) error) {
+	run(t, func(w *world) {
+		w.mkdir(w.a, "show")
+		w.limit("show", uint64(limit), 0)
+		files, errs, hold := []*client.File{w.open(w.a, "show/a", create), w.open(w.b, "show/b", create)}, make(chan error), make(chan struct{})
+		intercept(w, wire.Commit, func(*pb.CommitRequest, simnet.Call) simnet.Fate { return simnet.Fate{HoldRequest: hold} })
+		for _, f := range files {
+			go func() { errs <- grow(w, f) }()
+			time.Sleep(time.Second) // The first has gone as far as it can without a commit.
+		}
+		close(hold)
+		w.fails(errors.Join(<-errs, <-errs), syscall.EDQUOT)
+		w.uses("show", limit, 2)
+	})
+}
+
+func TestAClientThatStallsInItsTurnAtAQuotaHoldsUpNobodyForLong(t *testing.T) {
+	run(t, func(w *world) {
+		w.mkdir(w.a, "show")
+		w.limit("show", 1024*mib, 0)
+		first, second := w.open(w.a, "show/a", create), w.open(w.b, "show/b", create)
+		stalled, hold := make(chan error), make(chan struct{})
+		intercept(w, wire.Commit, func(request *pb.CommitRequest, _ simnet.Call) (fate simnet.Fate) {
+			for _, step := range request.Steps {
+				if lock := step.GetSetLock().GetLock(); lock.GetOwner() == first.Node().Ino && lock.Kind == pb.Lock_UNLOCKED {
+					fate.HoldRequest = hold
+				}
+			}
+			return fate
+		})
+		go func() { stalled <- first.Truncate(w.ctx, 100*mib) }()
+		time.Sleep(time.Second)
+		takes := func(size uint64) time.Duration {
+			began := time.Now()
+			w.ok(second.Truncate(w.ctx, size))
+			return time.Since(began)
+		}
+		behind := takes(100 * mib)
+		close(hold)
+		w.ok(<-stalled)
+		if free := takes(200 * mib); behind < time.Second || behind > 5*time.Second || free > time.Second {
+			t.Errorf("a truncation took %v behind the stalled turn, and %v after it", behind, free)
+		}
 	})
 }
 

@@ -248,7 +248,12 @@ func (f *File) resize(ctx context.Context, size uint64, mayShorten bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.session.log.EndSplitWritesTo(f.inode)
-	s, err := f.prepareToGrowLocked(ctx, false, func(uint64) uint64 { return size })
+	endTurn, err := f.awaitTurnLocked(ctx, size)
+	defer endTurn()
+	var s *session
+	if err == nil {
+		s, err = f.prepareToGrowLocked(ctx, false, func(uint64) uint64 { return size })
+	}
 	if err == nil && (mayShorten || size > f.inode.size()) {
 		was := f.inode.size()
 		s.log.Truncate(f.inode, f, size).DropPrivileges(privilegesToDrop(ctx))
