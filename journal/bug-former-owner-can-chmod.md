@@ -20,3 +20,5 @@ The other half is left: the kernel refuses the new owner by itself, and sends no
 **Known issue** After a `chown` on one mount, the new owner can get EPERM from `chmod` on another: through a descriptor that was already open, or rarely by path. Call `stat` on it, and try again.
 
 **Attack** A second reader only read the first change and its test, and found no further bug.
+The check at the shard was read too. `forgetOwners` runs while the kernel holds the inode, and older answers are discarded after it. Capabilities of another user namespace count only for mapped owners. Truncation and `touch` need no ownership, as they should.
+One gap is left: user 0 is never checked, so a root without `CAP_FOWNER` can still change what it has just lost. Checking it would refuse root on a mount in a container.

@@ -21,4 +21,4 @@ the leader counts a longer one on its own clock, from a later moment (`internal/
 
 **Cost** None.
 
-**Attack**
+**Attack** A second reader agrees. The 12 ms lie well within the measured skew, and the record was clean once the drift was taken out. Without that record this is an explanation that fits, and no proof.

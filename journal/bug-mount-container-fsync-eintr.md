@@ -19,4 +19,4 @@ Two promises conflict here, and the card's wins: a fault may cost time, but neve
 
 **Cost** On such a mount, a caller that is killed in `fsync` or in a lock request [now waits for the servers too](bug-mount-container-killed-caller-hangs.md).
 
-**Attack**
+**Attack** A second reader read the change, and agrees that the old bug was worse. It failed the saves of living programs in any stall of 2 s. The new wait holds only a program that has been killed, ends with the outage, and was already there for every other call.

@@ -23,3 +23,5 @@ signal follows. So whatever frees the first is also given to the second, for who
 **Test** `TestCallersCanBeKilledDuringAnOutageInAContainer`, and `TestReproducers`, which runs `internal/e2e/reproducers/testdata/mount-container-killed-caller-hangs/run`. Both are expected to fail.
 
 **Known issue** On a mount in its own pid namespace, a killed program stays until the servers are back. Give the mount the host's pid namespace.
+
+**Attack** A second reader found no way round either. `FUSE_NOTIFY_RESEND` makes a request unread again, but a caller that has been killed by then is already in the wait that nothing but an answer ends. That too is reasoned, and was not run.

@@ -14,3 +14,5 @@ would take back what others have seen, and snapshots may hold (B4). A second pro
 **Test** `TestACallThatFailsAsItsMountDiesHasNoEffect`. It is expected to fail.
 
 **Known issue** A call that fails because its mount is killed may have taken effect. Look before you repeat it.
+
+**Attack** A second reader agrees with the argument: the commit and the answer are two steps on two machines, and the kernel chooses the error.

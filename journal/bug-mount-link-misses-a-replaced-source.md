@@ -19,4 +19,4 @@ skip the kernel's check of `fs.protected_hardlinks`, and take the wrong file for
 
 **Known issue** `link` can give ENOENT if its source is replaced during the call by the same mount, or twice by others. Try again.
 
-**Attack**
+**Attack** A second reader only read it. If the second walk finds no source, the note of the first try stays, and that thread's next link to the same name gets no second try. It then gives the ENOENT that it gave before the fix.

@@ -10,13 +10,18 @@
 
 **Fix** A client asks all shards anew before it adds more than 64 MiB on one report, holes included. A truncation or `fallocate` of that size is committed before it returns, so the next one sees it.
 
-Calls that overlap can still each take all the room, and so can one that follows another mount's uncommitted `write` far beyond the end, or a new quota on an open file. Not tried: a client could claim the room at its shard first.
-Claims would have to be reported to the other shards, survive a new leader and end with their calls, or they would refuse others for room that is free.
+Such truncations also take turns, by an ordinary lock on the directory of each quota. Unlike a claim of room in a leader's memory, that survives a new leader, ends with its session and refuses nobody.
+A turn that lasts 2 s is passed over, since an absent client must hold up nobody (P5). A credential cannot lock a directory above its subtrees, and does without.
 
-**Test** `TestHolesDoNotTakeRoomThatAnotherClientHasUsed` in `client/quota_test.go`, which fails without the fix. `TestSimultaneousHolesStayWithinAQuota` is expected to fail.
+A `write` far beyond the end takes no turn, and can still share room with any other large growth. Its turn would have to last until its commit, which may come long after the call, and cannot be had while more pieces may follow.
+That was not built. Nor does a mount know of a new quota on an open file before its next commit.
 
-**Cost** Under a quota, such growth waits for the mount's earlier writes and for a question to all shards, which takes 1 s if one is down. A large truncation also waits for its commit.
+**Test** `TestHolesDoNotTakeRoomThatAnotherClientHasUsed` and `TestSimultaneousHolesStayWithinAQuota` in `client/quota_test.go`, which fail without the fixes, and `TestAClientThatStallsInItsTurnAtAQuotaHoldsUpNobodyForLong`.
+`TestSimultaneousWritesFarBeyondTheEndStayWithinAQuota` is expected to fail.
 
-**Known issue** Several mounts that make very large sparse files at the same moment can each take all the room that a quota has left.
+**Cost** Under a quota, such growth waits for the mount's earlier writes and for a question to all shards, which takes 1 s if one is down. A large truncation also waits for its commit, for its turn, and for the shards of its quotas' directories.
+It waits 2 s more while a mount that has stopped in its turn is not yet fenced.
 
-**Attack**
+**Known issue** Several mounts that write far beyond the ends of their files at the same moment can each take all the room that a quota has left. So can large truncations, while a mount is stalled or its credential's subtree lies below the quota.
+
+**Attack** A second reader found no fault in the first change, and added the turns. With them, of eight simultaneous truncations to 300 MiB from four mounts under 1 GiB, exactly three succeeded, five times of five. Nobody else has read the turns.

@@ -456,6 +456,7 @@ surviving frame. The control package's stand-in for a mount now returns one full
 `TestCallersCanBeKilledDuringAnOutage` also demanded that a caller of `fsync` or `flock` can be killed on a mount in its own pid namespace. That passed only because [living callers got EINTR too](bug-mount-container-fsync-eintr.md), and a mount
 [cannot tell them apart](bug-mount-container-killed-caller-hangs.md). That half is now `TestCallersCanBeKilledDuringAnOutageInAContainer`, with the same steps and limit, and is expected to fail. The other half is unchanged.
 `TestWhatEndsTheWaitOfARequest` lost its case "its limit", with the code that it tested.
+A second reader compared them: both halves have the old steps and the old limit, and nothing else was dropped. The marked half is rightly racy, since a caller that is killed before its call begins does end.
 ## The tests of stores, and two lists of methods
 
 `depot.setUp`, which was `farm.setUp`, in `internal/lab/sim` now fails a test that cannot be set up, where it skipped it, since its tests are no longer expected to fail. So does one check in `TestRepairGoesOnForTheShardsThatAreUp`.
