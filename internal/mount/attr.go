@@ -191,7 +191,7 @@ func (f *fileSystem) SetAttr(interrupt <-chan struct{}, in *fuse.SetAttrIn, out 
 	}
 	f.table.forgetOwners(r.node)
 	f.table.answer(r.node, attr, out)
-	r.node.length.impose(in.Pid, attr.Size)
+	r.node.length.impose(attr.Size)
 	return fuse.OK
 }
 

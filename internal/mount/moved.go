@@ -97,7 +97,7 @@ func (r *request) statInPlace() (client.Attr, error) {
 		case course() != climbs && r.table.isResting(r.node):
 			return attr, r.stray(course())
 		}
-		arrived := false
+		var arrived bool
 		if course() == descends {
 			arrived, isStuck = r.followBriefly(at), true
 		} else if arrived, err = r.follow(r.ctx, at, guidePatience); errors.Is(err, errGuideStuck) {
