@@ -24,7 +24,7 @@ Without a read lease, only calls with `..` ask a shard where the directory is. W
 What is left:
 
 - `getcwd` sends no request, so it gives the old path until a path has led through the moved directory, and the old name after a rename within one parent. No answer can mend that.
-- A `..` that is neither among the call's arguments nor in a live symbolic link, as in a socket's address, can lead to the old parent: for a second without a read lease.
+- A `..` that is neither among the call's arguments nor in a live symbolic link, as in a socket's address, can lead to the old parent: for a second without a read lease, and for as long as the move cannot be made.
 - If the move cannot be made, a `..` that procfs did not show and that ends a call which asks nothing more, such as an open with `O_PATH`, gives the old parent.
 - A mount that cannot see its callers cannot tell whose request is next. If the move cannot be made there, every path from the directory gives ESTALE, and so does `fstat` of a removed directory under a credential with subtrees.
 - A directory that was moved and then removed, with no call in it between, keeps its old parent. The shard has forgotten the new one, and `fstat` must succeed there.

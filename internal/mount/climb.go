@@ -17,8 +17,8 @@ import (
 // If a moved directory's dentry cannot be brought to its true parent (moved.go), a call that climbs
 // must fail, and others must not. The kernel's request does not say which it is.
 //
-// So a caller gets ESTALE at once only if procfs shows ".." in its paths. Any other goes on, as a
-// stray. If it then climbs, its next request is about the former parent, and that one gets ESTALE.
+// So a caller gets ESTALE at once only if procfs shows ".." in its paths. Any other goes on. If it
+// may climb, it is a stray: its next request would be about the former parent, and that one gets ESTALE.
 // The kernel starts a call by path once more after that. So a later call, which has come to the
 // former parent in another way, still succeeds.
 
@@ -29,6 +29,7 @@ const (
 	mayClimb course = iota
 	climbs
 	descends
+	courses
 )
 
 const (
@@ -48,7 +49,8 @@ func (r *request) course() course {
 	if call.number < 0 || call.number == unix.SYS_IO_URING_ENTER {
 		return mayClimb
 	}
-	thread, peeks := r.caller.Pid, &r.peeks
+	// A recent answer is newer than the start of a call that met a link before that.
+	thread, peeks, metLink := r.caller.Pid, &r.peeks, r.symlinks.metWithin(r.caller.Pid, client.MaxAge)
 	seen, _ := within(peekLimit, func() (course, bool) {
 		defer peeks.Add(-1)
 		if peeks.Add(1) > maxPeeks {
@@ -56,7 +58,7 @@ func (r *request) course() course {
 		}
 		return courseOf(thread, call), true
 	})
-	if seen == descends && r.symlinks.metLately(thread) {
+	if seen == descends && metLink {
 		return mayClimb
 	}
 	return seen
@@ -85,10 +87,9 @@ type symlinks [256]atomic.Pointer[time.Time]
 
 func (s *symlinks) meet(thread uint32) { s[thread%uint32(len(s))].Store(new(time.Now())) }
 
-// metLately need look no further back: a recent answer is then newer than the start of that call.
-func (s *symlinks) metLately(thread uint32) bool {
+func (s *symlinks) metWithin(thread uint32, age time.Duration) bool {
 	met := s[thread%uint32(len(s))].Load()
-	return met != nil && time.Since(*met) <= client.MaxAge
+	return met != nil && time.Since(*met) <= age
 }
 
 // stray is a thread that has been let into a directory whose dentry is under a former parent.
@@ -101,6 +102,8 @@ type stray struct {
 func (r *request) stray(c course) error {
 	if c == climbs {
 		return errWalkAgain
+	} else if c == descends && !r.symlinks.metWithin(r.caller.Pid, walkPatience) {
+		return nil
 	}
 	if parent := r.table.noteStray(r.caller.Pid, r.node); parent != nil && parent.id == client.Root {
 		r.forgetAttr(parent) // Otherwise the kernel would not ask about it.
@@ -129,6 +132,6 @@ func (t *table) hasClimbedAstray(thread uint32, to *node) bool {
 	if s.parent != to || time.Since(s.since) > walkPatience {
 		return false
 	}
-	s.dir.restsUntil = time.Time{} // The second walk tries the move again.
+	clear(s.dir.restsUntil[:]) // The second walk tries the move again.
 	return true
 }

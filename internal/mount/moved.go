@@ -92,9 +92,9 @@ func (r *request) statInPlace() (client.Attr, error) {
 			return attr, err
 		case isStuck || tries == maxGuides:
 			r.log.Warn("the kernel would not follow a directory that another client has moved", "inode", r.node.id.Ino)
-			r.table.rest(r.node)
+			r.table.rest(r.node, course())
 			return attr, r.stray(course())
-		case course() != climbs && r.table.isResting(r.node):
+		case course() != climbs && r.table.isResting(r.node, course()):
 			return attr, r.stray(course())
 		}
 		var arrived bool
@@ -237,7 +237,8 @@ func (t *table) noteArrival(g *guide, n *node) {
 	if n != g.node || at.dir == nil || g.arrived {
 		return
 	}
-	g.arrived, n.adrift, n.names, n.restsUntil = true, false, nil, time.Time{}
+	g.arrived, n.adrift, n.names = true, false, nil
+	clear(n.restsUntil[:])
 	if t.knownLocked(at, client.Attr{Node: n.id}) == nil && at.name != g.alias() {
 		n.name(at)
 	} else {
@@ -259,16 +260,16 @@ func (t *table) hasName(n *node) bool {
 	return len(n.names) > 0
 }
 
-func (t *table) rest(n *node) {
+func (t *table) rest(n *node, c course) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	n.restsUntil = time.Now().Add(guideRest)
+	n.restsUntil[c] = time.Now().Add(guideRest)
 }
 
-func (t *table) isResting(n *node) bool {
+func (t *table) isResting(n *node, c course) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return time.Now().Before(n.restsUntil)
+	return time.Now().Before(n.restsUntil[c])
 }
 
 func (t *table) guideFor(n *node) (g *guide, isNew bool) {

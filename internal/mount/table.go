@@ -43,9 +43,9 @@ type node struct {
 	pages      *pages             // Set for good when a file is first opened.
 	used       time.Time          // When it was last looked up, or picked (prune.go).
 	picked     bool
-	guide      *guide    // Of a directory: whoever is moving its dentry (moved.go).
-	adrift     bool      // The kernel may or may not have moved it.
-	restsUntil time.Time // Set when that has failed.
+	guide      *guide             // Of a directory: whoever is moving its dentry (moved.go).
+	adrift     bool               // The kernel may or may not have moved it.
+	restsUntil [courses]time.Time // Set when that has failed for such a caller.
 
 	length  length
 	writing atomic.Pointer[writeCall] // The latest.
