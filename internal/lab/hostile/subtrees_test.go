@@ -96,6 +96,7 @@ func TestNothingOutsideCanBeReachedByNumber(t *testing.T) {
 			dir, file, there, here := s.ino(outside), s.ino(outside+"/secret"), s.place(outside, "secret"), s.place(shot, "loot")
 			for _, at := range []uint64{0, s.all.Sequence} {
 				s.refused("stat", second(a.stat(at, file)), syscall.ESTALE)
+				s.refused("losses", second(askShard(a, wire.Losses, &pb.LossesRequest{Header: a.header(file), Snapshot: at, Ino: file})), syscall.ESTALE)
 				s.refused("lookup", second(askShard(a, wire.Lookup, &pb.LookupRequest{Header: a.header(dir), Snapshot: at, Place: there})), syscall.ESTALE)
 				s.refused("list", second(askShard(a, wire.List, &pb.ListRequest{Header: a.header(dir), Snapshot: at, Dir: dir})), syscall.ESTALE)
 			}
