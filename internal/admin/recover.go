@@ -46,18 +46,21 @@ type RecoveryReport struct {
 	// Stopped lists those rollbacks and clones. Each may be half done, unless it has been repeated.
 	// One that was repeated several times is listed with each of its snapshots.
 	Stopped []RestoreReport `json:"stopped,omitempty"`
+	// Unlisted is how many of them are left out, if there are thousands.
+	Unlisted uint64 `json:"unlisted,omitempty"`
 }
 
-func reportRecovery(r *pb.Recovery, stopped []*pb.TimelineStatus_Restore) *RecoveryReport {
+func reportRecovery(r *pb.Recovery, status *pb.TimelineStatus) *RecoveryReport {
 	if r == nil {
 		return nil
 	}
 	report := &RecoveryReport{
 		Era: r.Era, Began: time.Unix(0, r.Time).UTC(), Over: r.Stage == pb.Recovery_OVER, Accepted: !r.Pending,
 		RemovedNames: r.RemovedNames, FoundInodes: r.FoundInodes, DeletedSnapshots: r.DeletedSnapshots,
+		StoppedRestores: status.UnlistedStopped, Unlisted: status.UnlistedStopped,
 	}
-	for i, job := range stopped {
-		if i == 0 || job.Number != stopped[i-1].Number {
+	for i, job := range status.Stopped {
+		if i == 0 || job.Number != status.Stopped[i-1].Number {
 			report.StoppedRestores++
 		}
 		report.Stopped = append(report.Stopped, reportRestore(job))
@@ -73,7 +76,7 @@ func (r *RecoveryReport) Changes() string {
 }
 
 func (s *survey) noteRecovery(status *pb.TimelineStatus) {
-	switch s.Recovery = reportRecovery(status.Recovery, status.Stopped); {
+	switch s.Recovery = reportRecovery(status.Recovery, status); {
 	case s.Recovery == nil:
 	case !s.Recovery.Over:
 		s.Ill(Trouble{
@@ -90,6 +93,13 @@ func (s *survey) noteRecovery(status *pb.TimelineStatus) {
 		})
 		for _, job := range s.Recovery.Stopped {
 			s.Ill(stoppedTrouble(job))
+		}
+		if s.Recovery.Unlisted > 0 {
+			s.Ill(Trouble{
+				What:     fmt.Sprintf("%d more rollbacks and clones fell into the lost time", s.Recovery.Unlisted),
+				Response: "the recovery has repeated or renamed those that were half done",
+				Advice:   "look for snapshots named 'before-recovery-*', and for files and directories named '*.half-done-*'",
+			})
 		}
 	}
 }
@@ -134,5 +144,5 @@ func AcceptRecovery(ctx context.Context, network wire.Network, metas []string) (
 		return nil, errors.New("the recovery is not over yet; 'realmfs status' says what it awaits")
 	}
 	accepted, err := ask(ctx, router, wire.AcceptRecovery, realm.Timeline, &pb.AcceptRecoveryRequest{Era: status.Recovery.Era})
-	return reportRecovery(accepted, status.Stopped), err
+	return reportRecovery(accepted, status), err
 }

@@ -265,7 +265,7 @@ func (u *update) advance(events []*pb.Event) {
 		case *pb.Event_Mend:
 			u.mend(what.Mend, event.Time)
 		case *pb.Event_Recovered:
-			u.recovered(what.Recovered.Tried)
+			u.recovered(what.Recovered)
 		case *pb.Event_Created:
 			u.CreateSnapshot(what.Created)
 		case *pb.Event_Deleted:

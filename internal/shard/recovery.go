@@ -28,10 +28,10 @@ import (
 // surveyStride is how many records one page of a survey looks at.
 const surveyStride = 4096
 
-// maxTraces is how many of the latest rollbacks and clones a shard remembers.
-const maxTraces = 1024
+// tracePageBytes is where a list of traces is cut.
+const tracePageBytes = 64 << 10
 
-// maxTracedJob keeps that many traces within one reply.
+// maxTracedJob bounds the room that a trace takes.
 const maxTracedJob = 4 << 10
 
 func (m *Machine) publishEra() {
@@ -82,7 +82,8 @@ func (l *leader) noteDiverged(request *pb.FollowRequest) {
 }
 
 // trace takes a restore's new stage, before the shard's own record of it changes. One that
-// ends before it has switched any name has changed nothing, and is forgotten.
+// ends before it has switched any name has changed nothing, and is forgotten. The others stay for
+// good, since nothing limits how old the disks are to which another crew may go back.
 func (u *update) trace(job *pb.Restore) {
 	key, trace := u.keys.traces.Uint(job.Number), wire.TraceOf(job)
 	if job.Stage != pb.Restore_BUILDING {
@@ -100,20 +101,6 @@ func (u *update) trace(job *pb.Restore) {
 		kv.Put(u.state, key, trace)
 	default:
 		kv.Put(u.state, key, trace)
-	}
-	if job.Stage == pb.Restore_BUILDING {
-		u.forgetOldTraces()
-	}
-}
-
-// forgetOldTraces counts them, since their numbers jump with each era.
-func (u *update) forgetOldTraces() {
-	var numbers []uint64
-	for key := range kv.Under(u.state, u.keys.traces) {
-		numbers = append(numbers, key.LastUint())
-	}
-	for _, number := range numbers[:max(0, len(numbers)-maxTraces)] {
-		kv.Delete(u.state, u.keys.traces.Uint(number))
 	}
 }
 
@@ -216,20 +203,26 @@ func (u *update) hasInodesOf(part *pb.Part) bool {
 // since it entered the era waits for the next. The traces of restores that have ended stay,
 // since another shard may yet go back to before them. That of a torn rollback gives way to
 // its repeat's: some shard will always lack it, so it would look torn to the next recovery.
-func (u *update) recovered(tried []uint64) {
+func (u *update) recovered(event *pb.Recovered) {
 	if u.totals.Lost {
+		return
+	}
+	for _, number := range event.Tried {
+		kv.Delete(u.state, u.keys.traces.Uint(number))
+	}
+	if event.More {
 		return
 	}
 	u.totals.Mending, u.totals.Intact, u.totals.StoppedRestore = false, nil, false
 	for key, value := range kv.Under(u.state, u.keys.traces) {
-		if trace := kv.Decode[pb.RestoreTrace](value); trace.Ended == 0 || slices.Contains(tried, trace.Number) {
+		if kv.Decode[pb.RestoreTrace](value).Ended == 0 {
 			kv.Delete(u.state, key)
 		}
 	}
 	u.publishEra()
 }
 
-func (l *leader) standing(ctx context.Context, _ *pb.StandingRequest) (standing *pb.ShardStanding, err error) {
+func (l *leader) standing(ctx context.Context, request *pb.StandingRequest) (standing *pb.ShardStanding, err error) {
 	if err := l.barrier(ctx); err != nil {
 		return nil, err
 	}
@@ -239,14 +232,26 @@ func (l *leader) standing(ctx context.Context, _ *pb.StandingRequest) (standing 
 			Position: totals.Position, EventTime: totals.EventTime, Lost: totals.Lost, Intact: totals.Intact,
 			Serial: totals.Serial, LastRestore: totals.LastRestore, Map: l.machine.cluster.Since(0),
 		}
-		for _, value := range kv.Under(state, l.machine.keys.traces) {
-			standing.Traces = append(standing.Traces, kv.Decode[pb.RestoreTrace](value))
+		if request.TracesFrom != 0 {
+			standing.Traces, standing.NextTrace = l.machine.tracesFrom(state, request.TracesFrom)
 		}
 		for key := range kv.Under(state, l.machine.keys.dismissed) {
 			standing.Dismissed = append(standing.Dismissed, key.LastUint())
 		}
 	})
 	return standing, nil
+}
+
+// tracesFrom returns a page of traces, and the number at which the next begins, or 0.
+func (m *Machine) tracesFrom(state pebble.Reader, first uint64) (page []*pb.RestoreTrace, next uint64) {
+	size := 0
+	for key, value := range kv.Range(state, m.keys.traces.Uint(first), m.keys.traces.End()) {
+		if size >= tracePageBytes {
+			return page, key.LastUint()
+		}
+		page, size = append(page, kv.Decode[pb.RestoreTrace](value)), size+len(value)
+	}
+	return page, 0
 }
 
 // survey needs no frozen state: while a shard is being mended, only the timeline's

@@ -24,13 +24,21 @@ const halfDoneMark = ".half-done-"
 
 // setHalfDoneAside reports whether it has found anything to rename.
 func (l *leader) setHalfDoneAside(standings []*pb.ShardStanding) (found bool, err error) {
-	var recovery *pb.Recovery
-	l.group.View(func(pebble.Reader) { recovery = l.machine.totals.Recovery })
-	mark := fmt.Appendf(nil, "%s%d", halfDoneMark, recovery.Era)
-	for _, trace := range recovery.Stopped {
+	var mark []byte
+	var stopped []*pb.RestoreTrace
+	var repeated []*pb.Place
+	l.group.View(func(state pebble.Reader) {
+		mark, stopped = fmt.Appendf(nil, "%s%d", halfDoneMark, l.machine.era()), stoppedTraces(state)
+		for _, trace := range stopped {
+			if isRepeated(state, trace) {
+				repeated = append(repeated, trace.Target)
+			}
+		}
+	})
+	for _, trace := range stopped {
 		var place *pb.Place
 		l.group.View(func(state pebble.Reader) {
-			if job := switched(trace.Number, standings); !trace.Renamed && isHalfDone(state, recovery, trace, job, standings) {
+			if job := switched(trace.Number, standings); !trace.Renamed && isHalfDone(state, repeated, trace, job, standings) {
 				place = placeOfResult(state, job)
 			}
 		})
@@ -47,15 +55,17 @@ func (l *leader) setHalfDoneAside(standings []*pb.ShardStanding) (found bool, er
 			return false, fmt.Errorf("renaming what is half done: %w", err)
 		}
 		if step.To != nil {
-			_, err = l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_SetAside_{SetAside: step}})
-			return true, err
+			if _, err := l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_SetAside_{SetAside: step}}); err != nil {
+				return false, err
+			}
+			found = true
 		}
 	}
-	return false, nil
+	return found, nil
 }
 
 // isHalfDone is asked once every torn rollback has been tried. The job is nil if it has switched no name.
-func isHalfDone(state pebble.Reader, recovery *pb.Recovery, trace *pb.RestoreTrace, job *pb.Restore, standings []*pb.ShardStanding) bool {
+func isHalfDone(state pebble.Reader, repeated []*pb.Place, trace *pb.RestoreTrace, job *pb.Restore, standings []*pb.ShardStanding) bool {
 	switch {
 	case job == nil || isRepeated(state, trace):
 		return false
@@ -67,9 +77,7 @@ func isHalfDone(state pebble.Reader, recovery *pb.Recovery, trace *pb.RestoreTra
 		})
 	}
 	// The repeat of another rollback may have made the target whole.
-	return trace.Tried && !slices.ContainsFunc(recovery.Stopped, func(other *pb.RestoreTrace) bool {
-		return covers(state, other.Target, job.Target) && isRepeated(state, other)
-	})
+	return trace.Tried && !slices.ContainsFunc(repeated, func(other *pb.Place) bool { return covers(state, other, job.Target) })
 }
 
 // isRepeated relies on a refused rollback's undo snapshot being deleted.
@@ -150,15 +158,14 @@ func (l *leader) renameAllInRoot(mark []byte) error {
 	}
 }
 
-func (u update) setAside(recovery *pb.Recovery, step *pb.RecoveryStep_SetAside) {
+func (u update) setAside(step *pb.RecoveryStep_SetAside) {
 	for _, part := range step.Mends {
 		u.mend(&pb.Mend{Shard: part})
 	}
-	for _, trace := range recovery.Stopped {
-		if trace.Number == step.Restore {
-			if trace.Renamed = true; trace.SetAside == nil || len(step.Mends) > 0 {
-				trace.Target, trace.SetAside = step.From, step.To
-			}
+	if trace := stoppedTrace(u.state, step.Restore); trace != nil {
+		if trace.Renamed = true; trace.SetAside == nil || len(step.Mends) > 0 {
+			trace.SetAsideFrom, trace.SetAside = step.From, step.To
 		}
+		u.putStopped(trace)
 	}
 }

@@ -21,6 +21,7 @@
 //	m ...                the cluster map (see package saved)
 //	J number             pb.Restore: a rollback or a clone that is under way
 //	o slot               pb.Receipt: how one of the latest of those ended
+//	H number             pb.RestoreTrace: one that the latest recovery has found, and may be half done
 //	S id                 pb.Schedule
 //	A number             pb.Deed
 //	a shelf              how many deeds it has ever had
@@ -59,6 +60,7 @@ var (
 	mapKeys      = prefix.Byte('m')
 	restoreKeys  = prefix.Byte('J')
 	receiptKeys  = prefix.Byte('o')
+	stoppedKeys  = prefix.Byte('H')
 	scheduleKeys = prefix.Byte('S')
 	deedKeys     = prefix.Byte('A')
 	shelfKeys    = prefix.Byte('a')

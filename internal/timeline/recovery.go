@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/realmfs/realmfs/internal/credential"
 	"github.com/realmfs/realmfs/internal/kv"
 	"github.com/realmfs/realmfs/internal/mend"
 	"github.com/realmfs/realmfs/internal/placement"
@@ -94,33 +93,32 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 	recovery := proto.CloneOf(cmp.Or(u.totals.Recovery, &pb.Recovery{}))
 	switch what := step.What.(type) {
 	case *pb.RecoveryStep_Halt:
-		recovery, u.totals.Forced = halted(recovery), what.Halt
+		recovery, u.totals.Forced = u.halt(recovery), what.Halt
 	case *pb.RecoveryStep_Witness:
 		if u.includes(u.state, what.Witness) { // Another store's proof has begun an era meanwhile.
 			return recovery
 		}
-		recovery, u.totals.Witnessed = halted(recovery), max(u.totals.Witnessed, what.Witness.Position)
+		recovery, u.totals.Witnessed = u.halt(recovery), max(u.totals.Witnessed, what.Witness.Position)
 	case *pb.RecoveryStep_Untold:
 		if what.Untold.Era < recovery.Era {
 			return recovery
 		}
-		recovery, u.totals.Witnessed = halted(recovery), max(u.totals.Witnessed, what.Untold.Position)
+		recovery, u.totals.Witnessed = u.halt(recovery), max(u.totals.Witnessed, what.Untold.Position)
+	case *pb.RecoveryStep_Stopped_:
+		u.noteStopped(what.Stopped.Traces)
 	case *pb.RecoveryStep_Begin_:
 		recovery.Stage, recovery.Era, recovery.Time = pb.Recovery_MENDING, what.Begin.Era, u.time
-		recovery.Stopped = mergeTraces(recovery.Stopped, what.Begin.Stopped...)
-		for _, trace := range recovery.Stopped {
-			trace.Tried, trace.Undo, trace.Renamed = false, nil, false // If the recovery has begun again, those may have been lost too.
-		}
+		u.tryStoppedAfresh()
 		u.beginEra(what.Begin)
 	case *pb.RecoveryStep_Stop:
 		job := u.restores[what.Stop]
 		if recovery.Stage == pb.Recovery_MENDING && job != nil {
-			u.stop(recovery, job)
+			u.stop(job)
 		}
 	case *pb.RecoveryStep_Repeat:
 		u.repeat(recovery, what.Repeat)
 	case *pb.RecoveryStep_SetAside_:
-		u.setAside(recovery, what.SetAside)
+		u.setAside(what.SetAside)
 	case *pb.RecoveryStep_Mend:
 		recovery.RemovedNames += what.Mend.RemovedNames
 		recovery.FoundInodes += what.Mend.FoundInodes
@@ -128,8 +126,8 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 		u.mend(what.Mend)
 	case *pb.RecoveryStep_Finish:
 		recovery.Stage = pb.Recovery_OVER
-		u.listRescues(recovery)
-		u.emit(&pb.Event{What: &pb.Event_Recovered{Recovered: &pb.Recovered{Tried: triedIn(recovery)}}})
+		u.listRescues()
+		u.emitRecovered()
 	case *pb.RecoveryStep_Accept:
 		if u.recovering() || what.Accept != recovery.Era {
 			return wire.Denied(syscall.EINVAL, "another recovery has begun meanwhile: look at its outcome first")
@@ -142,23 +140,23 @@ func (u update) stepRecovery(step *pb.RecoveryStep) any {
 }
 
 // stop gives up a rollback or a clone for good. If it was a repeat, the original stays half done.
-func (u update) stop(recovery *pb.Recovery, job *pb.Restore) {
-	for _, original := range recovery.Stopped {
-		if original.Undo.GetSequence() == job.Undo.GetSequence() {
-			original.Undo = nil
-		}
+func (u update) stop(job *pb.Restore) {
+	if original := stoppedTrace(u.state, job.Undo.GetRescueOf()); original != nil && original.Undo.GetSequence() == job.Undo.Sequence {
+		original.Undo = nil
+		u.putStopped(original)
 	}
-	trace := wire.TraceOf(job)
+	trace := cmp.Or(stoppedTrace(u.state, job.Number), wire.TraceOf(job))
 	trace.Tried, trace.CutShort = true, job.Stage == pb.Restore_SWITCHING
-	recovery.Stopped = mergeTraces(recovery.Stopped, trace)
+	u.putStopped(trace)
 	job.Ticket = &pb.Ticket{} // Its client must not hear that it has succeeded.
 	u.stepRestore(&pb.RestoreStep{Restore: job.Number, Stage: pb.Restore_OVER})
 }
 
-// halted keeps the counts of a recovery that has to begin again.
-func halted(recovery *pb.Recovery) *pb.Recovery {
+// halt keeps the counts and the stopped restores of a recovery that has to begin again.
+func (u update) halt(recovery *pb.Recovery) *pb.Recovery {
 	if recovery.Stage == pb.Recovery_OVER {
 		recovery = &pb.Recovery{Era: recovery.Era}
+		kv.DeleteUnder(u.state, stoppedKeys)
 	}
 	recovery.Stage, recovery.Pending = pb.Recovery_HALTED, true
 	return recovery
@@ -333,7 +331,6 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 	var used, restores uint64
 	var known []*pb.MapChange
 	var resumed []uint64
-	var stopped []*pb.RestoreTrace
 	l.group.View(func(state pebble.Reader) {
 		m := l.machine
 		used, restores, known = max(m.totals.Position, m.totals.Witnessed), m.totals.Restores, []*pb.MapChange{m.cluster.Since(0)}
@@ -345,9 +342,11 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 			used, restores, known = max(used, shard.Position, shard.Serial), max(restores, shard.LastRestore), append(known, shard.Map)
 		}
 		resumed = m.resumable(state, standings)
-		stopped = m.halfDone(standings, resumed)
 	})
 	if err != nil {
+		return err
+	}
+	if err := l.findStopped(standings, resumed); err != nil {
 		return err
 	}
 	// A shard that is ahead may name versions in groups that the timeline has forgotten.
@@ -357,7 +356,7 @@ func (l *leader) beginEra(standings []*pb.ShardStanding) (err error) {
 		cluster = cluster.With(change)
 	}
 	era := realm.NextEra(time.Now(), used)
-	begin := &pb.RecoveryStep_Begin{Era: era, Restores: realm.RestoresInEra(era, restores), Map: cluster.Renewed(), Resumed: resumed, Stopped: stopped}
+	begin := &pb.RecoveryStep_Begin{Era: era, Restores: realm.RestoresInEra(era, restores), Map: cluster.Renewed(), Resumed: resumed}
 	for _, shard := range standings {
 		begin.Dismissed = slices.Compact(slices.Sorted(slices.Values(append(begin.Dismissed, shard.Dismissed...))))
 	}
@@ -385,74 +384,6 @@ func (m *Machine) resumable(state pebble.Reader, standings []*pb.ShardStanding) 
 	return numbers
 }
 
-// halfDone returns the rollbacks and clones that are not resumed, though some shard may
-// lack its part. Either they never ended, or a shard has gone back to before their end.
-func (m *Machine) halfDone(standings []*pb.ShardStanding, resumed []uint64) (traces []*pb.RestoreTrace) {
-	intact := m.totals.Position // A shard that went back together with the timeline may not know it.
-	for _, shard := range standings {
-		if shard.Intact != nil {
-			intact = min(intact, *shard.Intact)
-		}
-		for _, trace := range shard.Traces {
-			trace.Job = nil // Every report to a store has the recovery, which must stay small.
-			traces = append(traces, trace)
-		}
-	}
-	for _, job := range m.restores {
-		if !job.Aborted {
-			traces = append(traces, wire.TraceOf(job))
-		}
-	}
-	// A trace without an end may only be that of a shard which has yet to hear of it.
-	whole := map[uint64]bool{}
-	for _, trace := range traces {
-		whole[trace.Number] = whole[trace.Number] || trace.Ended != 0 && trace.Ended <= intact
-	}
-	return mergeTraces(slices.DeleteFunc(traces, func(trace *pb.RestoreTrace) bool {
-		return whole[trace.Number] || slices.Contains(resumed, trace.Number)
-	}))
-}
-
-// mergeTraces returns one trace for each number, in order.
-func mergeTraces(traces []*pb.RestoreTrace, more ...*pb.RestoreTrace) []*pb.RestoreTrace {
-	traces = slices.Concat(traces, more)
-	slices.SortStableFunc(traces, func(a, b *pb.RestoreTrace) int { return cmp.Compare(a.Number, b.Number) })
-	return slices.CompactFunc(traces, func(a, b *pb.RestoreTrace) bool { return a.Number == b.Number })
-}
-
-// describeRecovery moves the stopped restores out of the recovery, and gives them the paths that the caller may see.
-func (m *Machine) describeRecovery(state pebble.Reader, caller credential.Holder, status *pb.TimelineStatus) {
-	if m.totals.Recovery == nil {
-		return
-	}
-	status.Recovery = proto.CloneOf(m.totals.Recovery)
-	for _, trace := range status.Recovery.Stopped {
-		status.Stopped = append(status.Stopped, describeStopped(state, caller, trace)...)
-	}
-	status.Recovery.Stopped = nil
-}
-
-// describeStopped returns one description for each snapshot that a repeat has left, and one
-// without a snapshot unless the last repeat has succeeded.
-func describeStopped(state pebble.Reader, caller credential.Holder, trace *pb.RestoreTrace) (all []*pb.TimelineStatus_Restore) {
-	plain := &pb.TimelineStatus_Restore{Number: trace.Number, Clone: trace.Clone, Began: trace.Began}
-	if !inside(state, caller, trace.Target.GetDir()) {
-		return append(all, plain)
-	}
-	plain.Path = shortPath(state, trace.Target.GetDir(), trace.Target.GetName())
-	for _, rescue := range trace.Rescues {
-		if stored := storedSnapshot(state, rescue); stored != nil {
-			described := proto.CloneOf(plain)
-			described.Undo = stored.Name
-			all = append(all, described)
-		}
-	}
-	if plain.SetAside = trace.SetAside; plain.SetAside != nil || !isRepeated(state, trace) {
-		all = append(all, plain)
-	}
-	return all
-}
-
 // stopInRecovery gives up a rollback or a clone that has met what a loss left behind.
 // Trying again would hold up the recovery for good.
 func (l *leader) stopInRecovery(number uint64, cause error) {
@@ -476,6 +407,9 @@ func (l *leader) mendGroups(standings []*pb.ShardStanding) error {
 		job.Timeline.Dismissed = dismissed(state)
 	})
 	if err := job.Run(l.ctx); err != nil {
+		return err
+	}
+	if err := l.addTraces(standings); err != nil {
 		return err
 	}
 	if found, err := l.repeatRollback(standings); found || err != nil {

@@ -3,6 +3,7 @@ package timeline
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,10 +20,10 @@ import (
 // makes a new rollback to the same snapshot. That also takes back what was saved there since,
 // which its own undo snapshot keeps.
 
-// repeatRollback begins the oldest such rollback, and reports whether there was one.
+// repeatRollback begins the oldest such rollback that is not refused at once, and reports whether there was one.
 func (l *leader) repeatRollback(standings []*pb.ShardStanding) (found bool, err error) {
 	var stopped []*pb.RestoreTrace
-	l.group.View(func(pebble.Reader) { stopped = l.machine.totals.Recovery.Stopped })
+	l.group.View(func(state pebble.Reader) { stopped = stoppedTraces(state) })
 	for _, trace := range stopped {
 		job := switched(trace.Number, standings)
 		if trace.Tried || job.GetUndo() == nil {
@@ -32,19 +33,16 @@ func (l *leader) repeatRollback(standings []*pb.ShardStanding) (found bool, err 
 		if err != nil {
 			return false, err
 		}
-		if isTorn(job, shards, standings) {
-			_, err = l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Repeat{Repeat: job}})
-			return true, err
+		if !isTorn(job, shards, standings) {
+			continue
+		}
+		_, err = l.proposeStep(l.ctx, &pb.RecoveryStep{What: &pb.RecoveryStep_Repeat{Repeat: job}})
+		l.group.View(func(state pebble.Reader) { found = stoppedTrace(state, trace.Number).GetUndo() != nil })
+		if found || err != nil {
+			return found, err
 		}
 	}
 	return false, nil
-}
-
-func traceAt(shard *pb.ShardStanding, number uint64) *pb.RestoreTrace {
-	if i := slices.IndexFunc(shard.Traces, func(trace *pb.RestoreTrace) bool { return trace.Number == number }); i >= 0 {
-		return shard.Traces[i]
-	}
-	return nil
 }
 
 // switched returns a rollback or a clone that some shard has seen switch names, or nil.
@@ -103,11 +101,12 @@ func hasAllOf(shard *pb.ShardStanding, number uint64) bool {
 
 // repeat tries each rollback once in an era. One that is refused, as when its snapshot is lost, is set aside.
 func (u update) repeat(recovery *pb.Recovery, job *pb.Restore) {
-	i := slices.IndexFunc(recovery.Stopped, func(trace *pb.RestoreTrace) bool { return trace.Number == job.Number })
-	if recovery.Stage != pb.Recovery_MENDING || i < 0 || recovery.Stopped[i].Tried {
+	trace := stoppedTrace(u.state, job.Number)
+	if recovery.Stage != pb.Recovery_MENDING || trace == nil || trace.Tried {
 		return
 	}
-	recovery.Stopped[i].Tried = true
+	trace.Tried = true
+	defer u.putStopped(trace)
 	if storedSnapshot(u.state, job.Snapshot).GetRemainsSince() > job.Undo.Sequence {
 		return // It no longer shows what the rollback went back to.
 	}
@@ -117,31 +116,24 @@ func (u update) repeat(recovery *pb.Recovery, job *pb.Restore) {
 		// The era has ended every session, so there is no writer whose lease must be void first.
 		u.createSnapshot(job.Undo)
 		kv.Put(u.state, restoreKeys.Uint(job.Number), job)
-		recovery.Stopped[i].Undo = job.Undo
+		trace.Undo = job.Undo
 	}
 }
 
 // listRescues finds the snapshots of each rollback's repeats. A recovery that began again has made
 // several, any of which may have the later saves, and it may have lost its own record of some.
-func (u update) listRescues(recovery *pb.Recovery) {
+func (u update) listRescues() {
 	rescues := map[uint64][]*pb.Snapshot{}
 	for _, value := range kv.Under(u.state, snapshotKeys) {
 		if snapshot := kv.Decode[pb.Snapshot](value); snapshot.Rescue {
 			rescues[snapshot.RescueOf] = append(rescues[snapshot.RescueOf], &pb.Snapshot{Dir: snapshot.Dir, Sequence: snapshot.Sequence})
 		}
 	}
-	for _, trace := range recovery.Stopped {
-		trace.Rescues = rescues[trace.Number]
-		slices.SortFunc(trace.Rescues, func(a, b *pb.Snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	}
-}
-
-// triedIn returns the numbers of the restores that a recovery has repeated, set aside or given up.
-func triedIn(recovery *pb.Recovery) (numbers []uint64) {
-	for _, trace := range recovery.Stopped {
-		if trace.Tried || trace.SetAside != nil {
-			numbers = append(numbers, trace.Number)
+	for _, number := range slices.Sorted(maps.Keys(rescues)) {
+		if trace := stoppedTrace(u.state, number); trace != nil {
+			trace.Rescues = rescues[number]
+			slices.SortFunc(trace.Rescues, func(a, b *pb.Snapshot) int { return cmp.Compare(a.Sequence, b.Sequence) })
+			u.putStopped(trace)
 		}
 	}
-	return numbers
 }

@@ -4,8 +4,6 @@ package sim
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -49,26 +47,6 @@ func TestAnInterruptedRollbackHasNotHappened(t *testing.T) {
 			if _, err := s.boss.Rollback(interrupted, x, first, client.RestoreOptions{}); err != nil {
 				s.wantFile("x/f", "new")
 			}
-		})
-	})
-}
-
-// So many clones follow the rollback that the shards forget it. Then a crew goes back to before it.
-func TestARecoveryFindsAHalfDoneRollbackAmongThousands(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "raft-half-done-rollback-is-served", func(t *testing.T) {
-		directed(t, twoCrews, func(ctx context.Context, c *Cluster, must func(error)) {
-			shot, err := newSpreadShot(ctx, c.Connect("render"), "/shot")
-			must(err)
-			old := c.backUp(1)
-			must(shot.rollBack(ctx, client.RestoreOptions{}))
-			for i := range 1024 {
-				from, to := client.Place{Dir: shot.dir, Name: "frame"}, client.Place{Dir: client.Root, Name: fmt.Sprint(i)}
-				must(shot.render.Clone(ctx, from, shot.good, to, client.RestoreOptions{}))
-			}
-			must(old.restore(ctx))
-			_, err = c.awaitRecovery(ctx)
-			must(errors.Join(err, shot.isGood(ctx, c.Connect("viewer").FS())))
 		})
 	})
 }

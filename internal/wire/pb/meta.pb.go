@@ -323,6 +323,7 @@ func (*Event_Held) isEvent_What() {}
 type Recovered struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tried         []uint64               `protobuf:"varint,1,rep,packed,name=tried,proto3" json:"tried,omitempty"` // The rollbacks that the recovery has repeated, or has given up.
+	More          bool                   `protobuf:"varint,330,opt,name=more,proto3" json:"more,omitempty"`        // The next event has more of those, so the recovery is not over yet.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +363,13 @@ func (x *Recovered) GetTried() []uint64 {
 		return x.Tried
 	}
 	return nil
+}
+
+func (x *Recovered) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 // Restoring is news of a rollback or a clone.
@@ -2869,6 +2877,7 @@ type RecoveryStep struct {
 	// Types that are valid to be assigned to What:
 	//
 	//	*RecoveryStep_SetAside_
+	//	*RecoveryStep_Stopped_
 	//	*RecoveryStep_Halt
 	//	*RecoveryStep_Begin_
 	//	*RecoveryStep_Mend
@@ -2924,6 +2933,15 @@ func (x *RecoveryStep) GetSetAside() *RecoveryStep_SetAside {
 	if x != nil {
 		if x, ok := x.What.(*RecoveryStep_SetAside_); ok {
 			return x.SetAside
+		}
+	}
+	return nil
+}
+
+func (x *RecoveryStep) GetStopped() *RecoveryStep_Stopped {
+	if x != nil {
+		if x, ok := x.What.(*RecoveryStep_Stopped_); ok {
+			return x.Stopped
 		}
 	}
 	return nil
@@ -3018,6 +3036,10 @@ type RecoveryStep_SetAside_ struct {
 	SetAside *RecoveryStep_SetAside `protobuf:"bytes,330,opt,name=set_aside,json=setAside,proto3,oneof"`
 }
 
+type RecoveryStep_Stopped_ struct {
+	Stopped *RecoveryStep_Stopped `protobuf:"bytes,331,opt,name=stopped,proto3,oneof"`
+}
+
 type RecoveryStep_Halt struct {
 	Halt uint64 `protobuf:"varint,1,opt,name=halt,proto3,oneof"` // With the crew's Era.number.
 }
@@ -3055,6 +3077,8 @@ type RecoveryStep_Untold struct {
 }
 
 func (*RecoveryStep_SetAside_) isRecoveryStep_What() {}
+
+func (*RecoveryStep_Stopped_) isRecoveryStep_What() {}
 
 func (*RecoveryStep_Halt) isRecoveryStep_What() {}
 
@@ -3332,6 +3356,7 @@ func (x *ShardMend) GetMade() *Inode {
 type StandingRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Header        *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	TracesFrom    uint64                 `protobuf:"varint,330,opt,name=traces_from,json=tracesFrom,proto3" json:"traces_from,omitempty"` // If set, the answer has a page of traces, from this number on.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3373,6 +3398,13 @@ func (x *StandingRequest) GetHeader() *Header {
 	return nil
 }
 
+func (x *StandingRequest) GetTracesFrom() uint64 {
+	if x != nil {
+		return x.TracesFrom
+	}
+	return 0
+}
+
 // ShardStanding says how far a shard has got. A shard tells it even while it serves nobody else.
 type ShardStanding struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3385,9 +3417,10 @@ type ShardStanding struct {
 	Intact        *uint64         `protobuf:"varint,4,opt,name=intact,proto3,oneof" json:"intact,omitempty"`
 	Serial        uint64          `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
 	LastRestore   uint64          `protobuf:"varint,6,opt,name=last_restore,json=lastRestore,proto3" json:"last_restore,omitempty"`
-	Map           *MapChange      `protobuf:"bytes,7,opt,name=map,proto3" json:"map,omitempty"` // The whole map.
-	Traces        []*RestoreTrace `protobuf:"bytes,240,rep,name=traces,proto3" json:"traces,omitempty"`
-	Dismissed     []uint64        `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"` // The rescues (see Snapshot) that somebody has deleted.
+	Map           *MapChange      `protobuf:"bytes,7,opt,name=map,proto3" json:"map,omitempty"`                                 // The whole map.
+	Traces        []*RestoreTrace `protobuf:"bytes,240,rep,name=traces,proto3" json:"traces,omitempty"`                         // By number.
+	NextTrace     uint64          `protobuf:"varint,330,opt,name=next_trace,json=nextTrace,proto3" json:"next_trace,omitempty"` // Where the next page begins, or 0.
+	Dismissed     []uint64        `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"`           // The rescues (see Snapshot) that somebody has deleted.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3476,6 +3509,13 @@ func (x *ShardStanding) GetTraces() []*RestoreTrace {
 		return x.Traces
 	}
 	return nil
+}
+
+func (x *ShardStanding) GetNextTrace() uint64 {
+	if x != nil {
+		return x.NextTrace
+	}
+	return 0
 }
 
 func (x *ShardStanding) GetDismissed() []uint64 {
@@ -4739,7 +4779,6 @@ type RecoveryStep_Begin struct {
 	Restores      uint64                 `protobuf:"varint,2,opt,name=restores,proto3" json:"restores,omitempty"`            // Later rollbacks and clones are numbered above this.
 	Map           *MapChange             `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`                       // The whole of the newest that any group has.
 	Resumed       []uint64               `protobuf:"varint,4,rep,packed,name=resumed,proto3" json:"resumed,omitempty"`       // The rollbacks and clones that go on.
-	Stopped       []*RestoreTrace        `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`             // Those that do not, and may be half done.
 	Dismissed     []uint64               `protobuf:"varint,241,rep,packed,name=dismissed,proto3" json:"dismissed,omitempty"` // As in ShardStanding: all that any shard knows of.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4803,16 +4842,54 @@ func (x *RecoveryStep_Begin) GetResumed() []uint64 {
 	return nil
 }
 
-func (x *RecoveryStep_Begin) GetStopped() []*RestoreTrace {
+func (x *RecoveryStep_Begin) GetDismissed() []uint64 {
 	if x != nil {
-		return x.Stopped
+		return x.Dismissed
 	}
 	return nil
 }
 
-func (x *RecoveryStep_Begin) GetDismissed() []uint64 {
+// Stopped lists some of the rollbacks and clones that do not go on, and may be half done. It comes before Begin.
+type RecoveryStep_Stopped struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Traces        []*RestoreTrace        `protobuf:"bytes,1,rep,name=traces,proto3" json:"traces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryStep_Stopped) Reset() {
+	*x = RecoveryStep_Stopped{}
+	mi := &file_meta_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryStep_Stopped) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryStep_Stopped) ProtoMessage() {}
+
+func (x *RecoveryStep_Stopped) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[53]
 	if x != nil {
-		return x.Dismissed
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryStep_Stopped.ProtoReflect.Descriptor instead.
+func (*RecoveryStep_Stopped) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{24, 1}
+}
+
+func (x *RecoveryStep_Stopped) GetTraces() []*RestoreTrace {
+	if x != nil {
+		return x.Traces
 	}
 	return nil
 }
@@ -4830,7 +4907,7 @@ type RecoveryStep_SetAside struct {
 
 func (x *RecoveryStep_SetAside) Reset() {
 	*x = RecoveryStep_SetAside{}
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4842,7 +4919,7 @@ func (x *RecoveryStep_SetAside) String() string {
 func (*RecoveryStep_SetAside) ProtoMessage() {}
 
 func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[53]
+	mi := &file_meta_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4855,7 +4932,7 @@ func (x *RecoveryStep_SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryStep_SetAside.ProtoReflect.Descriptor instead.
 func (*RecoveryStep_SetAside) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24, 1}
+	return file_meta_proto_rawDescGZIP(), []int{24, 2}
 }
 
 func (x *RecoveryStep_SetAside) GetRestore() uint64 {
@@ -4906,9 +4983,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x04mend\x18\x8c\x01 \x01(\v2\x12.realmfs.ShardMendH\x00R\x04mend\x123\n" +
 	"\trecovered\x18\x8d\x01 \x01(\v2\x12.realmfs.RecoveredH\x00R\trecovered\x12'\n" +
 	"\x04held\x182 \x01(\v2\x11.realmfs.SnapshotH\x00R\x04heldB\x06\n" +
-	"\x04what\"!\n" +
+	"\x04what\"6\n" +
 	"\tRecovered\x12\x14\n" +
-	"\x05tried\x18\x01 \x03(\x04R\x05tried\"e\n" +
+	"\x05tried\x18\x01 \x03(\x04R\x05tried\x12\x13\n" +
+	"\x04more\x18\xca\x02 \x01(\bR\x04more\"e\n" +
 	"\tRestoring\x12*\n" +
 	"\arestore\x18\x01 \x01(\v2\x10.realmfs.RestoreR\arestore\x12,\n" +
 	"\x05moves\x18\x02 \x03(\v2\x16.realmfs.Decision.MoveR\x05moves\"u\n" +
@@ -5163,9 +5241,10 @@ const file_meta_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x01(\x04R\asettled\x12*\n" +
 	"\adecided\x18\x05 \x01(\v2\x10.realmfs.AttemptR\adecided\x12'\n" +
 	"\x06claims\x18\x06 \x01(\v2\x0f.realmfs.ClaimsR\x06claims\x12!\n" +
-	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\xf6\x05\n" +
+	"\flocked_files\x18x \x01(\rR\vlockedFiles\"\xc2\x06\n" +
 	"\fRecoveryStep\x12>\n" +
-	"\tset_aside\x18\xca\x02 \x01(\v2\x1e.realmfs.RecoveryStep.SetAsideH\x00R\bsetAside\x12\x14\n" +
+	"\tset_aside\x18\xca\x02 \x01(\v2\x1e.realmfs.RecoveryStep.SetAsideH\x00R\bsetAside\x12:\n" +
+	"\astopped\x18\xcb\x02 \x01(\v2\x1d.realmfs.RecoveryStep.StoppedH\x00R\astopped\x12\x14\n" +
 	"\x04halt\x18\x01 \x01(\x04H\x00R\x04halt\x123\n" +
 	"\x05begin\x18\x02 \x01(\v2\x1b.realmfs.RecoveryStep.BeginH\x00R\x05begin\x12#\n" +
 	"\x04mend\x18\x03 \x01(\v2\r.realmfs.MendH\x00R\x04mend\x12\x14\n" +
@@ -5174,14 +5253,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x06accept\x18\x05 \x01(\x04H\x00R\x06accept\x12*\n" +
 	"\x06repeat\x18\b \x01(\v2\x10.realmfs.RestoreH\x00R\x06repeat\x12-\n" +
 	"\awitness\x18\a \x01(\v2\x11.realmfs.LogPointH\x00R\awitness\x12+\n" +
-	"\x06untold\x18\t \x01(\v2\x11.realmfs.LogPointH\x00R\x06untold\x1a\xc6\x01\n" +
+	"\x06untold\x18\t \x01(\v2\x11.realmfs.LogPointH\x00R\x06untold\x1a\x9c\x01\n" +
 	"\x05Begin\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x1a\n" +
 	"\brestores\x18\x02 \x01(\x04R\brestores\x12$\n" +
 	"\x03map\x18\x03 \x01(\v2\x12.realmfs.MapChangeR\x03map\x12\x18\n" +
-	"\aresumed\x18\x04 \x03(\x04R\aresumed\x120\n" +
-	"\astopped\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\astopped\x12\x1d\n" +
-	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissed\x1a\x82\x01\n" +
+	"\aresumed\x18\x04 \x03(\x04R\aresumed\x12\x1d\n" +
+	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissedJ\x06\b\xf0\x01\x10\xf1\x01\x1a8\n" +
+	"\aStopped\x12-\n" +
+	"\x06traces\x18\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06traces\x1a\x82\x01\n" +
 	"\bSetAside\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\"\n" +
 	"\x04from\x18\x02 \x01(\v2\x0e.realmfs.PlaceR\x04from\x12\x0e\n" +
@@ -5208,9 +5288,11 @@ const file_meta_proto_rawDesc = "" +
 	"\x05parts\x18\x03 \x03(\v2\r.realmfs.PartR\x05parts\x12\x18\n" +
 	"\adeleted\x18\x04 \x03(\x04R\adeleted\x12/\n" +
 	"\tsnapshots\x18\x05 \x03(\v2\x11.realmfs.SnapshotR\tsnapshots\x12\"\n" +
-	"\x04made\x18\x06 \x01(\v2\x0e.realmfs.InodeR\x04made\":\n" +
+	"\x04made\x18\x06 \x01(\v2\x0e.realmfs.InodeR\x04made\"\\\n" +
 	"\x0fStandingRequest\x12'\n" +
-	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\"\xb6\x02\n" +
+	"\x06header\x18\x01 \x01(\v2\x0f.realmfs.HeaderR\x06header\x12 \n" +
+	"\vtraces_from\x18\xca\x02 \x01(\x04R\n" +
+	"tracesFrom\"\xd6\x02\n" +
 	"\rShardStanding\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
@@ -5220,7 +5302,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x06serial\x18\x05 \x01(\x04R\x06serial\x12!\n" +
 	"\flast_restore\x18\x06 \x01(\x04R\vlastRestore\x12$\n" +
 	"\x03map\x18\a \x01(\v2\x12.realmfs.MapChangeR\x03map\x12.\n" +
-	"\x06traces\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06traces\x12\x1d\n" +
+	"\x06traces\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\x06traces\x12\x1e\n" +
+	"\n" +
+	"next_trace\x18\xca\x02 \x01(\x04R\tnextTrace\x12\x1d\n" +
 	"\tdismissed\x18\xf1\x01 \x03(\x04R\tdismissedB\t\n" +
 	"\a_intact\"\xbb\x01\n" +
 	"\rSurveyRequest\x12'\n" +
@@ -5268,7 +5352,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_meta_proto_goTypes = []any{
 	(SurveyRequest_Kind)(0),                // 0: realmfs.SurveyRequest.Kind
 	(*Event)(nil),                          // 1: realmfs.Event
@@ -5324,172 +5408,174 @@ var file_meta_proto_goTypes = []any{
 	(*ShardCommand_Void)(nil),              // 51: realmfs.ShardCommand.Void
 	(*ShardCommand_Delivered_Stretch)(nil), // 52: realmfs.ShardCommand.Delivered.Stretch
 	(*RecoveryStep_Begin)(nil),             // 53: realmfs.RecoveryStep.Begin
-	(*RecoveryStep_SetAside)(nil),          // 54: realmfs.RecoveryStep.SetAside
-	(*Snapshot)(nil),                       // 55: realmfs.Snapshot
-	(*Empty)(nil),                          // 56: realmfs.Empty
-	(*MapChange)(nil),                      // 57: realmfs.MapChange
-	(*Quota)(nil),                          // 58: realmfs.Quota
-	(*Restore)(nil),                        // 59: realmfs.Restore
-	(*Inode)(nil),                          // 60: realmfs.Inode
-	(*Changes)(nil),                        // 61: realmfs.Changes
-	(*Header)(nil),                         // 62: realmfs.Header
-	(*LogPoint)(nil),                       // 63: realmfs.LogPoint
-	(*Holder)(nil),                         // 64: realmfs.Holder
-	(*OpenSessionRequest)(nil),             // 65: realmfs.OpenSessionRequest
-	(*EndSessionRequest)(nil),              // 66: realmfs.EndSessionRequest
-	(*CreateSnapshotRequest)(nil),          // 67: realmfs.CreateSnapshotRequest
-	(*DeleteSnapshotRequest)(nil),          // 68: realmfs.DeleteSnapshotRequest
-	(*JoinRequest)(nil),                    // 69: realmfs.JoinRequest
-	(*RestoreRequest)(nil),                 // 70: realmfs.RestoreRequest
-	(*RestoreStep)(nil),                    // 71: realmfs.RestoreStep
-	(*KeepRequest)(nil),                    // 72: realmfs.KeepRequest
-	(*Chore)(nil),                          // 73: realmfs.Chore
-	(*SetQuotaRequest)(nil),                // 74: realmfs.SetQuotaRequest
-	(*Cluster)(nil),                        // 75: realmfs.Cluster
-	(*Recovery)(nil),                       // 76: realmfs.Recovery
-	(*Session)(nil),                        // 77: realmfs.Session
-	(*Schedule)(nil),                       // 78: realmfs.Schedule
-	(*CommitRequest)(nil),                  // 79: realmfs.CommitRequest
-	(*EditsRequest)(nil),                   // 80: realmfs.EditsRequest
-	(*DiscardRequest)(nil),                 // 81: realmfs.DiscardRequest
-	(*LossRequest)(nil),                    // 82: realmfs.LossRequest
-	(*Mark)(nil),                           // 83: realmfs.Mark
-	(*Outcome)(nil),                        // 84: realmfs.Outcome
-	(*Claims)(nil),                         // 85: realmfs.Claims
-	(*TreeEdit)(nil),                       // 86: realmfs.TreeEdit
-	(*RestoreTrace)(nil),                   // 87: realmfs.RestoreTrace
-	(*Lock)(nil),                           // 88: realmfs.Lock
-	(*Entry)(nil),                          // 89: realmfs.Entry
-	(*Place)(nil),                          // 90: realmfs.Place
+	(*RecoveryStep_Stopped)(nil),           // 54: realmfs.RecoveryStep.Stopped
+	(*RecoveryStep_SetAside)(nil),          // 55: realmfs.RecoveryStep.SetAside
+	(*Snapshot)(nil),                       // 56: realmfs.Snapshot
+	(*Empty)(nil),                          // 57: realmfs.Empty
+	(*MapChange)(nil),                      // 58: realmfs.MapChange
+	(*Quota)(nil),                          // 59: realmfs.Quota
+	(*Restore)(nil),                        // 60: realmfs.Restore
+	(*Inode)(nil),                          // 61: realmfs.Inode
+	(*Changes)(nil),                        // 62: realmfs.Changes
+	(*Header)(nil),                         // 63: realmfs.Header
+	(*LogPoint)(nil),                       // 64: realmfs.LogPoint
+	(*Holder)(nil),                         // 65: realmfs.Holder
+	(*OpenSessionRequest)(nil),             // 66: realmfs.OpenSessionRequest
+	(*EndSessionRequest)(nil),              // 67: realmfs.EndSessionRequest
+	(*CreateSnapshotRequest)(nil),          // 68: realmfs.CreateSnapshotRequest
+	(*DeleteSnapshotRequest)(nil),          // 69: realmfs.DeleteSnapshotRequest
+	(*JoinRequest)(nil),                    // 70: realmfs.JoinRequest
+	(*RestoreRequest)(nil),                 // 71: realmfs.RestoreRequest
+	(*RestoreStep)(nil),                    // 72: realmfs.RestoreStep
+	(*KeepRequest)(nil),                    // 73: realmfs.KeepRequest
+	(*Chore)(nil),                          // 74: realmfs.Chore
+	(*SetQuotaRequest)(nil),                // 75: realmfs.SetQuotaRequest
+	(*Cluster)(nil),                        // 76: realmfs.Cluster
+	(*Recovery)(nil),                       // 77: realmfs.Recovery
+	(*Session)(nil),                        // 78: realmfs.Session
+	(*Schedule)(nil),                       // 79: realmfs.Schedule
+	(*CommitRequest)(nil),                  // 80: realmfs.CommitRequest
+	(*EditsRequest)(nil),                   // 81: realmfs.EditsRequest
+	(*DiscardRequest)(nil),                 // 82: realmfs.DiscardRequest
+	(*LossRequest)(nil),                    // 83: realmfs.LossRequest
+	(*Mark)(nil),                           // 84: realmfs.Mark
+	(*Outcome)(nil),                        // 85: realmfs.Outcome
+	(*Claims)(nil),                         // 86: realmfs.Claims
+	(*TreeEdit)(nil),                       // 87: realmfs.TreeEdit
+	(*RestoreTrace)(nil),                   // 88: realmfs.RestoreTrace
+	(*Lock)(nil),                           // 89: realmfs.Lock
+	(*Entry)(nil),                          // 90: realmfs.Entry
+	(*Place)(nil),                          // 91: realmfs.Place
 }
 var file_meta_proto_depIdxs = []int32{
-	55,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
-	56,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
+	56,  // 0: realmfs.Event.created:type_name -> realmfs.Snapshot
+	57,  // 1: realmfs.Event.opened:type_name -> realmfs.Empty
 	5,   // 2: realmfs.Event.decision:type_name -> realmfs.Decision
-	57,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
+	58,  // 3: realmfs.Event.map:type_name -> realmfs.MapChange
 	3,   // 4: realmfs.Event.restoring:type_name -> realmfs.Restoring
-	58,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
+	59,  // 5: realmfs.Event.quota:type_name -> realmfs.Quota
 	28,  // 6: realmfs.Event.mend:type_name -> realmfs.ShardMend
 	2,   // 7: realmfs.Event.recovered:type_name -> realmfs.Recovered
-	55,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
-	59,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
+	56,  // 8: realmfs.Event.held:type_name -> realmfs.Snapshot
+	60,  // 9: realmfs.Restoring.restore:type_name -> realmfs.Restore
 	37,  // 10: realmfs.Restoring.moves:type_name -> realmfs.Decision.Move
 	4,   // 11: realmfs.Decision.attempt:type_name -> realmfs.Attempt
 	37,  // 12: realmfs.Decision.moves:type_name -> realmfs.Decision.Move
-	60,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
+	61,  // 13: realmfs.Decision.made:type_name -> realmfs.Inode
 	38,  // 14: realmfs.Decision.reaches:type_name -> realmfs.Decision.Reach
 	39,  // 15: realmfs.Part.entries:type_name -> realmfs.Part.EntryEdit
 	40,  // 16: realmfs.Part.links:type_name -> realmfs.Part.LinkEdit
-	61,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
+	62,  // 17: realmfs.Part.changes:type_name -> realmfs.Changes
 	4,   // 18: realmfs.Prepared.attempt:type_name -> realmfs.Attempt
 	6,   // 19: realmfs.Prepared.part:type_name -> realmfs.Part
-	62,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
+	63,  // 20: realmfs.PrepareRequest.header:type_name -> realmfs.Header
 	7,   // 21: realmfs.PrepareRequest.prepared:type_name -> realmfs.Prepared
 	41,  // 22: realmfs.FollowRequest.seeded:type_name -> realmfs.Seed.Mark
-	63,  // 23: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
-	63,  // 24: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
+	64,  // 23: realmfs.FollowRequest.point:type_name -> realmfs.LogPoint
+	64,  // 24: realmfs.FollowRequest.vouched:type_name -> realmfs.LogPoint
 	1,   // 25: realmfs.Events.events:type_name -> realmfs.Event
 	12,  // 26: realmfs.Events.seed:type_name -> realmfs.Seed
 	26,  // 27: realmfs.Events.era:type_name -> realmfs.EraStart
-	63,  // 28: realmfs.Events.seen:type_name -> realmfs.LogPoint
+	64,  // 28: realmfs.Events.seen:type_name -> realmfs.LogPoint
 	41,  // 29: realmfs.Seed.from:type_name -> realmfs.Seed.Mark
 	41,  // 30: realmfs.Seed.to:type_name -> realmfs.Seed.Mark
 	37,  // 31: realmfs.Seed.dirs:type_name -> realmfs.Decision.Move
-	55,  // 32: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
+	56,  // 32: realmfs.Seed.snapshots:type_name -> realmfs.Snapshot
 	42,  // 33: realmfs.Seed.sessions:type_name -> realmfs.Seed.Session
-	57,  // 34: realmfs.Seed.map:type_name -> realmfs.MapChange
-	58,  // 35: realmfs.Seed.quotas:type_name -> realmfs.Quota
-	62,  // 36: realmfs.FlushRequest.header:type_name -> realmfs.Header
-	64,  // 37: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
-	65,  // 38: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
-	66,  // 39: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
-	67,  // 40: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
-	68,  // 41: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
+	58,  // 34: realmfs.Seed.map:type_name -> realmfs.MapChange
+	59,  // 35: realmfs.Seed.quotas:type_name -> realmfs.Quota
+	63,  // 36: realmfs.FlushRequest.header:type_name -> realmfs.Header
+	65,  // 37: realmfs.TimelineCommand.caller:type_name -> realmfs.Holder
+	66,  // 38: realmfs.TimelineCommand.open:type_name -> realmfs.OpenSessionRequest
+	67,  // 39: realmfs.TimelineCommand.end:type_name -> realmfs.EndSessionRequest
+	68,  // 40: realmfs.TimelineCommand.create:type_name -> realmfs.CreateSnapshotRequest
+	69,  // 41: realmfs.TimelineCommand.delete:type_name -> realmfs.DeleteSnapshotRequest
 	5,   // 42: realmfs.TimelineCommand.decide:type_name -> realmfs.Decision
-	69,  // 43: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
+	70,  // 43: realmfs.TimelineCommand.join:type_name -> realmfs.JoinRequest
 	43,  // 44: realmfs.TimelineCommand.replan:type_name -> realmfs.TimelineCommand.Replan
-	70,  // 45: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
-	71,  // 46: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
-	72,  // 47: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
+	71,  // 45: realmfs.TimelineCommand.restore:type_name -> realmfs.RestoreRequest
+	72,  // 46: realmfs.TimelineCommand.restore_step:type_name -> realmfs.RestoreStep
+	73,  // 47: realmfs.TimelineCommand.keep:type_name -> realmfs.KeepRequest
 	16,  // 48: realmfs.TimelineCommand.sighting:type_name -> realmfs.ShardSighting
-	73,  // 49: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
-	74,  // 50: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
+	74,  // 49: realmfs.TimelineCommand.chore:type_name -> realmfs.Chore
+	75,  // 50: realmfs.TimelineCommand.quota:type_name -> realmfs.SetQuotaRequest
 	25,  // 51: realmfs.TimelineCommand.recovery:type_name -> realmfs.RecoveryStep
-	75,  // 52: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
-	63,  // 53: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
-	76,  // 54: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
-	77,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
+	76,  // 52: realmfs.TimelineCommand.roster:type_name -> realmfs.Cluster
+	64,  // 53: realmfs.ShardSighting.point:type_name -> realmfs.LogPoint
+	77,  // 54: realmfs.TimelineTotals.recovery:type_name -> realmfs.Recovery
+	78,  // 55: realmfs.TimelineSession.session:type_name -> realmfs.Session
 	4,   // 56: realmfs.TimelineSession.decided:type_name -> realmfs.Attempt
 	44,  // 57: realmfs.TimelineDir.branches:type_name -> realmfs.TimelineDir.Branches
 	45,  // 58: realmfs.TimelineDir.moved:type_name -> realmfs.TimelineDir.Move
-	55,  // 59: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
+	56,  // 59: realmfs.Receipt.undo:type_name -> realmfs.Snapshot
 	13,  // 60: realmfs.Receipt.milestone:type_name -> realmfs.Milestone
-	55,  // 61: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
+	56,  // 61: realmfs.SnapshotOutcome.snapshot:type_name -> realmfs.Snapshot
 	13,  // 62: realmfs.SnapshotOutcome.milestone:type_name -> realmfs.Milestone
-	78,  // 63: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
-	64,  // 64: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
+	79,  // 63: realmfs.SnapshotOutcome.schedule:type_name -> realmfs.Schedule
+	65,  // 64: realmfs.ShardCommand.limits:type_name -> realmfs.Holder
 	11,  // 65: realmfs.ShardCommand.advance:type_name -> realmfs.Events
-	79,  // 66: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
+	80,  // 66: realmfs.ShardCommand.commit:type_name -> realmfs.CommitRequest
 	7,   // 67: realmfs.ShardCommand.prepare:type_name -> realmfs.Prepared
 	47,  // 68: realmfs.ShardCommand.acquire:type_name -> realmfs.ShardCommand.Acquire
 	49,  // 69: realmfs.ShardCommand.reap:type_name -> realmfs.ShardCommand.Reap
 	50,  // 70: realmfs.ShardCommand.delivered:type_name -> realmfs.ShardCommand.Delivered
-	80,  // 71: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
-	63,  // 72: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
-	81,  // 73: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
+	81,  // 71: realmfs.ShardCommand.edits:type_name -> realmfs.EditsRequest
+	64,  // 72: realmfs.ShardCommand.witness:type_name -> realmfs.LogPoint
+	82,  // 73: realmfs.ShardCommand.discard:type_name -> realmfs.DiscardRequest
 	51,  // 74: realmfs.ShardCommand.void:type_name -> realmfs.ShardCommand.Void
-	82,  // 75: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
-	82,  // 76: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
-	83,  // 77: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
+	83,  // 75: realmfs.ShardCommand.give_up:type_name -> realmfs.LossRequest
+	83,  // 76: realmfs.ShardCommand.found:type_name -> realmfs.LossRequest
+	84,  // 77: realmfs.ShardCommand.finished:type_name -> realmfs.Mark
 	41,  // 78: realmfs.ShardTotals.seeded:type_name -> realmfs.Seed.Mark
-	84,  // 79: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
+	85,  // 79: realmfs.ShardSession.outcomes:type_name -> realmfs.Outcome
 	13,  // 80: realmfs.ShardSession.milestone:type_name -> realmfs.Milestone
 	4,   // 81: realmfs.ShardSession.decided:type_name -> realmfs.Attempt
-	85,  // 82: realmfs.ShardSession.claims:type_name -> realmfs.Claims
-	54,  // 83: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
-	53,  // 84: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
-	27,  // 85: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
-	56,  // 86: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
-	59,  // 87: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
-	63,  // 88: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
-	63,  // 89: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
-	57,  // 90: realmfs.EraStart.map:type_name -> realmfs.MapChange
-	58,  // 91: realmfs.EraStart.quotas:type_name -> realmfs.Quota
-	86,  // 92: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
-	55,  // 93: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
-	55,  // 94: realmfs.Mend.remains:type_name -> realmfs.Snapshot
-	28,  // 95: realmfs.Mend.shard:type_name -> realmfs.ShardMend
-	37,  // 96: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
-	6,   // 97: realmfs.ShardMend.parts:type_name -> realmfs.Part
-	55,  // 98: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
-	60,  // 99: realmfs.ShardMend.made:type_name -> realmfs.Inode
-	62,  // 100: realmfs.StandingRequest.header:type_name -> realmfs.Header
-	57,  // 101: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
-	87,  // 102: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
-	62,  // 103: realmfs.SurveyRequest.header:type_name -> realmfs.Header
-	0,   // 104: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
-	39,  // 105: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
-	60,  // 106: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
-	37,  // 107: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
-	55,  // 108: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
-	88,  // 109: realmfs.Locks.locks:type_name -> realmfs.Lock
-	60,  // 110: realmfs.Remains.inode:type_name -> realmfs.Inode
-	64,  // 111: realmfs.Relayed.caller:type_name -> realmfs.Holder
-	89,  // 112: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
-	4,   // 113: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
-	57,  // 114: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
-	46,  // 115: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
-	48,  // 116: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
-	52,  // 117: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
-	57,  // 118: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
-	87,  // 119: realmfs.RecoveryStep.Begin.stopped:type_name -> realmfs.RestoreTrace
-	90,  // 120: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
-	28,  // 121: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
-	122, // [122:122] is the sub-list for method output_type
-	122, // [122:122] is the sub-list for method input_type
-	122, // [122:122] is the sub-list for extension type_name
-	122, // [122:122] is the sub-list for extension extendee
-	0,   // [0:122] is the sub-list for field type_name
+	86,  // 82: realmfs.ShardSession.claims:type_name -> realmfs.Claims
+	55,  // 83: realmfs.RecoveryStep.set_aside:type_name -> realmfs.RecoveryStep.SetAside
+	54,  // 84: realmfs.RecoveryStep.stopped:type_name -> realmfs.RecoveryStep.Stopped
+	53,  // 85: realmfs.RecoveryStep.begin:type_name -> realmfs.RecoveryStep.Begin
+	27,  // 86: realmfs.RecoveryStep.mend:type_name -> realmfs.Mend
+	57,  // 87: realmfs.RecoveryStep.finish:type_name -> realmfs.Empty
+	60,  // 88: realmfs.RecoveryStep.repeat:type_name -> realmfs.Restore
+	64,  // 89: realmfs.RecoveryStep.witness:type_name -> realmfs.LogPoint
+	64,  // 90: realmfs.RecoveryStep.untold:type_name -> realmfs.LogPoint
+	58,  // 91: realmfs.EraStart.map:type_name -> realmfs.MapChange
+	59,  // 92: realmfs.EraStart.quotas:type_name -> realmfs.Quota
+	87,  // 93: realmfs.Mend.tree:type_name -> realmfs.TreeEdit
+	56,  // 94: realmfs.Mend.deleted:type_name -> realmfs.Snapshot
+	56,  // 95: realmfs.Mend.remains:type_name -> realmfs.Snapshot
+	28,  // 96: realmfs.Mend.shard:type_name -> realmfs.ShardMend
+	37,  // 97: realmfs.ShardMend.moves:type_name -> realmfs.Decision.Move
+	6,   // 98: realmfs.ShardMend.parts:type_name -> realmfs.Part
+	56,  // 99: realmfs.ShardMend.snapshots:type_name -> realmfs.Snapshot
+	61,  // 100: realmfs.ShardMend.made:type_name -> realmfs.Inode
+	63,  // 101: realmfs.StandingRequest.header:type_name -> realmfs.Header
+	58,  // 102: realmfs.ShardStanding.map:type_name -> realmfs.MapChange
+	88,  // 103: realmfs.ShardStanding.traces:type_name -> realmfs.RestoreTrace
+	63,  // 104: realmfs.SurveyRequest.header:type_name -> realmfs.Header
+	0,   // 105: realmfs.SurveyRequest.kind:type_name -> realmfs.SurveyRequest.Kind
+	39,  // 106: realmfs.SurveyReply.entries:type_name -> realmfs.Part.EntryEdit
+	61,  // 107: realmfs.SurveyReply.inodes:type_name -> realmfs.Inode
+	37,  // 108: realmfs.SurveyReply.tree:type_name -> realmfs.Decision.Move
+	56,  // 109: realmfs.SurveyReply.snapshots:type_name -> realmfs.Snapshot
+	89,  // 110: realmfs.Locks.locks:type_name -> realmfs.Lock
+	61,  // 111: realmfs.Remains.inode:type_name -> realmfs.Inode
+	65,  // 112: realmfs.Relayed.caller:type_name -> realmfs.Holder
+	90,  // 113: realmfs.Part.EntryEdit.entry:type_name -> realmfs.Entry
+	4,   // 114: realmfs.Seed.Session.decided:type_name -> realmfs.Attempt
+	58,  // 115: realmfs.TimelineCommand.Replan.change:type_name -> realmfs.MapChange
+	46,  // 116: realmfs.TimelineDir.Move.stays:type_name -> realmfs.TimelineDir.Move.Stay
+	48,  // 117: realmfs.ShardCommand.Reap.orphans:type_name -> realmfs.ShardCommand.Orphan
+	52,  // 118: realmfs.ShardCommand.Delivered.stretches:type_name -> realmfs.ShardCommand.Delivered.Stretch
+	58,  // 119: realmfs.RecoveryStep.Begin.map:type_name -> realmfs.MapChange
+	88,  // 120: realmfs.RecoveryStep.Stopped.traces:type_name -> realmfs.RestoreTrace
+	91,  // 121: realmfs.RecoveryStep.SetAside.from:type_name -> realmfs.Place
+	28,  // 122: realmfs.RecoveryStep.SetAside.mends:type_name -> realmfs.ShardMend
+	123, // [123:123] is the sub-list for method output_type
+	123, // [123:123] is the sub-list for method input_type
+	123, // [123:123] is the sub-list for extension type_name
+	123, // [123:123] is the sub-list for extension extendee
+	0,   // [0:123] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -5561,6 +5647,7 @@ func file_meta_proto_init() {
 	file_meta_proto_msgTypes[22].OneofWrappers = []any{}
 	file_meta_proto_msgTypes[24].OneofWrappers = []any{
 		(*RecoveryStep_SetAside_)(nil),
+		(*RecoveryStep_Stopped_)(nil),
 		(*RecoveryStep_Halt)(nil),
 		(*RecoveryStep_Begin_)(nil),
 		(*RecoveryStep_Mend)(nil),
@@ -5578,7 +5665,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -346,7 +346,7 @@ type Restore struct {
 	// far it has got with the objects of the next.
 	Applied    uint64 `protobuf:"varint,10,opt,name=applied,proto3" json:"applied,omitempty"`
 	NextObject uint64 `protobuf:"varint,11,opt,name=next_object,json=nextObject,proto3" json:"next_object,omitempty"`
-	// Only in a clone of a directory: its copy, and once it is switching, the shards that have a part of that.
+	// Only in a clone of a directory, or a rollback of one by its name: its copy, and once it is switching, the shards that have a part of that.
 	Top    uint64   `protobuf:"varint,330,opt,name=top,proto3" json:"top,omitempty"`
 	Shards []uint32 `protobuf:"varint,331,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	Deed   uint64   `protobuf:"varint,13,opt,name=deed,proto3" json:"deed,omitempty"` // Its number in the record.

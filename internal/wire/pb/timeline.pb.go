@@ -1338,19 +1338,20 @@ func (x *VouchRequest) GetSeen() *LogPoint {
 }
 
 type TimelineStatus struct {
-	state          protoimpl.MessageState    `protogen:"open.v1"`
-	Position       uint64                    `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Snapshots      uint64                    `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
-	Sessions       uint64                    `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
-	Map            *MapChange                `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`             // The whole map.
-	Settled        bool                      `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`    // The placement needs no further change.
-	Restores       []*TimelineStatus_Restore `protobuf:"bytes,120,rep,name=restores,proto3" json:"restores,omitempty"` // Rollbacks and clones that are under way, oldest first.
-	Recovery       *Recovery                 `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	RecoveryAwaits string                    `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"` // While one is under way.
-	Stopped        []*TimelineStatus_Restore `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                     // Those of the recovery, which comes without them.
-	Objection      string                    `protobuf:"bytes,160,opt,name=objection,proto3" json:"objection,omitempty"`                                 // Why stores of another cluster keep new sessions from being opened, if they do.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState    `protogen:"open.v1"`
+	Position        uint64                    `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Snapshots       uint64                    `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Sessions        uint64                    `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	Map             *MapChange                `protobuf:"bytes,4,opt,name=map,proto3" json:"map,omitempty"`             // The whole map.
+	Settled         bool                      `protobuf:"varint,5,opt,name=settled,proto3" json:"settled,omitempty"`    // The placement needs no further change.
+	Restores        []*TimelineStatus_Restore `protobuf:"bytes,120,rep,name=restores,proto3" json:"restores,omitempty"` // Rollbacks and clones that are under way, oldest first.
+	Recovery        *Recovery                 `protobuf:"bytes,140,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	RecoveryAwaits  string                    `protobuf:"bytes,141,opt,name=recovery_awaits,json=recoveryAwaits,proto3" json:"recovery_awaits,omitempty"`     // While one is under way.
+	Stopped         []*TimelineStatus_Restore `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                         // The rollbacks and clones that the recovery has found, and may be half done.
+	UnlistedStopped uint64                    `protobuf:"varint,330,opt,name=unlisted_stopped,json=unlistedStopped,proto3" json:"unlisted_stopped,omitempty"` // How many more there are.
+	Objection       string                    `protobuf:"bytes,160,opt,name=objection,proto3" json:"objection,omitempty"`                                     // Why stores of another cluster keep new sessions from being opened, if they do.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TimelineStatus) Reset() {
@@ -1444,6 +1445,13 @@ func (x *TimelineStatus) GetStopped() []*TimelineStatus_Restore {
 		return x.Stopped
 	}
 	return nil
+}
+
+func (x *TimelineStatus) GetUnlistedStopped() uint64 {
+	if x != nil {
+		return x.UnlistedStopped
+	}
+	return 0
 }
 
 func (x *TimelineStatus) GetObjection() string {
@@ -2429,7 +2437,7 @@ const file_timeline_proto_rawDesc = "" +
 	"\x05point\x18\x93\x01 \x01(\v2\x11.realmfs.LogPointR\x05point\"K\n" +
 	"\fVouchRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\rR\x05store\x12%\n" +
-	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\x81\x05\n" +
+	"\x04seen\x18\x02 \x01(\v2\x11.realmfs.LogPointR\x04seen\"\xad\x05\n" +
 	"\x0eTimelineStatus\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x01(\x04R\tsnapshots\x12\x1a\n" +
@@ -2439,7 +2447,8 @@ const file_timeline_proto_rawDesc = "" +
 	"\brestores\x18x \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\brestores\x12.\n" +
 	"\brecovery\x18\x8c\x01 \x01(\v2\x11.realmfs.RecoveryR\brecovery\x12(\n" +
 	"\x0frecovery_awaits\x18\x8d\x01 \x01(\tR\x0erecoveryAwaits\x12:\n" +
-	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x12\x1d\n" +
+	"\astopped\x18\xf0\x01 \x03(\v2\x1f.realmfs.TimelineStatus.RestoreR\astopped\x12*\n" +
+	"\x10unlisted_stopped\x18\xca\x02 \x01(\x04R\x0funlistedStopped\x12\x1d\n" +
 	"\tobjection\x18\xa0\x01 \x01(\tR\tobjection\x1a\xe6\x01\n" +
 	"\aRestore\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +

@@ -1619,7 +1619,6 @@ type Recovery struct {
 	RemovedNames     uint64                 `protobuf:"varint,5,opt,name=removed_names,json=removedNames,proto3" json:"removed_names,omitempty"`             // Their inodes were lost.
 	FoundInodes      uint64                 `protobuf:"varint,6,opt,name=found_inodes,json=foundInodes,proto3" json:"found_inodes,omitempty"`                // Their names were lost, so they got new ones in /lost+found.ERA.
 	DeletedSnapshots uint64                 `protobuf:"varint,7,opt,name=deleted_snapshots,json=deletedSnapshots,proto3" json:"deleted_snapshots,omitempty"` // Some shard had lost its part of them.
-	Stopped          []*RestoreTrace        `protobuf:"bytes,240,rep,name=stopped,proto3" json:"stopped,omitempty"`                                          // Rollbacks and clones that may be half done, by number.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1701,13 +1700,6 @@ func (x *Recovery) GetDeletedSnapshots() uint64 {
 		return x.DeletedSnapshots
 	}
 	return 0
-}
-
-func (x *Recovery) GetStopped() []*RestoreTrace {
-	if x != nil {
-		return x.Stopped
-	}
-	return nil
 }
 
 // LogPoint names a command that a group has applied. Whoever has heard of one can show
@@ -2060,20 +2052,20 @@ func (x *Quota) GetPath() []byte {
 // RestoreTrace is what a shard remembers of a recent rollback or clone, so that a recovery
 // can name those of which some shard may have lost its part.
 type RestoreTrace struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Number   uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Clone    bool                   `protobuf:"varint,2,opt,name=clone,proto3" json:"clone,omitempty"`
-	Target   *Place                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
-	Began    int64                  `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
-	Ended    uint64                 `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`                         // The position at which it was over, or 0.
-	Tried    bool                   `protobuf:"varint,147,opt,name=tried,proto3" json:"tried,omitempty"`                       // The recovery has tried to finish or to repeat it.
-	Undo     *Snapshot              `protobuf:"bytes,148,opt,name=undo,proto3" json:"undo,omitempty"`                          // Of the rollback with which the recovery has repeated it in the present era.
-	Job      []byte                 `protobuf:"bytes,149,opt,name=job,proto3" json:"job,omitempty"`                            // Only a shard's: the Restore, if it has begun to switch names.
-	CutShort bool                   `protobuf:"varint,330,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"` // The recovery has given it up in the middle of its switch.
-	Rescues  []*Snapshot            `protobuf:"bytes,331,rep,name=rescues,proto3" json:"rescues,omitempty"`                    // Once the recovery is over: what is left of the undo snapshots of all its repeats.
-	// The recovery has renamed what it left half done. The target is then the name that this had.
-	SetAside      []byte `protobuf:"bytes,332,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
-	Renamed       bool   `protobuf:"varint,333,opt,name=renamed,proto3" json:"renamed,omitempty"` // That was done, or found done, in the present era.
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Clone         bool                   `protobuf:"varint,2,opt,name=clone,proto3" json:"clone,omitempty"`
+	Target        *Place                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`
+	Began         int64                  `protobuf:"varint,4,opt,name=began,proto3" json:"began,omitempty"`
+	Ended         uint64                 `protobuf:"varint,5,opt,name=ended,proto3" json:"ended,omitempty"`                                      // The position at which it was over, or 0.
+	Tried         bool                   `protobuf:"varint,147,opt,name=tried,proto3" json:"tried,omitempty"`                                    // The recovery has tried to finish or to repeat it.
+	Undo          *Snapshot              `protobuf:"bytes,148,opt,name=undo,proto3" json:"undo,omitempty"`                                       // Of the rollback with which the recovery has repeated it in the present era.
+	Job           []byte                 `protobuf:"bytes,149,opt,name=job,proto3" json:"job,omitempty"`                                         // Only a shard's: the Restore, if it has begun to switch names.
+	CutShort      bool                   `protobuf:"varint,330,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`              // The recovery has given it up in the middle of its switch.
+	Rescues       []*Snapshot            `protobuf:"bytes,331,rep,name=rescues,proto3" json:"rescues,omitempty"`                                 // Once the recovery is over: what is left of the undo snapshots of all its repeats.
+	SetAside      []byte                 `protobuf:"bytes,332,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`               // The recovery has given this name to what it left half done,
+	SetAsideFrom  *Place                 `protobuf:"bytes,334,opt,name=set_aside_from,json=setAsideFrom,proto3" json:"set_aside_from,omitempty"` // which was here.
+	Renamed       bool                   `protobuf:"varint,333,opt,name=renamed,proto3" json:"renamed,omitempty"`                                // That was done, or found done, in the present era.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2181,6 +2173,13 @@ func (x *RestoreTrace) GetRescues() []*Snapshot {
 func (x *RestoreTrace) GetSetAside() []byte {
 	if x != nil {
 		return x.SetAside
+	}
+	return nil
+}
+
+func (x *RestoreTrace) GetSetAsideFrom() *Place {
+	if x != nil {
+		return x.SetAsideFrom
 	}
 	return nil
 }
@@ -2409,7 +2408,7 @@ const file_types_proto_rawDesc = "" +
 	"\bdraining\x18\x06 \x03(\tR\bdraining\x12\x12\n" +
 	"\x04open\x18\a \x01(\rR\x04open\x12\x18\n" +
 	"\atenures\x18\b \x01(\x04R\atenures\x12\x18\n" +
-	"\arevoked\x18< \x03(\x06R\arevoked\"\xd2\x02\n" +
+	"\arevoked\x18< \x03(\x06R\arevoked\"\xa8\x02\n" +
 	"\bRecovery\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12-\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x17.realmfs.Recovery.StageR\x05stage\x12\x12\n" +
@@ -2417,13 +2416,12 @@ const file_types_proto_rawDesc = "" +
 	"\apending\x18\x04 \x01(\bR\apending\x12#\n" +
 	"\rremoved_names\x18\x05 \x01(\x04R\fremovedNames\x12!\n" +
 	"\ffound_inodes\x18\x06 \x01(\x04R\vfoundInodes\x12+\n" +
-	"\x11deleted_snapshots\x18\a \x01(\x04R\x10deletedSnapshots\x120\n" +
-	"\astopped\x18\xf0\x01 \x03(\v2\x15.realmfs.RestoreTraceR\astopped\"*\n" +
+	"\x11deleted_snapshots\x18\a \x01(\x04R\x10deletedSnapshots\"*\n" +
 	"\x05Stage\x12\b\n" +
 	"\x04OVER\x10\x00\x12\n" +
 	"\n" +
 	"\x06HALTED\x10\x01\x12\v\n" +
-	"\aMENDING\x10\x02J\x04\b\b\x10\t\"\x8e\x01\n" +
+	"\aMENDING\x10\x02J\x04\b\b\x10\tJ\x06\b\xf0\x01\x10\xf1\x01\"\x8e\x01\n" +
 	"\bLogPoint\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x14\n" +
 	"\x05reign\x18\x02 \x01(\x06R\x05reign\x12\x14\n" +
@@ -2453,7 +2451,7 @@ const file_types_proto_rawDesc = "" +
 	"used_bytes\x18\x04 \x01(\x04R\tusedBytes\x12\x1d\n" +
 	"\n" +
 	"used_files\x18\x05 \x01(\x04R\tusedFiles\x12\x12\n" +
-	"\x04path\x18\x06 \x01(\fR\x04path\"\xe7\x02\n" +
+	"\x04path\x18\x06 \x01(\fR\x04path\"\x9e\x03\n" +
 	"\fRestoreTrace\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05clone\x18\x02 \x01(\bR\x05clone\x12&\n" +
@@ -2465,7 +2463,8 @@ const file_types_proto_rawDesc = "" +
 	"\x03job\x18\x95\x01 \x01(\fR\x03job\x12\x1c\n" +
 	"\tcut_short\x18\xca\x02 \x01(\bR\bcutShort\x12,\n" +
 	"\arescues\x18\xcb\x02 \x03(\v2\x11.realmfs.SnapshotR\arescues\x12\x1c\n" +
-	"\tset_aside\x18\xcc\x02 \x01(\fR\bsetAside\x12\x19\n" +
+	"\tset_aside\x18\xcc\x02 \x01(\fR\bsetAside\x125\n" +
+	"\x0eset_aside_from\x18\xce\x02 \x01(\v2\x0e.realmfs.PlaceR\fsetAsideFrom\x12\x19\n" +
 	"\arenamed\x18\xcd\x02 \x01(\bR\arenamedB-Z+github.com/realmfs/realmfs/internal/wire/pbb\x06proto3"
 
 var (
@@ -2525,12 +2524,12 @@ var file_types_proto_depIdxs = []int32{
 	16, // 9: realmfs.MapChange.groups:type_name -> realmfs.Group
 	22, // 10: realmfs.Cluster.crews:type_name -> realmfs.Crew
 	1,  // 11: realmfs.Recovery.stage:type_name -> realmfs.Recovery.Stage
-	25, // 12: realmfs.Recovery.stopped:type_name -> realmfs.RestoreTrace
-	27, // 13: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
-	23, // 14: realmfs.Crew.seats:type_name -> realmfs.Seat
-	10, // 15: realmfs.RestoreTrace.target:type_name -> realmfs.Place
-	11, // 16: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
-	11, // 17: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
+	27, // 12: realmfs.LogPoints.groups:type_name -> realmfs.LogPoints.GroupsEntry
+	23, // 13: realmfs.Crew.seats:type_name -> realmfs.Seat
+	10, // 14: realmfs.RestoreTrace.target:type_name -> realmfs.Place
+	11, // 15: realmfs.RestoreTrace.undo:type_name -> realmfs.Snapshot
+	11, // 16: realmfs.RestoreTrace.rescues:type_name -> realmfs.Snapshot
+	10, // 17: realmfs.RestoreTrace.set_aside_from:type_name -> realmfs.Place
 	20, // 18: realmfs.LogPoints.GroupsEntry.value:type_name -> realmfs.LogPoint
 	19, // [19:19] is the sub-list for method output_type
 	19, // [19:19] is the sub-list for method input_type
